@@ -1,0 +1,15 @@
+package io.tickgraph.engine;
+
+/** The entry point through which the cluster uses the sharded engine. Thread-safe. */
+public interface Engine {
+    /**
+     * Loads and configures the model of a scenario.
+     *
+     * @param scenarioJson the resolved scenario, which refers to no other file
+     * @param modelJar the content of the user's model jar; empty for a built-in model
+     * @throws io.tickgraph.api.InvalidInputException if the scenario is invalid or does not fit the graph
+     */
+    ShardProgram loadProgram(String scenarioJson, String graphManifestJson, byte[] modelJar);
+
+    GlobalPlan decodeGlobalPlan(byte[] encoded);
+}

@@ -1,0 +1,42 @@
+package io.tickgraph.engine;
+
+import java.io.IOException;
+import java.io.InputStream;
+
+/** The state of one shard and the code that advances it. Calls may come from any thread, but never concurrently. */
+public interface ShardExecutor extends AutoCloseable {
+    /** Returns this shard's term of one setup round. Depends on topology, scenario and {@code globals} only. */
+    long[] computeSetup(long[] globals);
+
+    /**
+     * Executes {@code tick}; tick 0 initializes the state. The ticks in which the shard sleeps are skipped.
+     *
+     * @param globals the result of {@link GlobalPlan#advance} for {@code tick - 1}, after any setup rounds
+     * @param inbox the batches that other shards sent in {@code tick - 1}
+     * @throws ModelException if model code throws; the executor is then unusable
+     */
+    TickResult executeTick(int tick, long[] globals, BatchSet inbox);
+
+    /** Does the part of the next tick that needs neither inbox nor globals. Optional; never changes a result. */
+    void prepareNextTick();
+
+    /** Recomputes the digest from the whole state. It differs from the last tick's digest after a bit flip. */
+    long computeFullDigest();
+
+    /**
+     * Captures the state after the last tick without waiting for it to be written. One capture may be open at a time.
+     *
+     * @param includeVertexIds whether to add what an export needs to print the state without the graph
+     */
+    StateCapture captureState(boolean includeVertexIds);
+
+    /** Loads a capture into a new executor. The capture may come from the parent of a forked run. */
+    void restoreState(InputStream input) throws IOException;
+
+    /** Fault injection: inverts bit {@code bitIndex} (modulo the state size) of the fields, bypassing the digest. */
+    void flipStateBit(long bitIndex);
+
+    /** Frees the off-heap memory. An open capture must be closed first. */
+    @Override
+    void close();
+}

@@ -1,0 +1,17 @@
+package io.tickgraph.engine;
+
+import java.lang.foreign.MemorySegment;
+
+/** A model configured by one scenario for one graph. Thread-safe. */
+public interface ShardProgram {
+    GlobalPlan getGlobalPlan();
+
+    /** Returns the approximate size of a capture of {@code shard}. */
+    long estimateStateBytes(int shard);
+
+    /** Returns the approximate memory of an executor of {@code shard}, without its memory-mapped topology. */
+    long estimateMemoryBytes(int shard);
+
+    /** Creates an executor on the content of the shard's graph file, which must stay mapped until it is closed. */
+    ShardExecutor createExecutor(int shard, MemorySegment shardFile);
+}

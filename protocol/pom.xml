@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tickgraph</groupId>
+    <artifactId>tickgraph-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tickgraph-protocol</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.tickgraph</groupId>
+      <artifactId>tickgraph-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,47 @@
+package io.tickgraph.protocol;
+
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+
+/**
+ * The effects available to a state machine. Production and simulation implement it, so both run the same protocol code.
+ *
+ * <p>Every method is called on the process's event loop and returns without blocking. Every callback runs later on that
+ * loop, never inside the call that registered it.
+ */
+public interface Environment {
+    /** Returns monotonic time with an arbitrary origin. */
+    long getNanos();
+
+    /** Returns wall-clock time, which may jump. For display only. */
+    long getEpochMillis();
+
+    void schedule(long delayNanos, Runnable callback);
+
+    /**
+     * Sends {@code message} to the process that listens at {@code address} ({@code host:port}), which may be this one.
+     * The message may be lost, delayed or duplicated, but never altered.
+     */
+    void send(String address, Message message);
+
+    /** Returns the bytes accepted for {@code address} and not yet written to its socket. */
+    long getQueuedBytes(String address);
+
+    /** Runs {@code task} outside the event loop, then calls exactly one of the callbacks. Tasks may run in any order. */
+    <T> void submit(Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure);
+
+    /** Terminates the process, because continuing could violate a guarantee. */
+    void halt(String reason);
+
+    /** The kinds of task, each with its own threads or priority. */
+    enum Lane {
+        /** Ticks. One thread per core; tasks start in submission order. */
+        COMPUTE,
+        /** Runs on the {@link #COMPUTE} threads when no such task waits. */
+        IDLE_COMPUTE,
+        /** Log appends and their fsync. */
+        LOG,
+        /** Other blocking disk work: checkpoints, blobs, log reads. */
+        DISK
+    }
+}

@@ -1,0 +1,19 @@
+package io.tickgraph.protocol;
+
+/** A record that one process sends to another. Neither side modifies it, or its arrays, after it is sent. */
+public interface Message {
+    /** Returns the traffic class. A message may overtake messages of a later class, but not of its own. */
+    default Priority getPriority() {
+        return Priority.TICK;
+    }
+
+    /** Traffic classes, most urgent first. */
+    enum Priority {
+        /** Control messages and signal batches. */
+        TICK,
+        /** Log replication. */
+        LOG,
+        /** Checkpoints and blobs. */
+        BULK
+    }
+}

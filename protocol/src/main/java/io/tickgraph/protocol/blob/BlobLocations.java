@@ -1,0 +1,17 @@
+package io.tickgraph.protocol.blob;
+
+import io.tickgraph.storage.BlobRef;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A coordinator's soft state about which live processes hold which blobs. Called on the event loop. */
+public interface BlobLocations {
+    /** Returns the names of the live workers and coordinators that hold {@code blob}, sorted. */
+    List<String> getHolderNames(BlobRef blob);
+
+    /**
+     * Copies each blob until workers on three machines (or on every live machine, if there are fewer) have confirmed a
+     * durable copy. {@code callback} gets false if a blob has no live holder or copying stops making progress.
+     */
+    void replicate(List<BlobRef> blobs, Consumer<Boolean> callback);
+}

@@ -1,0 +1,35 @@
+package io.tickgraph.storage;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The data directory of one process. Paths are relative and use {@code /}. Methods block and are thread-safe.
+ *
+ * <p>File content survives a power loss only after {@link DiskFile#sync}; a creation, rename or deletion only after
+ * {@link #syncDirectory}.
+ */
+public interface Disk {
+    /** Creates an empty file, replacing any other at {@code path}. Missing parent directories are created durably. */
+    DiskFile create(String path) throws IOException;
+
+    /** Opens an existing file for reading and syncing. */
+    DiskFile open(String path) throws IOException;
+
+    /** Maps a file that no longer changes into native memory, aligned to at least 64 bytes. */
+    MappedFile map(String path) throws IOException;
+
+    /** Returns the sorted names of the entries of {@code directory}; empty if it does not exist. */
+    List<String> list(String directory) throws IOException;
+
+    /** Renames atomically, replacing {@code targetPath}. */
+    void rename(String sourcePath, String targetPath) throws IOException;
+
+    /** Deletes a file or a directory tree, if it exists. Open and mapped files stay readable. */
+    void delete(String path) throws IOException;
+
+    void syncDirectory(String directory) throws IOException;
+
+    /** Returns how many more bytes this process may store. */
+    long getFreeBytes() throws IOException;
+}
