@@ -1,0 +1,92 @@
+package io.tickgraph.cli;
+
+import io.tickgraph.api.InvalidInputException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The entry point. Exit status 2 means invalid input, and 1 any other failure. */
+@Command(
+        name = "tickgraph",
+        description = "Runs graph simulations on a cluster, with results that do not depend on failures.",
+        mixinStandardHelpOptions = true,
+        versionProvider = Main.VersionProvider.class,
+        scope = ScopeType.INHERIT,
+        sortOptions = false,
+        sortSynopsis = false,
+        usageHelpWidth = 110)
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine(arguments).execute(arguments));
+    }
+
+    /** Creates the parser for {@code arguments}. To start quickly, it omits the subcommands that they do not name. */
+    public static CommandLine createCommandLine(String... arguments) {
+        List<Class<?>> commands = Subcommands.listCommands();
+        List<Class<?>> namedCommands = commands.stream()
+                .filter(command -> arguments.length > 0
+                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        var commandLine = new CommandLine(new Main());
+        (namedCommands.isEmpty() ? commands : namedCommands).forEach(commandLine::addSubcommand);
+        return commandLine
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
+                .setExecutionExceptionHandler((exception, command, _) -> reportFailure(exception, command.getErr()));
+    }
+
+    private static int reportUsageError(ParameterException exception) {
+        CommandLine command = exception.getCommandLine();
+        PrintWriter errorOutput = command.getErr();
+        errorOutput.println("error: " + exception.getMessage());
+        UnmatchedArgumentException.printSuggestions(exception, errorOutput);
+        errorOutput.println("Run '" + command.getCommandSpec().qualifiedName() + " --help' for usage.");
+        return ExitCode.USAGE;
+    }
+
+    /** Prints a stack trace only for a defect; invalid input and I/O failures get a message. */
+    private static int reportFailure(Exception exception, PrintWriter errorOutput) {
+        Throwable failure =
+                exception instanceof UncheckedIOException ? Objects.requireNonNull(exception.getCause()) : exception;
+        String invalidInputMessage = switch (failure) {
+            case InvalidInputException invalidInput -> invalidInput.getMessage();
+            case NoSuchFileException missing -> missing.getFile() + ": no such file or directory";
+            case AccessDeniedException denied -> denied.getFile() + ": permission denied";
+            case FileAlreadyExistsException existing -> existing.getFile() + ": file exists";
+            default -> null;
+        };
+        if (invalidInputMessage != null) {
+            errorOutput.println("error: " + invalidInputMessage);
+            return ExitCode.USAGE;
+        }
+        if (failure instanceof IOException && failure.getMessage() != null) {
+            errorOutput.println("error: " + failure.getMessage());
+        } else {
+            failure.printStackTrace(errorOutput);
+        }
+        return ExitCode.SOFTWARE;
+    }
+
+    static final class VersionProvider implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            String version = Main.class.getPackage().getImplementationVersion();
+            return new String[] {"tickgraph " + Objects.requireNonNullElse(version, "(unpackaged)")};
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package io.tickgraph.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The top-level commands, in the order of the help text. */
+final class Subcommands {
+    private Subcommands() {}
+
+    static List<Class<?>> listCommands() {
+        List<Class<?>> commands = new ArrayList<>();
+        // Inputs
+        commands.add(GraphCommand.class);
+
+        // Runs
+
+        // Verification
+
+        // Cluster administration
+
+        // Shell integration
+        commands.add(CompletionCommand.class);
+        return commands;
+    }
+}
