@@ -1,0 +1,157 @@
+package io.tickgraph.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/** Derives the codecs of a type and of the types that it refers to, by reflection. */
+final class CodecFactory {
+    private final Map<Class<?>, ValueCodec> recordCodecs = new HashMap<>();
+
+    private record Variant(int tag, ValueCodec codec) {}
+
+    ValueCodec createCodec(Type type) {
+        return switch (type) {
+            case ParameterizedType parameterized -> createContainerCodec(parameterized);
+            case Class<?> plain when plain.isRecord() -> createRecordCodec(plain);
+            case Class<?> plain when plain.isEnum() -> createEnumCodec(plain);
+            case Class<?> plain when plain.isSealed() -> createUnionCodec(plain, List.of(plain));
+            case Class<?> plain
+            when Object[].class.isAssignableFrom(plain) ->
+                CollectionCodecs.createArrayCodec(plain.componentType(), createCodec(plain.componentType()));
+            case Class<?> plain -> ScalarCodecs.findCodec(plain).orElseThrow(() -> createUnsupportedError(type));
+            default -> throw createUnsupportedError(type);
+        };
+    }
+
+    ValueCodec createUnionCodec(Class<?> base, List<? extends Class<?>> families) {
+        Map<Class<?>, Variant> variantsByClass = new HashMap<>();
+        Map<Integer, Variant> variantsByTag = new HashMap<>();
+        for (Class<?> type :
+                families.stream().flatMap(CodecFactory::findRecords).distinct().toList()) {
+            String name = type.getName().substring(type.getName().lastIndexOf('.') + 1);
+            var variant = new Variant(computeTag(name), createRecordCodec(type));
+            variantsByClass.put(type, variant);
+            registerTag(variantsByTag, name, variant, base);
+        }
+        return new ValueCodec(
+                (output, value) -> {
+                    Variant variant = variantsByClass.get(value.getClass());
+                    if (variant == null) {
+                        throw new IllegalArgumentException(value.getClass() + " is in none of families=" + families);
+                    }
+                    output.writeFixedInt(variant.tag());
+                    variant.codec().writer().accept(output, value);
+                },
+                input -> readTagged(input, variantsByTag, base).codec().reader().apply(input),
+                () -> {
+                    throw new MalformedDataException("A missing component of " + base + " has no default");
+                });
+    }
+
+    private static Stream<Class<?>> findRecords(Class<?> type) {
+        if (type.isRecord()) {
+            return Stream.of(type);
+        }
+        if (!type.isSealed()) {
+            throw createUnsupportedError(type);
+        }
+        return Arrays.stream(type.getPermittedSubclasses()).flatMap(CodecFactory::findRecords);
+    }
+
+    private ValueCodec createRecordCodec(Class<?> type) {
+        ValueCodec codec = recordCodecs.get(type);
+        if (codec == null) {
+            // The codec is registered before its components are derived, because they may refer to this type.
+            ComponentCodec[] target = new ComponentCodec[1];
+            codec = new ValueCodec(
+                    (output, value) -> target[0].writeRecord(output, value),
+                    input -> target[0].readRecord(input),
+                    () -> target[0].createDefault());
+            recordCodecs.put(type, codec);
+            target[0] = new ComponentCodec(type, this);
+        }
+        return codec;
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The ordinal indexes a table in memory and is not stored.
+    private static ValueCodec createEnumCodec(Class<?> type) {
+        Object[] constants = type.getEnumConstants();
+        int[] tags = new int[constants.length];
+        Map<Integer, Object> constantsByTag = new HashMap<>();
+        for (int index = 0; index < constants.length; index++) {
+            String name = ((Enum<?>) constants[index]).name();
+            tags[index] = computeTag(name);
+            registerTag(constantsByTag, name, constants[index], type);
+        }
+        return new ValueCodec(
+                (output, value) -> output.writeFixedInt(tags[((Enum<?>) value).ordinal()]),
+                input -> readTagged(input, constantsByTag, type),
+                () -> constants[0]);
+    }
+
+    private ValueCodec createContainerCodec(ParameterizedType type) {
+        Class<?> container = (Class<?>) type.getRawType();
+        Type[] arguments = type.getActualTypeArguments();
+        ValueCodec first = createCodec(arguments[0]);
+        if (container == Optional.class) {
+            return CollectionCodecs.createOptionalCodec(first);
+        }
+        if (container == List.class) {
+            return CollectionCodecs.createListCodec(first);
+        }
+        Comparator<Object> keyOrder = createKeyOrder(arguments[0], first);
+        if (Set.class.isAssignableFrom(container) && container.isAssignableFrom(NavigableSet.class)) {
+            return CollectionCodecs.createSetCodec(container, first, keyOrder);
+        }
+        if (container.isAssignableFrom(NavigableMap.class)) {
+            return CollectionCodecs.createMapCodec(container, first, createCodec(arguments[1]), keyOrder);
+        }
+        throw createUnsupportedError(type);
+    }
+
+    @SuppressWarnings("unchecked") // Both operands have keyType, which is Comparable.
+    private static Comparator<Object> createKeyOrder(Type keyType, ValueCodec keyCodec) {
+        if (keyType instanceof Class<?> plain && Comparable.class.isAssignableFrom(plain)) {
+            return (left, right) -> ((Comparable<Object>) left).compareTo(right);
+        }
+        return Comparator.comparing(keyCodec::encode, Arrays::compareUnsigned);
+    }
+
+    private static int computeTag(String name) {
+        var checksum = new CRC32C();
+        checksum.update(name.getBytes(UTF_8));
+        return (int) checksum.getValue();
+    }
+
+    private static <V> void registerTag(Map<Integer, V> valuesByTag, String name, V value, Class<?> type) {
+        if (valuesByTag.put(computeTag(name), value) != null) {
+            throw new IllegalArgumentException("name=" + name + " has the tag of another member of " + type);
+        }
+    }
+
+    private static <V> V readTagged(BinaryInput input, Map<Integer, V> valuesByTag, Class<?> type) {
+        int tag = input.readFixedInt();
+        V value = valuesByTag.get(tag);
+        if (value == null) {
+            throw new MalformedDataException("Unknown tag=" + Integer.toHexString(tag) + " for " + type);
+        }
+        return value;
+    }
+
+    private static IllegalArgumentException createUnsupportedError(Type type) {
+        return new IllegalArgumentException("RecordCodec does not support type=" + type.getTypeName());
+    }
+}

@@ -1,0 +1,98 @@
+package io.tickgraph.storage;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+
+/** Stores one record class as its component count followed by the components. */
+final class ComponentCodec {
+    private final Class<?> type;
+    private final RecordComponent[] components;
+    private final ValueCodec[] codecs;
+    private final MethodHandle[] accessors;
+    private final MethodHandle constructor;
+
+    ComponentCodec(Class<?> type, CodecFactory factory) {
+        this.type = type;
+        components = type.getRecordComponents();
+        codecs = new ValueCodec[components.length];
+        accessors = new MethodHandle[components.length];
+        Class<?>[] parameterTypes = new Class<?>[components.length];
+        try {
+            for (int index = 0; index < components.length; index++) {
+                Method accessor = components[index].getAccessor();
+                accessor.setAccessible(true);
+                accessors[index] = MethodHandles.lookup().unreflect(accessor).asType(MethodType.genericMethodType(1));
+                codecs[index] = factory.createCodec(components[index].getGenericType());
+                parameterTypes[index] = components[index].getType();
+            }
+            Constructor<?> canonical = type.getDeclaredConstructor(parameterTypes);
+            canonical.setAccessible(true);
+            constructor = MethodHandles.lookup()
+                    .unreflectConstructor(canonical)
+                    .asFixedArity()
+                    .asType(MethodType.genericMethodType(components.length))
+                    .asSpreader(Object[].class, components.length);
+        } catch (ReflectiveOperationException | IllegalArgumentException exception) {
+            throw new IllegalArgumentException(type.getName() + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    void writeRecord(BinaryOutput output, Object value) {
+        output.writeUnsigned(codecs.length);
+        for (int index = 0; index < codecs.length; index++) {
+            codecs[index].writer().accept(output, getComponent(value, index));
+        }
+    }
+
+    Object readRecord(BinaryInput input) {
+        long storedCount = input.readUnsigned();
+        if (storedCount < 0 || storedCount > codecs.length) {
+            throw new MalformedDataException(type.getSimpleName() + " is encoded with " + storedCount
+                    + " components, but this version knows " + codecs.length);
+        }
+        input.enterRecord();
+        Object[] values = new Object[codecs.length];
+        for (int index = 0; index < (int) storedCount; index++) {
+            values[index] = codecs[index].reader().apply(input);
+        }
+        input.exitRecord();
+        return constructRecord(values, (int) storedCount);
+    }
+
+    Object createDefault() {
+        return constructRecord(new Object[codecs.length], 0);
+    }
+
+    private Object getComponent(Object value, int index) {
+        Object component;
+        try {
+            component = (Object) accessors[index].invokeExact(value);
+        } catch (Error error) {
+            throw error;
+        } catch (Throwable exception) {
+            throw new IllegalArgumentException("Cannot call " + components[index].getAccessor(), exception);
+        }
+        if (component == null) {
+            throw new IllegalArgumentException(
+                    type.getName() + "." + components[index].getName() + " is null; declare it as an Optional");
+        }
+        return component;
+    }
+
+    private Object constructRecord(Object[] values, int storedCount) {
+        for (int index = storedCount; index < values.length; index++) {
+            values[index] = codecs[index].defaultValue().get();
+        }
+        try {
+            return (Object) constructor.invokeExact(values);
+        } catch (Error error) {
+            throw error;
+        } catch (Throwable exception) {
+            throw new MalformedDataException(type.getSimpleName() + " rejects the decoded components", exception);
+        }
+    }
+}

@@ -1,0 +1,214 @@
+package io.tickgraph.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** A {@link Disk} in a directory of the local file system, which no other process may modify. */
+public final class LocalDisk implements Disk {
+    /** Bounds the temporary direct buffer that the JDK caches per thread for I/O on heap buffers. */
+    private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+    private final Path root;
+    private final FileStore fileStore;
+    private final DiskQuota quota;
+
+    /** Opens {@code directory}, creating it if necessary, without a quota. */
+    public LocalDisk(Path directory) throws IOException {
+        this(directory, Long.MAX_VALUE);
+    }
+
+    /** Opens {@code directory}. An append fails if the total size of its files would exceed {@code quotaBytes}. */
+    public LocalDisk(Path directory, long quotaBytes) throws IOException {
+        createDirectories(directory.toAbsolutePath().normalize());
+        root = directory.toRealPath();
+        fileStore = Files.getFileStore(root);
+        quota = new DiskQuota(quotaBytes);
+        if (quotaBytes != Long.MAX_VALUE) {
+            registerExistingFiles(root);
+        }
+    }
+
+    @Override
+    public DiskFile create(String path) throws IOException {
+        Path file = resolvePath(path);
+        createDirectories(Objects.requireNonNull(file.getParent()));
+        // Truncation would destroy the content under the readers and mappings of the previous file.
+        Files.deleteIfExists(file);
+        return new LocalFile(file, FileChannel.open(file, CREATE_NEW, READ, WRITE), quota.addFile(file, 0));
+    }
+
+    @Override
+    public DiskFile open(String path) throws IOException {
+        Path file = resolvePath(path);
+        return new LocalFile(file, FileChannel.open(file, READ), _ -> {
+            throw new IOException("Cannot append to path=" + file + ", which is open for reading");
+        });
+    }
+
+    @Override
+    public MappedFile map(String path) throws IOException {
+        try (FileChannel channel = FileChannel.open(resolvePath(path), READ)) {
+            Arena arena = Arena.ofShared();
+            return new LocalMapping(arena, channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
+        }
+    }
+
+    @Override
+    public List<String> list(String directory) throws IOException {
+        return listEntries(resolvePath(directory)).stream()
+                .map(entry -> entry.getFileName().toString())
+                .sorted()
+                .toList();
+    }
+
+    @Override
+    public void rename(String sourcePath, String targetPath) throws IOException {
+        Path source = resolvePath(sourcePath);
+        Path target = resolvePath(targetPath);
+        createDirectories(Objects.requireNonNull(target.getParent()));
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        quota.moveTree(source, target);
+    }
+
+    @Override
+    public void delete(String path) throws IOException {
+        deleteTree(resolvePath(path));
+    }
+
+    @Override
+    public void syncDirectory(String directory) throws IOException {
+        forceDirectory(resolvePath(directory));
+    }
+
+    @Override
+    public long getFreeBytes() throws IOException {
+        return Math.min(fileStore.getUsableSpace(), quota.getFreeBytes());
+    }
+
+    private Path resolvePath(String path) throws IOException {
+        Path resolved = root.resolve(path).normalize();
+        if (!resolved.startsWith(root)) {
+            throw new IOException("path=" + path + " is outside the data directory " + root);
+        }
+        return resolved;
+    }
+
+    private void registerExistingFiles(Path directory) throws IOException {
+        for (Path entry : listEntries(directory)) {
+            if (Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)) {
+                registerExistingFiles(entry);
+            } else {
+                quota.addFile(entry, entry.toFile().length());
+            }
+        }
+    }
+
+    private void deleteTree(Path path) throws IOException {
+        if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+            for (Path entry : listEntries(path)) {
+                deleteTree(entry);
+            }
+        }
+        Files.deleteIfExists(path);
+        quota.removeFile(path);
+    }
+
+    private static List<Path> listEntries(Path directory) throws IOException {
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.toList();
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (UncheckedIOException exception) {
+            throw new IOException("Cannot list directory=" + directory, exception);
+        }
+    }
+
+    /** Synchronized, so that no thread uses a directory that another has created but not yet made durable. */
+    private synchronized void createDirectories(Path directory) throws IOException {
+        Path parent = directory.getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDirectories(parent);
+            Files.createDirectories(directory);
+            forceDirectory(parent);
+        }
+    }
+
+    private static void forceDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, READ)) {
+            channel.force(true);
+        }
+    }
+
+    private record LocalFile(Path path, FileChannel channel, DiskQuota.Account account) implements DiskFile {
+        @Override
+        public void append(ByteBuffer source) throws IOException {
+            account.reserveBytes(source.remaining());
+            while (source.hasRemaining()) {
+                source.position(source.position() + channel.write(sliceTransfer(source)));
+            }
+        }
+
+        @Override
+        public void read(long offset, ByteBuffer target) throws IOException {
+            long endOffset = offset + target.remaining();
+            while (target.hasRemaining()) {
+                int readBytes = channel.read(sliceTransfer(target), endOffset - target.remaining());
+                if (readBytes < 0) {
+                    throw new EOFException("path=" + path + " ends before offset=" + endOffset);
+                }
+                target.position(target.position() + readBytes);
+            }
+        }
+
+        @Override
+        public long getSizeBytes() throws IOException {
+            return channel.size();
+        }
+
+        @Override
+        public void sync() throws IOException {
+            channel.force(false); // fdatasync also persists the file size.
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+        }
+
+        private static ByteBuffer sliceTransfer(ByteBuffer buffer) {
+            return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
+        }
+    }
+
+    private record LocalMapping(Arena arena, MemorySegment segment) implements MappedFile {
+        @Override
+        public MemorySegment getSegment() {
+            return segment;
+        }
+
+        @Override
+        public synchronized void close() {
+            if (arena.scope().isAlive()) {
+                arena.close();
+            }
+        }
+    }
+}
