@@ -1,0 +1,24 @@
+package io.tickgraph.api;
+
+import java.util.List;
+
+/**
+ * A column of a {@link RowTable}. A value is an integer, the index of a label, or {@link Double#doubleToLongBits} of a
+ * real number.
+ */
+public record Column(String name, ValueType type, List<String> labels) {
+    /** The missing value of an integer or category column. */
+    public static final long NULL = Long.MIN_VALUE;
+
+    public static Column ofInteger(String name) {
+        return new Column(name, ValueType.INTEGER, List.of());
+    }
+
+    public static Column ofReal(String name) {
+        return new Column(name, ValueType.REAL, List.of());
+    }
+
+    public static Column ofCategory(String name, List<String> labels) {
+        return new Column(name, ValueType.CATEGORY, List.copyOf(labels));
+    }
+}

@@ -1,0 +1,11 @@
+package io.tickgraph.api;
+
+import java.util.List;
+
+/**
+ * A mutable value of every vertex, covered by the digest and the export.
+ *
+ * @param index the position in declaration order, which is the field index of the digest
+ * @param labels for an enumeration, the exported text of each value; otherwise empty
+ */
+public record Field(int index, String name, FieldType type, List<String> labels) {}

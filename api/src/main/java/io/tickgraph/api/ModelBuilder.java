@@ -1,0 +1,195 @@
+package io.tickgraph.api;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The inputs of {@link Model#configure} and the declarations that it makes. Each declaration returns a handle for the
+ * {@link VertexProgram}. Names are unique within their kind.
+ */
+public final class ModelBuilder {
+    private final Parameter parameters;
+    private final GraphSchema graph;
+    private final long seed;
+    private final Set<String> declaredNames =
+            new HashSet<>(Set.of("field 'id'", "counter 'tick'", "counter 'digest'", "table 'ticks'"));
+    private final List<Field> fields = new ArrayList<>();
+    private final List<Timer> timers = new ArrayList<>();
+    private final List<SignalType> signalTypes = new ArrayList<>();
+    private final List<Counter> counters = new ArrayList<>();
+    private final List<Aggregate> aggregates = new ArrayList<>();
+    private final List<Trigger> triggers = new ArrayList<>();
+    private final List<Sample> samples = new ArrayList<>();
+    private final List<RandomStream> randomStreams = new ArrayList<>();
+    private final List<RowTable> rowTables = new ArrayList<>();
+    private final List<CounterTable> counterTables = new ArrayList<>();
+
+    ModelBuilder(Parameter parameters, GraphSchema graph, long seed) {
+        this.parameters = parameters;
+        this.graph = graph;
+        this.seed = seed;
+    }
+
+    /** Returns the scenario's {@code [model]} table. */
+    public Parameter getParameters() {
+        return parameters;
+    }
+
+    public GraphSchema getGraph() {
+        return graph;
+    }
+
+    public long getSeed() {
+        return seed;
+    }
+
+    public Field addField(String name, FieldType type) {
+        return register("field", name, fields, index -> new Field(index, name, type, List.of()));
+    }
+
+    /** Declares a field that holds the index of one of 1 to 65,536 labels and is exported as that label. */
+    public Field addEnumField(String name, List<String> labels) {
+        if (labels.isEmpty() || labels.size() > 1 << 16) {
+            throw new InvalidInputException("Field '" + name + "' requires 1..65536 labels, found " + labels.size());
+        }
+        FieldType type = labels.size() <= 1 << 8 ? FieldType.UINT8 : FieldType.UINT16;
+        return register("field", name, fields, index -> new Field(index, name, type, List.copyOf(labels)));
+    }
+
+    /** Declares a timer together with the field {@code name} that holds its due tick. */
+    public Timer addTimer(String name) {
+        int fieldIndex = addField(name, FieldType.INT32).index();
+        return register("timer", name, timers, index -> new Timer(index, name, fieldIndex));
+    }
+
+    /** Declares a timer outside the digest and the export, for due ticks that follow from parameters or fields. */
+    public Timer addDerivedTimer(String name) {
+        return register("timer", name, timers, index -> new Timer(index, name, -1));
+    }
+
+    /** Starts the declaration of a signal type whose payload has {@code payloadBytes}, possibly 0. */
+    public SignalType.Builder addSignalType(String name, int payloadBytes) {
+        return new SignalType.Builder(this, name, payloadBytes);
+    }
+
+    /** Declares a counter that restarts at 0 in every tick. */
+    public Counter addCounter(String name) {
+        return register("counter", name, counters, index -> new Counter(index, name, false));
+    }
+
+    /** Declares a counter that carries its value forward. */
+    public Counter addGauge(String name) {
+        return register("counter", name, counters, index -> new Counter(index, name, true));
+    }
+
+    public Aggregate addAggregate(String name, Reduction reduction) {
+        return register("aggregate", name, aggregates, index -> new Aggregate(index, name, reduction));
+    }
+
+    public Trigger addTrigger(String name, TriggerRule rule) {
+        return register("trigger", name, triggers, index -> new Trigger(index, name, rule));
+    }
+
+    public Sample addSample(String name, long count, Predicate<VertexView> predicate) {
+        if (count < 0) {
+            throw new InvalidInputException("Sample '" + name + "' requires count >= 0, found " + count);
+        }
+        return register(
+                "sample",
+                name,
+                samples,
+                index -> new Sample(index, name, count, predicate, deriveKey("sample:" + name)));
+    }
+
+    /** Declares the random values of one purpose. Use a separate stream for each decision. */
+    public RandomStream addRandomStream(String name) {
+        return register(
+                "random stream",
+                name,
+                randomStreams,
+                index -> new RandomStream(index, name, deriveKey("stream:" + name)));
+    }
+
+    /** Declares an output table. {@code name} becomes a file name: up to 100 letters, digits, '_' and '-'. */
+    public RowTable addRowTable(String name, String idColumnName, List<Column> columns) {
+        checkTable(name, Stream.concat(Stream.of(idColumnName), columns.stream().map(Column::name)));
+        return register(
+                "table", name, rowTables, index -> new RowTable(index, name, idColumnName, List.copyOf(columns)));
+    }
+
+    /** Declares grouped counters as an output table; see {@link #addRowTable} for {@code name}. */
+    public CounterTable addCounterTable(String name, List<VertexAttribute> groupBy, List<Counter> groupedCounters) {
+        checkTable(
+                name,
+                Stream.concat(
+                        groupBy.stream().map(Attribute::name),
+                        groupedCounters.stream().map(Counter::name)));
+        for (VertexAttribute attribute : groupBy) {
+            if (attribute.type() == ValueType.REAL) {
+                throw new InvalidInputException(
+                        "Table '" + name + "' cannot group by the real attribute '" + attribute.name() + "'");
+            }
+        }
+        return register(
+                "table",
+                name,
+                counterTables,
+                index -> new CounterTable(index, name, List.copyOf(groupBy), List.copyOf(groupedCounters)));
+    }
+
+    SignalType registerSignalType(String name, IntFunction<SignalType> factory) {
+        return register("signal type", name, signalTypes, factory);
+    }
+
+    ModelDefinition build(VertexProgram program) {
+        return new ModelDefinition(
+                program,
+                List.copyOf(fields),
+                List.copyOf(timers),
+                List.copyOf(signalTypes),
+                List.copyOf(counters),
+                List.copyOf(aggregates),
+                List.copyOf(triggers),
+                List.copyOf(samples),
+                List.copyOf(randomStreams),
+                List.copyOf(rowTables),
+                List.copyOf(counterTables));
+    }
+
+    private <T> T register(String kind, String name, List<T> declarations, IntFunction<T> factory) {
+        String qualifiedName = kind + " '" + name + "'";
+        if (name.isEmpty() || !declaredNames.add(qualifiedName)) {
+            throw new InvalidInputException(
+                    "Cannot declare " + qualifiedName + ": the name is empty, reserved or already declared");
+        }
+        T declaration = factory.apply(declarations.size());
+        declarations.add(declaration);
+        return declaration;
+    }
+
+    private long deriveKey(String purpose) {
+        long key = Hashing.mix64(seed + Hashing.GAMMA);
+        for (int index = 0; index < purpose.length(); index++) {
+            key = RandomStream.drawWithKey(key, purpose.charAt(index) + 1L);
+        }
+        return key;
+    }
+
+    private static void checkTable(String name, Stream<String> columnNames) {
+        if (!name.matches("[A-Za-z0-9_][A-Za-z0-9_-]{0,99}") || name.matches("state-[0-9]+")) {
+            throw new InvalidInputException("Table name '" + name
+                    + "' must have 1..100 letters, digits, '_' or '-' and differ from state-TICK");
+        }
+        var distinctNames = new HashSet<>(Set.of("tick"));
+        columnNames.forEach(columnName -> {
+            if (!distinctNames.add(columnName)) {
+                throw new InvalidInputException("Table '" + name + "' has two columns named '" + columnName + "'");
+            }
+        });
+    }
+}

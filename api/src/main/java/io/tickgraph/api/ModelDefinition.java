@@ -1,0 +1,77 @@
+package io.tickgraph.api;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** A configured model, as an engine executes it. In each list, an element's {@code index()} is its position. */
+public record ModelDefinition(
+        VertexProgram program,
+        List<Field> fields,
+        List<Timer> timers,
+        List<SignalType> signalTypes,
+        List<Counter> counters,
+        List<Aggregate> aggregates,
+        List<Trigger> triggers,
+        List<Sample> samples,
+        List<RandomStream> randomStreams,
+        List<RowTable> rowTables,
+        List<CounterTable> counterTables) {
+    /** Configures {@code model}. {@code parameters} is the scenario's {@code [model]} table. */
+    public static ModelDefinition configure(Model model, Parameter parameters, GraphSchema graph, long seed) {
+        var builder = new ModelBuilder(parameters, graph, seed);
+        return builder.build(model.configure(builder));
+    }
+
+    /**
+     * Checks that this model can continue from a tick T of {@code parent}.
+     *
+     * <p>Fields, timers, wake flags, {@link Vertex#stayActive} requests, repeating broadcasts and the signals sent in T
+     * carry over. The fork may append fields, timers and signal types, which start in their initial state. Counters,
+     * aggregates, threshold latches and each trigger's activity in T carry over by name; a new trigger was inactive in
+     * T. Everything else follows the fork's scenario, including samples, random values, and the edge function that is
+     * applied to the broadcasts of T.
+     *
+     * @throws InvalidInputException if the declarations are incompatible
+     */
+    public void checkForkOf(ModelDefinition parent) {
+        checkPrefix("state fields", parent.fields, fields);
+        checkPrefix("timers", parent.timers, timers);
+        checkPrefix("signal types", parent.describeSignalFormats(), describeSignalFormats());
+        List<String> parentGauges = parent.describeGauges();
+        for (String gauge : describeGauges()) {
+            if (!parentGauges.contains(gauge)) {
+                throw new InvalidInputException(
+                        "A fork cannot add the gauge " + gauge + ": the parent run did not record its value");
+            }
+        }
+    }
+
+    /** Describes what determines the encoding of signals in transit. */
+    private List<String> describeSignalFormats() {
+        return signalTypes.stream()
+                .map(type -> type.name() + "(payloadBytes=" + type.payloadBytes() + ", perEdge=" + type.perEdge()
+                        + (type.edgeFunction() != null
+                                ? ", edge function)"
+                                : ", combined=" + type.combined() + ", combiners=" + type.combiners() + ")"))
+                .toList();
+    }
+
+    private List<String> describeGauges() {
+        var gauges = new ArrayList<String>();
+        counters.stream().filter(Counter::gauge).forEach(gauge -> gauges.add(gauge.name()));
+        for (CounterTable table : counterTables) {
+            String suffix =
+                    " by " + table.groupBy().stream().map(Attribute::name).toList() + " in table " + table.name();
+            table.counters().stream().filter(Counter::gauge).forEach(gauge -> gauges.add(gauge.name() + suffix));
+        }
+        return gauges;
+    }
+
+    private static <T> void checkPrefix(String kind, List<T> inParent, List<T> inFork) {
+        if (inFork.size() < inParent.size()
+                || !inFork.subList(0, inParent.size()).equals(inParent)) {
+            throw new InvalidInputException(
+                    "A fork must keep the " + kind + " of its parent: expected " + inParent + ", found " + inFork);
+        }
+    }
+}

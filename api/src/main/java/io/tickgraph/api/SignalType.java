@@ -1,0 +1,122 @@
+package io.tickgraph.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A kind of signal. A signal travels along one edge, is sent in tick T and is delivered in T+1 as {@code wordCount}
+ * 64-bit words. An edge carries at most one signal of a type per tick and direction.
+ *
+ * <p>The sender supplies a payload of {@code payloadBytes}, as {@link #getPayloadWordCount} words. If the last word has
+ * fewer than 8 bytes, it must fit them as an unsigned number. Without an edge function, the delivered words are the
+ * payload words.
+ *
+ * <p>Every signal counts once in {@code signals_sent} and once in {@code signals_applied}, even if it is then dropped
+ * by the edge function or by {@code wakingOnly}. A broadcast counts once per outgoing edge.
+ *
+ * @param combined whether the recipient reads a count and a reduction of each word instead of individual signals
+ * @param combiners one per word if {@code combined}; otherwise empty
+ * @param perEdge whether signals are sent by {@link Vertex#send} instead of broadcasts
+ * @param wakingOnly whether signals are dropped at a vertex that this type does not wake
+ */
+public record SignalType(
+        int index,
+        String name,
+        int payloadBytes,
+        int wordCount,
+        boolean combined,
+        List<Combiner> combiners,
+        @Nullable EdgeFunction edgeFunction,
+        boolean perEdge,
+        boolean wakingOnly) {
+    public static final int MAX_WORD_COUNT = 256;
+
+    public int getPayloadWordCount() {
+        return Math.ceilDiv(payloadBytes, Long.BYTES);
+    }
+
+    /** Options of a signal type. {@link #buildCombined} or {@link #buildUncombined} completes the declaration. */
+    public static final class Builder {
+        private final ModelBuilder model;
+        private final String name;
+        private final int payloadBytes;
+        private @Nullable EdgeFunction edgeFunction;
+        private boolean perEdge;
+        private boolean wakingOnly;
+
+        Builder(ModelBuilder model, String name, int payloadBytes) {
+            this.model = model;
+            this.name = name;
+            this.payloadBytes = payloadBytes;
+        }
+
+        /** Computes the words of a broadcast separately for each edge. */
+        public Builder withEdgeFunction(EdgeFunction function) {
+            edgeFunction = function;
+            return this;
+        }
+
+        /** Selects {@link Vertex#send} instead of broadcasts. A broadcast with an edge function is faster. */
+        public Builder sendPerEdge() {
+            perEdge = true;
+            return this;
+        }
+
+        /**
+         * Drops the signals that reach a vertex whose wake flag for this type is off at delivery, so that the vertex
+         * sees none even if something else wakes it. This saves the evaluation of their edge function.
+         */
+        public Builder deliverToWakingOnly() {
+            wakingOnly = true;
+            return this;
+        }
+
+        /** Declares a type with one combiner per word. With none, the recipient reads only the signal count. */
+        public SignalType buildCombined(Combiner... combiners) {
+            long maxDegree = Math.max(1, model.getGraph().maxDegree());
+            for (Combiner combiner : combiners) {
+                if (combiner.reduction() == Reduction.SUM && combiner.maxValue() > Long.MAX_VALUE / maxDegree) {
+                    throw createError("a sum of maxDegree=" + maxDegree + " words of maxValue=" + combiner.maxValue()
+                            + " overflows 64 bits");
+                }
+            }
+            return build(combiners.length, true, List.of(combiners));
+        }
+
+        /** Declares a type whose signals are read individually, each with its source id and {@code wordCount} words. */
+        public SignalType buildUncombined(int wordCount) {
+            return build(wordCount, false, List.of());
+        }
+
+        private SignalType build(int wordCount, boolean combined, List<Combiner> combiners) {
+            int payloadWordCount = Math.ceilDiv(payloadBytes, Long.BYTES);
+            if (payloadBytes < 0 || wordCount < 0 || Math.max(payloadWordCount, wordCount) > MAX_WORD_COUNT) {
+                throw createError("payloadBytes=" + payloadBytes + " and wordCount=" + wordCount
+                        + " must each amount to 0.." + MAX_WORD_COUNT + " words");
+            }
+            if (edgeFunction == null && wordCount != payloadWordCount) {
+                throw createError("without an edge function, payloadBytes=" + payloadBytes + " requires "
+                        + payloadWordCount + " words or combiners, found " + wordCount);
+            }
+            if (edgeFunction != null && perEdge) {
+                throw createError("a per-edge type cannot have an edge function");
+            }
+            return model.registerSignalType(
+                    name,
+                    index -> new SignalType(
+                            index,
+                            name,
+                            payloadBytes,
+                            wordCount,
+                            combined,
+                            combiners,
+                            edgeFunction,
+                            perEdge,
+                            wakingOnly));
+        }
+
+        private InvalidInputException createError(String cause) {
+            return new InvalidInputException("Cannot declare signal type '" + name + "': " + cause);
+        }
+    }
+}
