@@ -95,7 +95,13 @@ public interface Vertex extends VertexView, TickView {
     /** Contributes to the value that {@link #getAggregate} returns in the next tick. */
     void contribute(Aggregate aggregate, long value);
 
+    /** Returns the first tick since which {@code trigger} has been active without interruption; -1 if inactive. */
+    int getActivationTick(Trigger trigger);
+
     boolean isInSample(Sample sample);
+
+    /** Returns the number of vertices in {@code sample}, which is less than its count if too few match. */
+    long getSampleSize(Sample sample);
 
     /** Returns {@code drawLong(stream, 0)}. Repeated calls in one tick return the same value. */
     default long drawLong(RandomStream stream) {
