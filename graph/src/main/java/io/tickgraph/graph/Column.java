@@ -1,0 +1,41 @@
+package io.tickgraph.graph;
+
+import java.lang.foreign.MemorySegment;
+
+/** A read-only array of 64-bit values, each stored as {@code base + (packed << shift)} in {@code bitWidth} bits. */
+public final class Column {
+    private final MemorySegment data;
+    private final long base;
+    private final int bitWidth;
+    private final int shift;
+    private final long mask;
+
+    Column(MemorySegment data, long base, int bitWidth, int shift) {
+        this.data = data;
+        this.base = base;
+        this.bitWidth = bitWidth;
+        this.shift = shift;
+        this.mask = bitWidth == Long.SIZE ? -1L : (1L << bitWidth) - 1;
+    }
+
+    /** Returns an integer, a category code or the bits of a floating-point value. {@code index} must be valid. */
+    public long getLong(int index) {
+        long bitOffset = (long) index * bitWidth;
+        return base + (((data.get(ShardFormat.LONG, bitOffset >>> 3) >>> (bitOffset & 7)) & mask) << shift);
+    }
+
+    /** Returns a value of a {@link AttributeType#FLOAT} column. */
+    public double getDouble(int index) {
+        return Double.longBitsToDouble(getLong(index));
+    }
+
+    /** Requires the first {@code count} values to be in 0..maximum, without a scan if the encoding implies it. */
+    void checkValues(String name, int count, long maximum) {
+        if (base >= 0 && base <= maximum && bitWidth + shift < Long.SIZE && (mask << shift) <= maximum - base) {
+            return;
+        }
+        for (int index = 0; index < count; index++) {
+            InputChecks.checkRange(name, getLong(index), 0, maximum);
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package io.tickgraph.graph;
+
+import static io.tickgraph.graph.InputChecks.checkInput;
+
+import io.tickgraph.api.InvalidInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+
+/** The files of a graph directory: a manifest and one file per shard. */
+public final class GraphDirectory {
+    public static final String MANIFEST_FILE_NAME = "graph.json";
+
+    static final int MAX_MANIFEST_BYTES = 64 << 20;
+
+    private GraphDirectory() {}
+
+    public static Path getShardPath(Path directory, int shard) {
+        return directory.resolve(getShardFileName(shard));
+    }
+
+    /** Reads and validates the manifest; throws {@link InvalidInputException} if that fails. */
+    public static GraphManifest readManifest(Path directory) {
+        Path path = directory.resolve(MANIFEST_FILE_NAME);
+        checkInput(
+                Files.isRegularFile(path),
+                "%s is not a graph: %s does not exist. Create a graph with 'graph generate' or 'graph import'.",
+                directory,
+                path);
+        try {
+            InputChecks.checkRange("the file size", Files.size(path), 1, MAX_MANIFEST_BYTES);
+            return GraphManifest.parse(Files.readString(path));
+        } catch (IOException exception) {
+            throw new InvalidInputException("Cannot read " + path + ": " + exception, exception);
+        } catch (InvalidInputException exception) {
+            throw new InvalidInputException(path + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    static String getShardFileName(int shard) {
+        return String.format(Locale.ROOT, "shard-%04d.bin", shard);
+    }
+}

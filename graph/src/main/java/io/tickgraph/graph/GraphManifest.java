@@ -1,0 +1,98 @@
+package io.tickgraph.graph;
+
+import static io.tickgraph.graph.InputChecks.checkEqual;
+import static io.tickgraph.graph.InputChecks.checkInput;
+import static io.tickgraph.graph.InputChecks.checkRange;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * The description of a graph. Create one with {@link #assemble} or {@link #parse}.
+ *
+ * @param graphId the SHA-256 of the schema and all shard entries; identifies the graph with its sharding
+ * @param contentHash a fingerprint of vertices, edges and attributes that depends on neither sharding nor row order
+ * @param edgeCount the number of input rows: an undirected edge counts once
+ */
+public record GraphManifest(
+        int formatVersion,
+        String graphId,
+        String contentHash,
+        long vertexCount,
+        long edgeCount,
+        int shardCount,
+        double cutFraction,
+        long maxDegree,
+        GraphSchema schema,
+        List<ShardStatistics> shards) {
+    public static final int FORMAT_VERSION = 1;
+    public static final int MAX_SHARD_COUNT = 4096;
+
+    public GraphManifest {
+        shards = List.copyOf(shards);
+    }
+
+    /** Derives the manifest from the statistics of all shards, in shard order. */
+    public static GraphManifest assemble(GraphSchema schema, List<ShardStatistics> shards) {
+        checkRange("The graph's shard count", shards.size(), 1, MAX_SHARD_COUNT);
+        for (int shard = 0; shard < shards.size(); shard++) {
+            checkEqual("The shard index of a manifest entry", shards.get(shard).shard(), shard);
+        }
+        checkInput(
+                sumShards(shards, shard -> HexFormat.fromHexDigitsToLong(shard.cutBalance())) == 0,
+                "The graph's shards disagree on their cut edges: cut_balance does not sum to zero");
+        long vertexCount = sumShards(shards, ShardStatistics::vertexCount);
+        long edgeCount = sumShards(shards, ShardStatistics::edgeCount);
+        long contentSum = sumShards(shards, shard -> HexFormat.fromHexDigitsToLong(shard.contentSum()));
+        return new GraphManifest(
+                FORMAT_VERSION,
+                hashJson(List.of(schema, shards)),
+                hashJson(List.of(schema, vertexCount, edgeCount, contentSum)),
+                vertexCount,
+                edgeCount,
+                shards.size(),
+                sumShards(shards, ShardStatistics::cutEdgeCount) / (double) Math.max(1, edgeCount),
+                shards.stream().mapToLong(ShardStatistics::maxDegree).max().orElseThrow(),
+                schema,
+                shards);
+    }
+
+    /** Parses and validates a manifest; throws {@link io.tickgraph.api.InvalidInputException} if it is malformed. */
+    public static GraphManifest parse(String json) {
+        JsonNode version =
+                GraphJson.parse(json, JsonNode.class, "graph manifest").path("format_version");
+        checkInput(version.isInt(), "Invalid graph manifest: format_version is missing or not an integer");
+        checkInput(
+                version.intValue() == FORMAT_VERSION,
+                "The graph has format_version %d, but this version of tickgraph reads only %d",
+                version.intValue(),
+                FORMAT_VERSION);
+        GraphManifest manifest = GraphJson.parse(json, GraphManifest.class, "graph manifest");
+        checkInput(
+                manifest.equals(assemble(manifest.schema, manifest.shards)),
+                "Invalid graph manifest: graph_id or the totals do not match the schema and the shard entries. "
+                        + "Restore the file, or generate or import the graph again.");
+        return manifest;
+    }
+
+    public String toJson() {
+        return GraphJson.formatIndented(this) + "\n";
+    }
+
+    /** Returns the total size of the shard files. */
+    public long computeSizeBytes() {
+        return sumShards(shards, ShardStatistics::sizeBytes);
+    }
+
+    private static long sumShards(List<ShardStatistics> shards, ToLongFunction<ShardStatistics> term) {
+        return shards.stream().mapToLong(term).sum();
+    }
+
+    private static String hashJson(Object value) {
+        byte[] json = GraphJson.formatCompact(value).getBytes(StandardCharsets.UTF_8);
+        return HexFormat.of().formatHex(ShardFormat.createSha256().digest(json));
+    }
+}

@@ -1,0 +1,304 @@
+package io.tickgraph.graph;
+
+import static io.tickgraph.graph.InputChecks.checkEqual;
+import static io.tickgraph.graph.InputChecks.checkInput;
+import static io.tickgraph.graph.ShardFormat.INT;
+
+import io.tickgraph.api.InvalidInputException;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+
+/**
+ * A validated, immutable view of one shard file. Thread-safe; accessors do not allocate and expect valid arguments.
+ *
+ * <ul>
+ *   <li>A <b>vertex</b> is an index in 0..vertexCount-1, ascending by user id.
+ *   <li>An <b>edge</b> is an index into the edge attribute columns: first the local edges, then the incoming cut edges,
+ *       then the outgoing cut edges. An undirected edge has one index per direction; a self-loop has one.
+ *   <li>The <b>boundary list</b> of shards (S, D) is the ascending list of the vertices of S with an edge into D.
+ *   <li>A vertex's <b>row</b> holds the targets of its local edges, then one <b>boundary entry</b> per destination
+ *       shard, ascending by shard: that shard and the vertex's index in the boundary list.
+ *   <li>A <b>group</b> holds the incoming cut edges of one remote vertex. Boundary index {@code i} of source shard
+ *       {@code s} is group {@code getGroupStart(s) + i}.
+ * </ul>
+ *
+ * <p>Every {@code get...Start(i)} also accepts the element count, so {@code get...Start(i + 1)} is the exclusive end.
+ * The edges of a source are in canonical order: by target id, then by attribute values. {@link OutEdgeCursor} merges
+ * local and cut edges in that order.
+ *
+ * <p>One file cannot prove that another agrees with it: a receiver must check a boundary index or a group offset from
+ * another shard against its own group count and group size.
+ */
+public final class GraphShard {
+    public static final int MAX_VERTEX_COUNT = 1 << 24;
+
+    /** The most edge indexes in a shard. */
+    public static final int MAX_EDGE_COUNT = 1_000_000_000;
+
+    public static final int TARGET_BYTES = 3;
+    public static final int BOUNDARY_ENTRY_BYTES = Integer.BYTES;
+
+    private static final int TARGET_MASK = MAX_VERTEX_COUNT - 1;
+    private static final long VERTEX_RECORD_BYTES = 3L * Integer.BYTES;
+
+    private final int shard;
+    private final int shardCount;
+    private final int shardBits;
+    private final int vertexCount;
+    private final int localEdgeCount;
+    private final int incomingEdgeCount;
+    private final int outgoingEdgeCount;
+    private final int boundaryEntryCount;
+    private final int groupCount;
+    private final MemorySegment vertexRecords;
+    private final MemorySegment rows;
+    private final MemorySegment boundaryListSizes;
+    private final MemorySegment groupStarts;
+    private final MemorySegment groupEdgeStarts;
+    private final MemorySegment incomingTargets;
+    private final Column vertexIdOffsets;
+    private final Column groupSourceIds;
+    private final Column outgoingTargetIds;
+    private final Column outgoingEntryIndexes;
+    private final Column outgoingGroupOffsets;
+    private final Column[] vertexAttributes;
+    private final Column[] edgeAttributes;
+
+    private GraphShard(GraphManifest manifest, int shard, MemorySegment file) {
+        ShardStatistics statistics = manifest.shards().get(shard);
+        checkEqual("the file size", file.byteSize(), statistics.sizeBytes());
+        var input = new SectionInput(file);
+        checkInput(input.readLong() == ShardFormat.MAGIC, "the magic number is missing");
+        input.readInt("the format version", ShardFormat.VERSION, ShardFormat.VERSION);
+        this.shard = input.readInt("the shard index", shard, shard);
+        shardCount = input.readInt("the shard count", manifest.shardCount(), manifest.shardCount());
+        shardBits = ShardFormat.getShardBits(shardCount);
+        vertexCount = input.readInt("the vertex count", statistics.vertexCount(), statistics.vertexCount());
+        localEdgeCount = input.readInt("the local edge count", 0, MAX_EDGE_COUNT);
+        incomingEdgeCount = input.readInt("the incoming edge count", 0, MAX_EDGE_COUNT - localEdgeCount);
+        outgoingEdgeCount =
+                input.readInt("the outgoing edge count", 0, MAX_EDGE_COUNT - localEdgeCount - incomingEdgeCount);
+        boundaryEntryCount = input.readInt("the boundary entry count", 0, outgoingEdgeCount);
+        groupCount = input.readInt("the group count", 0, incomingEdgeCount);
+        input.readSection(0);
+        vertexRecords = input.readSection((vertexCount + 1) * VERTEX_RECORD_BYTES);
+        rows = input.readSection(computeRowOffset(localEdgeCount, boundaryEntryCount));
+        boundaryListSizes = input.readSection((long) shardCount * Integer.BYTES);
+        outgoingTargetIds = input.readColumn(outgoingEdgeCount);
+        outgoingEntryIndexes = input.readColumn(outgoingEdgeCount);
+        outgoingGroupOffsets = input.readColumn(outgoingEdgeCount);
+        groupStarts = input.readSection((shardCount + 1L) * Integer.BYTES);
+        groupEdgeStarts = input.readSection((groupCount + 1L) * Integer.BYTES);
+        incomingTargets = input.readSection((long) incomingEdgeCount * TARGET_BYTES);
+        groupSourceIds = input.readColumn(groupCount);
+        vertexIdOffsets = input.readColumn(vertexCount);
+        vertexAttributes = new Column[manifest.schema().vertexAttributes().size()];
+        Arrays.setAll(vertexAttributes, _ -> input.readColumn(vertexCount));
+        edgeAttributes = new Column[manifest.schema().edgeAttributes().size()];
+        Arrays.setAll(edgeAttributes, _ -> input.readColumn(getEdgeIndexCount()));
+        input.checkEnd();
+    }
+
+    /**
+     * Validates every offset and index of {@code file} in one sequential pass. Does not compute its SHA-256.
+     *
+     * @throws InvalidInputException if the file is malformed or does not fit {@code manifest}
+     */
+    public static GraphShard open(GraphManifest manifest, int shard, MemorySegment file) {
+        try {
+            var graphShard = new GraphShard(manifest, shard, file);
+            new ShardValidator(graphShard).validateShard(manifest.schema());
+            return graphShard;
+        } catch (InvalidInputException exception) {
+            throw new InvalidInputException(
+                    "Invalid graph file " + GraphDirectory.getShardFileName(shard) + ": " + exception.getMessage(),
+                    exception);
+        }
+    }
+
+    public int getShardIndex() {
+        return shard;
+    }
+
+    public int getShardCount() {
+        return shardCount;
+    }
+
+    public int getVertexCount() {
+        return vertexCount;
+    }
+
+    public int getLocalEdgeCount() {
+        return localEdgeCount;
+    }
+
+    public int getIncomingEdgeCount() {
+        return incomingEdgeCount;
+    }
+
+    public int getOutgoingEdgeCount() {
+        return outgoingEdgeCount;
+    }
+
+    public int getEdgeIndexCount() {
+        return localEdgeCount + incomingEdgeCount + outgoingEdgeCount;
+    }
+
+    public int getBoundaryEntryCount() {
+        return boundaryEntryCount;
+    }
+
+    public int getGroupCount() {
+        return groupCount;
+    }
+
+    public long getVertexId(int vertex) {
+        return vertexIdOffsets.getLong(vertex) + vertex;
+    }
+
+    /** Returns whether {@code getVertexId(v) == getVertexId(0) + v} for every vertex. */
+    public boolean hasContiguousIds() {
+        return vertexCount == 0 || getVertexId(vertexCount - 1) - getVertexId(0) == vertexCount - 1;
+    }
+
+    /** Returns the vertex with the user id {@code id}, or -1 if it is not in this shard. */
+    public int findVertex(long id) {
+        int low = 0;
+        int high = vertexCount - 1;
+        if (high < 0 || id < getVertexId(low) || id > getVertexId(high)) {
+            return -1;
+        }
+        if (hasContiguousIds()) {
+            return (int) (id - getVertexId(0));
+        }
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (getVertexId(middle) < id) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return getVertexId(low) == id ? low : -1;
+    }
+
+    /** Returns the values of a vertex attribute, indexed by vertex. */
+    public Column getVertexAttribute(int attributeIndex) {
+        return vertexAttributes[attributeIndex];
+    }
+
+    /** Returns the values of an edge attribute, indexed by edge. */
+    public Column getEdgeAttribute(int attributeIndex) {
+        return edgeAttributes[attributeIndex];
+    }
+
+    /** Returns the number of signals in a broadcast of {@code vertex}. Reads only the vertex records. */
+    public int getOutDegree(int vertex) {
+        return getLocalDegree(vertex) + getOutgoingEdgeStart(vertex + 1) - getOutgoingEdgeStart(vertex);
+    }
+
+    public int getLocalDegree(int vertex) {
+        return getLocalEdgeStart(vertex + 1) - getLocalEdgeStart(vertex);
+    }
+
+    /** Returns the number of boundary entries in the row of {@code vertex}. */
+    public int getBoundaryDegree(int vertex) {
+        return getBoundaryEntryStart(vertex + 1) - getBoundaryEntryStart(vertex);
+    }
+
+    /** Returns the edge of the first target in the row of {@code vertex}. */
+    public int getLocalEdgeStart(int vertex) {
+        return vertexRecords.get(INT, vertex * VERTEX_RECORD_BYTES);
+    }
+
+    int getBoundaryEntryStart(int vertex) {
+        return vertexRecords.get(INT, vertex * VERTEX_RECORD_BYTES + Integer.BYTES);
+    }
+
+    /** Returns the first outgoing cut edge of {@code vertex}. */
+    public int getOutgoingEdgeStart(int vertex) {
+        return localEdgeCount
+                + incomingEdgeCount
+                + vertexRecords.get(INT, vertex * VERTEX_RECORD_BYTES + 2 * Integer.BYTES);
+    }
+
+    /** Returns all rows, little-endian and followed by at least 8 bytes of padding. */
+    public MemorySegment getRows() {
+        return rows;
+    }
+
+    /** Returns the byte offset in {@link #getRows} of the local targets of {@code vertex}. */
+    public long getRowOffset(int vertex) {
+        return computeRowOffset(getLocalEdgeStart(vertex), getBoundaryEntryStart(vertex));
+    }
+
+    /** Returns the byte offset in {@link #getRows} of the boundary entries of {@code vertex}. */
+    public long getBoundaryOffset(int vertex) {
+        return computeRowOffset(getLocalEdgeStart(vertex + 1), getBoundaryEntryStart(vertex));
+    }
+
+    /** Returns the target vertex of local edge number {@code index} of the row at {@code rowOffset}. */
+    public int getLocalTarget(long rowOffset, int index) {
+        return rows.get(INT, rowOffset + (long) index * TARGET_BYTES) & TARGET_MASK;
+    }
+
+    /** Returns a value for {@link #getDestinationShard} and {@link #getBoundaryIndex}. */
+    public int getBoundaryEntry(long boundaryOffset, int index) {
+        return rows.get(INT, boundaryOffset + (long) index * BOUNDARY_ENTRY_BYTES);
+    }
+
+    public int getDestinationShard(int boundaryEntry) {
+        return boundaryEntry & ((1 << shardBits) - 1);
+    }
+
+    public int getBoundaryIndex(int boundaryEntry) {
+        return boundaryEntry >>> shardBits;
+    }
+
+    /** Returns the number of vertices of this shard with an edge into {@code destinationShard}. */
+    public int getBoundaryListSize(int destinationShard) {
+        return boundaryListSizes.getAtIndex(INT, destinationShard);
+    }
+
+    /** Returns the user id of the target of an outgoing cut edge. */
+    public long getOutgoingTargetId(int edge) {
+        return outgoingTargetIds.getLong(getOutgoingIndex(edge));
+    }
+
+    /** Returns the index, among its source's boundary entries, of the entry that an outgoing cut edge belongs to. */
+    public int getOutgoingEntryIndex(int edge) {
+        return (int) outgoingEntryIndexes.getLong(getOutgoingIndex(edge));
+    }
+
+    /** Returns the offset of an outgoing cut edge within its group at the receiver. */
+    public int getOutgoingGroupOffset(int edge) {
+        return (int) outgoingGroupOffsets.getLong(getOutgoingIndex(edge));
+    }
+
+    /** Returns the first group whose source is in {@code sourceShard}. */
+    public int getGroupStart(int sourceShard) {
+        return groupStarts.getAtIndex(INT, sourceShard);
+    }
+
+    public long getGroupSourceId(int group) {
+        return groupSourceIds.getLong(group);
+    }
+
+    /** Returns the first incoming cut edge of {@code group}. */
+    public int getIncomingEdgeStart(int group) {
+        return localEdgeCount + groupEdgeStarts.getAtIndex(INT, group);
+    }
+
+    /** Returns the target vertex of an incoming cut edge. */
+    public int getIncomingTarget(int edge) {
+        return incomingTargets.get(INT, (long) (edge - localEdgeCount) * TARGET_BYTES) & TARGET_MASK;
+    }
+
+    private int getOutgoingIndex(int edge) {
+        return edge - localEdgeCount - incomingEdgeCount;
+    }
+
+    private static long computeRowOffset(int targetCount, int entryCount) {
+        return (long) targetCount * TARGET_BYTES + (long) entryCount * BOUNDARY_ENTRY_BYTES;
+    }
+}
