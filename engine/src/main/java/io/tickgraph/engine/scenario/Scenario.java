@@ -1,0 +1,231 @@
+package io.tickgraph.engine.scenario;
+
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.Parameter;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable, resolved scenario: overrides are applied, defaults are filled in and referenced files are inlined. The
+ * factory methods check the top-level keys; {@link ModelLoader} checks the {@code [model]} table. Both throw {@link
+ * InvalidInputException} with the file and line.
+ */
+public final class Scenario {
+    public static final int MAX_TICK_COUNT = 1_000_000_000;
+
+    static final List<String> TOP_LEVEL_KEYS = List.of("seed", "ticks", "verify", "snapshot_ticks", "output_formats");
+    static final String JAR_HASH_KEY = "jar_sha256";
+
+    private static final long FORMAT_VERSION = 1;
+    private static final String VERSION_KEY = "format_version";
+    private static final String INLINED_PATHS_KEY = "inlined_keys";
+    private static final Path WORKING_DIRECTORY = Path.of("");
+
+    private final Node.Table root;
+    private final List<String> inlinedPaths;
+    private final byte[] modelJar;
+    private final long seed;
+    private final int tickCount;
+    private final String verifyMode;
+    private final List<Integer> snapshotTicks;
+    private final List<OutputFormat> outputFormats;
+    private final String json;
+
+    Scenario(Node.Table root, List<String> inlinedPaths, byte[] modelJar) {
+        this.root = root;
+        this.inlinedPaths = inlinedPaths;
+        this.modelJar = modelJar;
+        checkTopLevelKeys(root);
+        var settings = new TrackedParameter(root);
+        seed = settings.get("seed").asLongIn(Long.MIN_VALUE, Long.MAX_VALUE, 0);
+        tickCount = settings.get("ticks").asIntIn(0, MAX_TICK_COUNT);
+        Parameter verify = settings.get("verify");
+        verifyMode = verify.isPresent() ? readChoice(verify, List.of("sampled", "all")) : "sampled";
+        snapshotTicks = settings.get("snapshot_ticks").asList().stream()
+                .map(tick -> tick.asIntIn(0, MAX_TICK_COUNT))
+                .distinct()
+                .sorted()
+                .toList();
+        outputFormats = readOutputFormats(settings.get("output_formats"));
+        if (settings.get("model").getKind() != Parameter.Kind.TABLE) {
+            throw settings.get("model").createError("expected a [model] table with 'name' or 'jar'");
+        }
+        json = formatJson();
+    }
+
+    /** Reads a TOML file. Its paths are relative to its directory; those in overrides, to the working directory. */
+    public static Scenario readFile(Path file, List<String> overrides) {
+        return parseToml(ScenarioFiles.readText(file), file.toString(), file.resolveSibling(""), overrides);
+    }
+
+    /**
+     * Parses TOML text.
+     *
+     * @param sourceName the file name in error messages
+     * @param baseDirectory the base of relative paths; null refuses all file references, as a server must
+     * @param overrides {@code KEY=VALUE} arguments, applied in order
+     */
+    public static Scenario parseToml(
+            String text, String sourceName, @Nullable Path baseDirectory, List<String> overrides) {
+        checkLength(text, sourceName);
+        return new ScenarioResolver(TomlNodes.parse(text, line -> sourceName + ":" + line), List.of(), new byte[0])
+                .resolveScenario(baseDirectory, overrides, baseDirectory == null ? null : WORKING_DIRECTORY);
+    }
+
+    /** Parses TOML text that refers to no file. */
+    public static Scenario parseToml(String text) {
+        return parseToml(text, "scenario", null, List.of());
+    }
+
+    /** Parses the result of {@link #toJson}. It reads no file. */
+    public static Scenario parseJson(String json) {
+        checkLength(json, "scenario");
+        if (!(JsonNodes.parse(json, _ -> "scenario") instanceof Node.Table table)) {
+            throw new InvalidInputException("scenario: expected a JSON object");
+        }
+        var stored = new TrackedParameter(table);
+        Parameter version = stored.get(VERSION_KEY);
+        if (version.isPresent() && version.asLong() != FORMAT_VERSION) {
+            throw version.createError(
+                    "found " + version.asLong() + ", but this version of tickgraph reads only " + FORMAT_VERSION);
+        }
+        List<String> inlinedPaths = stored.get(INLINED_PATHS_KEY).asList().stream()
+                .map(Parameter::asString)
+                .toList();
+        Node.Table root = table.withoutEntry(VERSION_KEY).withoutEntry(INLINED_PATHS_KEY);
+        return new ScenarioResolver(root, inlinedPaths, new byte[0]).resolveScenario(null, List.of(), null);
+    }
+
+    /** Applies {@code KEY=VALUE} arguments that refer to no file. */
+    public Scenario withOverrides(List<String> overrides) {
+        return withOverrides(overrides, null);
+    }
+
+    /** Applies {@code KEY=VALUE} arguments whose paths are relative to {@code baseDirectory}. */
+    public Scenario withOverrides(List<String> overrides, @Nullable Path baseDirectory) {
+        return new ScenarioResolver(root, inlinedPaths, modelJar).resolveScenario(null, overrides, baseDirectory);
+    }
+
+    /** Returns self-contained JSON that does not depend on key order, comments, file paths or top-level defaults. */
+    public String toJson() {
+        return json;
+    }
+
+    public long getSeed() {
+        return seed;
+    }
+
+    /** Returns the last tick; tick 0 is the initial state. */
+    public int getTickCount() {
+        return tickCount;
+    }
+
+    /** Returns whether every shard executes on two machines before each commit. */
+    public boolean verifiesAll() {
+        return verifyMode.equals("all");
+    }
+
+    /** Returns the distinct snapshot ticks up to the last tick, ascending. */
+    public List<Integer> getSnapshotTicks() {
+        return snapshotTicks.stream().filter(tick -> tick <= tickCount).toList();
+    }
+
+    public List<OutputFormat> getOutputFormats() {
+        return outputFormats;
+    }
+
+    /** Returns the SHA-256 of the user's model jar in hexadecimal; empty for a built-in model. */
+    public Optional<String> getModelJarSha256() {
+        Parameter hash = createModelParameters().get(JAR_HASH_KEY);
+        return hash.isPresent() ? Optional.of(hash.asString()) : Optional.empty();
+    }
+
+    /** Returns the jar that {@code model.jar} named. It is empty for a built-in model and after {@link #parseJson}. */
+    public byte[] getModelJar() {
+        return modelJar.clone();
+    }
+
+    TrackedParameter createModelParameters() {
+        return new TrackedParameter(root).get("model");
+    }
+
+    /** Returns whether a key comes from a referenced file, whose format may have keys that the model ignores. */
+    boolean isInlined(String keyPath, Node node) {
+        return !KeyOverride.isOverride(node)
+                && inlinedPaths.stream()
+                        .anyMatch(path -> keyPath.startsWith(path + ".") || keyPath.startsWith(path + "["));
+    }
+
+    private static void checkTopLevelKeys(Node.Table root) {
+        var settings = new TrackedParameter(root.withoutEntry("model"));
+        settings.get("model");
+        TOP_LEVEL_KEYS.forEach(settings::get);
+        settings.checkAllKeysRead((_, _) -> false);
+        if (!settings.get("ticks").isPresent()
+                && root.entries().get("model") instanceof Node.Table model
+                && model.entries().containsKey("ticks")) {
+            throw model.entries().get("ticks").createError("'ticks' is a top-level key. Move it above [model].");
+        }
+    }
+
+    private static List<OutputFormat> readOutputFormats(Parameter formats) {
+        if (!formats.isPresent()) {
+            return List.of(OutputFormat.values());
+        }
+        List<String> names = Arrays.stream(OutputFormat.values())
+                .map(OutputFormat::getExtension)
+                .toList();
+        if (formats.asList().isEmpty()) {
+            throw formats.createError("expected at least one of: " + String.join(", ", names));
+        }
+        return formats.asList().stream()
+                .map(format -> OutputFormat.valueOf(readChoice(format, names).toUpperCase(Locale.ROOT)))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private static String readChoice(Parameter parameter, List<String> choices) {
+        String value = parameter.asString().toLowerCase(Locale.ROOT);
+        if (!choices.contains(value)) {
+            throw parameter.createError(
+                    "unknown value '" + parameter.asString() + "'. " + Suggestions.formatSuggestion(value, choices));
+        }
+        return value;
+    }
+
+    private String formatJson() {
+        String text = JsonNodes.format(root.withEntry(VERSION_KEY, createNode(FORMAT_VERSION))
+                .withEntry(INLINED_PATHS_KEY, createNode(inlinedPaths))
+                .withEntry("seed", createNode(seed))
+                .withEntry("verify", createNode(verifyMode))
+                .withEntry(
+                        "snapshot_ticks",
+                        createNode(
+                                snapshotTicks.stream().map(Integer::longValue).toList()))
+                .withEntry(
+                        "output_formats",
+                        createNode(outputFormats.stream()
+                                .map(OutputFormat::getExtension)
+                                .toList())));
+        checkLength(text, "The scenario with its referenced files");
+        return text;
+    }
+
+    private Node createNode(Object value) {
+        return value instanceof List<?> elements
+                ? new Node.Array(elements.stream().map(this::createNode).toList(), root.location())
+                : new Node.Scalar(value, root.location());
+    }
+
+    private static void checkLength(String text, String sourceName) {
+        if (text.length() > ScenarioFiles.MAX_TEXT_BYTES) {
+            throw new InvalidInputException(
+                    sourceName + " exceeds the size limit of " + (ScenarioFiles.MAX_TEXT_BYTES >> 20) + " MiB");
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package io.tickgraph.engine.scenario;
+
+import io.tickgraph.api.InvalidInputException;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Applies overrides and replaces each file reference in {@code [model]} by content or, for a jar, by its hash. */
+final class ScenarioResolver {
+    private static final String FILE_SUFFIX = "_file";
+
+    private final Set<String> inlinedPaths;
+    private Node.Table root;
+    private byte[] modelJar;
+
+    ScenarioResolver(Node.Table root, List<String> inlinedPaths, byte[] modelJar) {
+        this.root = root;
+        this.inlinedPaths = new TreeSet<>(inlinedPaths);
+        this.modelJar = modelJar;
+    }
+
+    /** A null directory refuses the file references of the scenario or of the overrides. */
+    Scenario resolveScenario(@Nullable Path baseDirectory, List<String> overrides, @Nullable Path overrideDirectory) {
+        List<KeyOverride> parsedOverrides =
+                overrides.stream().map(KeyOverride::parse).toList();
+        var directories = new Directories(baseDirectory, overrideDirectory);
+        // Files are inlined before each override, because it may address a key inside one.
+        inlineModelFiles(directories);
+        for (KeyOverride override : parsedOverrides) {
+            root = override.applyTo(root);
+            inlineModelFiles(directories);
+        }
+        if (root.entries().get("model") instanceof Node.Table model
+                && model.entries().containsKey("jar")) {
+            Node jar = model.entries().get("jar");
+            modelJar = directories.readReference(
+                    jar, "model.jar", file -> ScenarioFiles.readBytes(file, ScenarioFiles.MAX_JAR_BYTES));
+            var hash = new Node.Scalar(ScenarioFiles.computeSha256(modelJar), jar.location());
+            root = root.withEntry("model", model.withoutEntry("jar").withEntry(Scenario.JAR_HASH_KEY, hash));
+        }
+        return new Scenario(root, List.copyOf(inlinedPaths), modelJar);
+    }
+
+    private void inlineModelFiles(Directories directories) {
+        Node model = root.entries().get("model");
+        if (model != null) {
+            root = root.withEntry("model", inlineFiles(model, "model", directories));
+        }
+    }
+
+    private Node inlineFiles(Node node, String path, Directories directories) {
+        if (inlinedPaths.contains(path)) {
+            return node;
+        }
+        return switch (node) {
+            case Node.Scalar _ -> node;
+            case Node.Table table -> inlineTable(table, path, directories);
+            case Node.Array array -> {
+                var elements = new ArrayList<Node>();
+                for (Node element : array.elements()) {
+                    elements.add(
+                            inlineFiles(element, TrackedParameter.appendIndex(path, elements.size()), directories));
+                }
+                yield new Node.Array(elements, array.location());
+            }
+        };
+    }
+
+    private Node inlineTable(Node.Table table, String path, Directories directories) {
+        var entries = new TreeMap<String, Node>();
+        // Keys ascend, so X is visited before X_file, which then replaces it.
+        table.entries().forEach((key, value) -> {
+            String keyPath = TrackedParameter.appendKey(path, key);
+            if (!key.endsWith(FILE_SUFFIX)) {
+                entries.put(key, inlineFiles(value, keyPath, directories));
+                return;
+            }
+            String contentKey = key.substring(0, key.length() - FILE_SUFFIX.length());
+            if (entries.containsKey(contentKey) && !KeyOverride.isOverride(value)) {
+                throw value.createError(path + " has both '" + key + "' and '" + contentKey + "'. Remove one.");
+            }
+            entries.put(contentKey, directories.readReference(value, keyPath, ScenarioResolver::parseFile));
+            inlinedPaths.add(TrackedParameter.appendKey(path, contentKey));
+        });
+        return new Node.Table(entries, table.location());
+    }
+
+    private static Node parseFile(Path file) {
+        String text = ScenarioFiles.readText(file);
+        String name = file.toString().toLowerCase(Locale.ROOT);
+        IntFunction<String> lineToLocation = line -> file + ":" + line;
+        if (name.endsWith(".json")) {
+            return JsonNodes.parse(text, lineToLocation);
+        }
+        return name.endsWith(".toml") ? TomlNodes.parse(text, lineToLocation) : new Node.Scalar(text, file.toString());
+    }
+
+    private record Directories(
+            @Nullable Path scenarioDirectory, @Nullable Path overrideDirectory) {
+        <T> T readReference(Node reference, String keyPath, Function<Path, T> reader) {
+            Path directory = KeyOverride.isOverride(reference) ? overrideDirectory : scenarioDirectory;
+            if (directory == null) {
+                throw reference.createError(
+                        keyPath + ": a scenario that is not read from a file cannot refer to files");
+            }
+            if (!(reference instanceof Node.Scalar scalar && scalar.value() instanceof String name)) {
+                throw reference.createError(keyPath + ": expected a file path as a string");
+            }
+            try {
+                return reader.apply(directory.resolve(name));
+            } catch (InvalidInputException | InvalidPathException exception) {
+                throw new InvalidInputException(
+                        reference.location() + ": " + keyPath + ": " + exception.getMessage(), exception);
+            }
+        }
+    }
+}

@@ -1,0 +1,184 @@
+package io.tickgraph.engine.scenario;
+
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.Parameter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** A view of a node that records which keys were read, so that the others can be reported. Not thread-safe. */
+final class TrackedParameter implements Parameter {
+    private static final int MAX_QUOTED_LENGTH = 80;
+
+    private final @Nullable TrackedParameter parent;
+    private final String path;
+    private final Node node;
+    private final Map<String, TrackedParameter> readChildren = new TreeMap<>();
+    private final List<TrackedParameter> readElements = new ArrayList<>();
+
+    TrackedParameter(Node root) {
+        this(null, "", root);
+    }
+
+    private TrackedParameter(@Nullable TrackedParameter parent, String path, Node node) {
+        this.parent = parent;
+        this.path = path;
+        this.node = node;
+    }
+
+    static String appendKey(String path, String key) {
+        return path.isEmpty() ? key : path + "." + key;
+    }
+
+    static String appendIndex(String path, int index) {
+        return path + "[" + index + "]";
+    }
+
+    /** Truncates user text for an error message. */
+    static String abbreviateText(String text) {
+        return text.length() <= MAX_QUOTED_LENGTH ? text : text.substring(0, MAX_QUOTED_LENGTH) + "...";
+    }
+
+    @Override
+    public Kind getKind() {
+        return switch (node) {
+            case Node.Table _ -> Kind.TABLE;
+            case Node.Array _ -> Kind.LIST;
+            case Node.Scalar scalar ->
+                switch (scalar.value()) {
+                    case Boolean _ -> Kind.BOOLEAN;
+                    case Long _ -> Kind.INTEGER;
+                    case Double _ -> Kind.REAL;
+                    case String _ -> Kind.STRING;
+                    case null, default -> Kind.ABSENT;
+                };
+        };
+    }
+
+    @Override
+    public TrackedParameter get(String key) {
+        Node child = getEntries().getOrDefault(key, new Node.Scalar(null, node.location()));
+        return readChildren.computeIfAbsent(key, _ -> new TrackedParameter(this, appendKey(path, key), child));
+    }
+
+    @Override
+    public List<String> getKeys() {
+        return List.copyOf(getEntries().keySet());
+    }
+
+    @Override
+    public List<Parameter> asList() {
+        if (node instanceof Node.Array array) {
+            for (int index = readElements.size(); index < array.elements().size(); index++) {
+                readElements.add(new TrackedParameter(
+                        this, appendIndex(path, index), array.elements().get(index)));
+            }
+        } else if (isPresent()) {
+            throw createKindError("an array");
+        }
+        return Collections.unmodifiableList(readElements);
+    }
+
+    @Override
+    public boolean asBoolean() {
+        return getScalar(Boolean.class, "true or false");
+    }
+
+    @Override
+    public long asLong() {
+        return getScalar(Long.class, "an integer");
+    }
+
+    @Override
+    public double asDouble() {
+        return getScalar(Number.class, "a number").doubleValue();
+    }
+
+    @Override
+    public String asString() {
+        return getScalar(String.class, "a string");
+    }
+
+    @Override
+    public InvalidInputException createError(String cause) {
+        // A misspelled key often surfaces as another error, such as a missing key, before it is reported as unknown.
+        String hint = describeMisspelling();
+        if (hint.isEmpty() && parent != null) {
+            hint = parent.describeMisspelling();
+        }
+        return node.createError(path + ": " + cause + hint);
+    }
+
+    /** Refuses the first key below this node that was not read, unless {@code isExempt(path, node)} holds. */
+    void checkAllKeysRead(BiPredicate<String, Node> isExempt) {
+        if (node instanceof Node.Table table) {
+            table.entries().forEach((key, child) -> {
+                String childPath = appendKey(path, key);
+                if (!readChildren.containsKey(key) && !isExempt.test(childPath, child)) {
+                    throw child.createError("unknown key '" + childPath + "'. " + suggestCorrection(key));
+                }
+            });
+        }
+        readChildren.values().forEach(child -> child.checkAllKeysRead(isExempt));
+        readElements.forEach(element -> element.checkAllKeysRead(isExempt));
+    }
+
+    private String suggestCorrection(String key) {
+        if (parent != null
+                && Scenario.TOP_LEVEL_KEYS.contains(key)
+                && Suggestions.findSimilar(key, readChildren.keySet()).isEmpty()) {
+            return "Move the top-level key '" + key + "' above the first [table] header.";
+        }
+        return Suggestions.formatSuggestion(key, readChildren.keySet());
+    }
+
+    private String describeMisspelling() {
+        if (node instanceof Node.Table table) {
+            List<String> missingKeys = readChildren.keySet().stream()
+                    .filter(key -> !table.entries().containsKey(key))
+                    .toList();
+            for (var entry : table.entries().entrySet()) {
+                var similar = Suggestions.findSimilar(entry.getKey(), missingKeys);
+                if (!readChildren.containsKey(entry.getKey()) && similar.isPresent()) {
+                    return "\n" + entry.getValue().location() + ": found the key '" + entry.getKey()
+                            + "'. Did you mean '" + similar.get() + "'?";
+                }
+            }
+        }
+        return "";
+    }
+
+    private Map<String, Node> getEntries() {
+        if (node instanceof Node.Table table) {
+            return table.entries();
+        }
+        if (isPresent()) {
+            throw createKindError("a table");
+        }
+        return Map.of();
+    }
+
+    private <T> T getScalar(Class<T> type, String expected) {
+        if (node instanceof Node.Scalar scalar && type.isInstance(scalar.value())) {
+            return type.cast(scalar.value());
+        }
+        throw createKindError(expected);
+    }
+
+    private InvalidInputException createKindError(String expected) {
+        if (!isPresent()) {
+            return createError("the key is missing; expected " + expected);
+        }
+        String found = switch (node) {
+            case Node.Table _ -> "a table";
+            case Node.Array _ -> "an array";
+            case Node.Scalar _ ->
+                (getKind() == Kind.STRING ? "the string " : "") + abbreviateText(JsonNodes.format(node));
+        };
+        return createError("expected " + expected + ", found " + found);
+    }
+}
