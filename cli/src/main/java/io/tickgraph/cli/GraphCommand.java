@@ -1,10 +1,12 @@
 package io.tickgraph.cli;
 
+import io.tickgraph.cli.graph.GenerateCommand;
+import io.tickgraph.cli.graph.InfoCommand;
 import picocli.CommandLine.Command;
 
 /** Groups the commands that operate on graphs. */
 @Command(
         name = "graph",
         description = "Create, inspect and manage graphs.",
-        subcommands = {})
+        subcommands = {GenerateCommand.class, InfoCommand.class})
 final class GraphCommand {}
