@@ -1,0 +1,24 @@
+package io.tickgraph.models;
+
+import io.tickgraph.api.Edge;
+import io.tickgraph.api.EdgeAttribute;
+import io.tickgraph.api.InvalidInputException;
+
+/** Validated access to edge weights. */
+public final class EdgeWeights {
+    private EdgeWeights() {}
+
+    /** Returns the value of {@code attribute}. A negative, infinite or missing value fails the run. */
+    public static double getWeight(Edge edge, EdgeAttribute attribute) {
+        double weight = edge.getDouble(attribute);
+        if (!(weight >= 0 && weight <= Double.MAX_VALUE)) {
+            throw createError(edge, attribute, weight);
+        }
+        return weight;
+    }
+
+    private static InvalidInputException createError(Edge edge, EdgeAttribute attribute, double weight) {
+        return new InvalidInputException("The edge from " + edge.getSourceId() + " to " + edge.getTargetId() + " has "
+                + attribute.name() + "=" + weight + ", expected a finite number >= 0");
+    }
+}

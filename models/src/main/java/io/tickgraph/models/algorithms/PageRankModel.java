@@ -1,0 +1,70 @@
+package io.tickgraph.models.algorithms;
+
+import io.tickgraph.api.Aggregate;
+import io.tickgraph.api.Combiner;
+import io.tickgraph.api.Field;
+import io.tickgraph.api.FieldType;
+import io.tickgraph.api.Model;
+import io.tickgraph.api.ModelBuilder;
+import io.tickgraph.api.Parameter;
+import io.tickgraph.api.Reduction;
+import io.tickgraph.api.SignalType;
+import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexProgram;
+
+/** PageRank with one iteration per tick. The rank of vertices without outgoing edges is shared by all vertices. */
+public final class PageRankModel implements Model {
+    /** Ranks are summed in fixed point. Their total is 1, so no sum overflows. */
+    private static final double FIXED_POINT_ONE = 0x1p62;
+
+    @Override
+    public String getName() {
+        return "pagerank";
+    }
+
+    @Override
+    public VertexProgram configure(ModelBuilder builder) {
+        Parameter parameters = builder.getParameters();
+        return new Program(
+                parameters.get("damping").asDoubleIn(0, 1, 0.85),
+                parameters.get("iterations").asIntIn(0, Integer.MAX_VALUE, Integer.MAX_VALUE),
+                (double) builder.getGraph().vertexCount(),
+                builder.addField("rank", FieldType.DOUBLE),
+                builder.addSignalType("rank", Long.BYTES).buildCombined(Combiner.of(Reduction.SUM)),
+                builder.addAggregate("dangling_rank", Reduction.SUM));
+    }
+
+    private record Program(
+            double damping,
+            int iterationCount,
+            double vertexCount,
+            Field rankField,
+            SignalType signal,
+            Aggregate danglingRank)
+            implements VertexProgram {
+        @Override
+        public void initialize(Vertex vertex) {
+            publishRank(vertex, 1 / vertexCount);
+        }
+
+        @Override
+        public void update(Vertex vertex) {
+            double received =
+                    (double) vertex.getCombined(signal, 0) + (double) vertex.getAggregate(danglingRank) / vertexCount;
+            publishRank(vertex, (1 - damping) / vertexCount + damping * received / FIXED_POINT_ONE);
+        }
+
+        private void publishRank(Vertex vertex, double rank) {
+            vertex.setDouble(rankField, rank);
+            if (vertex.getTick() >= iterationCount) {
+                return;
+            }
+            vertex.stayActive();
+            if (vertex.getOutDegree() == 0) {
+                vertex.contribute(danglingRank, Math.round(rank * FIXED_POINT_ONE));
+            } else {
+                vertex.broadcast(signal, Math.round(rank * FIXED_POINT_ONE / vertex.getOutDegree()));
+            }
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.Attribute;
+import io.tickgraph.api.Column;
+import io.tickgraph.api.GraphSchema;
+import io.tickgraph.api.Parameter;
+import io.tickgraph.api.ValueType;
+import io.tickgraph.api.VertexAttribute;
+import io.tickgraph.api.VertexView;
+import java.util.List;
+
+/** Resolves references from the scenario to graph attributes and their values. */
+final class Attributes {
+    private Attributes() {}
+
+    /** Returns the element of {@code attributes} called {@code name}, or reports an error at {@code parameter}. */
+    static <A extends Attribute> A findAttribute(Parameter parameter, String name, List<A> attributes) {
+        List<String> names = attributes.stream().map(Attribute::name).toList();
+        if (!names.contains(name)) {
+            throw parameter.createError(
+                    "the graph has no attribute '" + name + "'; available here: " + Parameters.formatNames(names));
+        }
+        return attributes.get(names.indexOf(name));
+    }
+
+    static VertexAttribute parseVertexAttribute(Parameter parameter, GraphSchema graph) {
+        return findAttribute(parameter, parameter.asString(), graph.vertexAttributes());
+    }
+
+    /** Returns the value that an integer or category attribute has for the integer or label in {@code parameter}. */
+    static long parseValue(Parameter parameter, Attribute attribute) {
+        return switch (attribute.type()) {
+            case INTEGER -> parameter.asLong();
+            case CATEGORY -> Parameters.findName(parameter, formatLabel(parameter), attribute.labels());
+            case REAL ->
+                throw parameter.createError(
+                        "attribute '" + attribute.name() + "' has real values, which cannot be selected by equality");
+        };
+    }
+
+    static void checkNumeric(Parameter parameter, Attribute attribute) {
+        if (attribute.type() == ValueType.CATEGORY) {
+            throw parameter.createError("expected a numeric attribute, but '" + attribute.name() + "' has the labels "
+                    + Parameters.formatNames(attribute.labels()));
+        }
+    }
+
+    /** Returns a numeric attribute; NaN if the value is missing. */
+    static double getNumber(VertexView person, VertexAttribute attribute) {
+        double value = person.getDouble(attribute);
+        return value == (double) Column.NULL ? Double.NaN : value;
+    }
+
+    private static String formatLabel(Parameter parameter) {
+        return switch (parameter.getKind()) {
+            case INTEGER -> Long.toString(parameter.asLong());
+            case BOOLEAN -> Boolean.toString(parameter.asBoolean());
+            default -> parameter.asString();
+        };
+    }
+}

@@ -1,0 +1,111 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.Attribute;
+import io.tickgraph.api.Parameter;
+import io.tickgraph.api.ValueType;
+import io.tickgraph.api.VertexAttribute;
+import io.tickgraph.api.VertexView;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/**
+ * The transitions out of one state, in scenario order.
+ *
+ * @param remainderIndex the branch without a probability, or -1
+ */
+record Branches(Disease.Transition[] transitions, int remainderIndex) {
+    /** The range of the {@code branch} field. */
+    private static final int MAX_BRANCH_COUNT = 256;
+
+    /** Returns the branches of each state, after checking that their probabilities sum to 1 in every stratum. */
+    static Branches[] groupByState(Disease disease) {
+        Map<Integer, List<Disease.Transition>> byState =
+                disease.transitions().stream().collect(Collectors.groupingBy(Disease.Transition::from));
+        var branches = new Branches[disease.states().size()];
+        Arrays.setAll(
+                branches,
+                state -> createBranches(
+                        "the transitions from '" + disease.states().get(state) + "'",
+                        byState.getOrDefault(state, List.of())));
+        return branches;
+    }
+
+    private static Branches createBranches(String subject, List<Disease.Transition> transitions) {
+        int remainderIndex = -1;
+        var probabilities = new ArrayList<StratifiedValue>();
+        for (int index = 0; index < transitions.size(); index++) {
+            Disease.Transition transition = transitions.get(index);
+            if (index == MAX_BRANCH_COUNT) {
+                throw transition.source().createError(subject + " exceed the limit of " + MAX_BRANCH_COUNT);
+            }
+            if (transition.probability() != null) {
+                probabilities.add(transition.probability());
+            } else if (remainderIndex >= 0) {
+                throw transition.source().createError("only one of " + subject + " may omit 'probability'");
+            } else {
+                remainderIndex = index;
+            }
+        }
+        if (!probabilities.isEmpty()) {
+            checkStrata(transitions.getLast().source(), subject, probabilities, remainderIndex >= 0);
+        }
+        return new Branches(transitions.toArray(Disease.Transition[]::new), remainderIndex);
+    }
+
+    private static void checkStrata(
+            Parameter source, String subject, List<StratifiedValue> probabilities, boolean hasRemainder) {
+        List<VertexAttribute> attributes = probabilities.stream()
+                .map(StratifiedValue::attribute)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        if (attributes.size() > 1) {
+            throw source.createError("the probabilities of " + subject + " must depend on one attribute, found "
+                    + attributes.stream().map(Attribute::name).toList());
+        }
+        double[] lowerBounds = attributes.isEmpty()
+                ? new double[1]
+                : probabilities.stream()
+                        .flatMapToDouble(StratifiedValue::listLowerBounds)
+                        .distinct()
+                        .toArray();
+        for (double lowerBound : lowerBounds) {
+            double sum = probabilities.stream()
+                    .mapToDouble(probability -> probability.getValueAt(lowerBound))
+                    .sum();
+            String stratum = attributes.isEmpty() ? "" : describeStratum(attributes.getFirst(), lowerBound);
+            Parameters.checkProbabilitySum(source, subject + stratum, sum, hasRemainder);
+        }
+    }
+
+    private static String describeStratum(VertexAttribute attribute, double lowerBound) {
+        if (attribute.type() == ValueType.CATEGORY) {
+            return " for " + attribute.name() + "=" + attribute.labels().get((int) lowerBound);
+        }
+        return Double.isInfinite(lowerBound)
+                ? " for the lowest " + attribute.name()
+                : " for " + attribute.name() + "=" + lowerBound;
+    }
+
+    /** Returns the branch at {@code quantile} in [0, 1). */
+    int selectBranch(VertexView person, double quantile) {
+        double cumulative = 0;
+        int lastPossibleIndex = 0;
+        for (int index = 0; index < transitions.length; index++) {
+            StratifiedValue stratified = transitions[index].probability();
+            double probability = stratified == null ? 0 : stratified.getValue(person);
+            cumulative += probability;
+            if (quantile < cumulative) {
+                return index;
+            }
+            if (probability > 0) {
+                lastPossibleIndex = index;
+            }
+        }
+        return remainderIndex >= 0 ? remainderIndex : lastPossibleIndex;
+    }
+}

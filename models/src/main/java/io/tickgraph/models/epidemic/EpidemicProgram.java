@@ -1,0 +1,74 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.RowTable;
+import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexProgram;
+
+/**
+ * The tick of one person. An update without a signal, a due transition or an active event changes nothing, so the
+ * result does not depend on which other causes wake a person.
+ */
+record EpidemicProgram(
+        int initialState,
+        PersonFields fields,
+        Progression progression,
+        Infection infection,
+        ScheduledEvents events,
+        CaseResponse caseResponse,
+        Outputs outputs)
+        implements VertexProgram {
+    @Override
+    public void initialize(Vertex person) {
+        person.setLong(fields.state(), initialState);
+        person.addToCounter(outputs.occupancy()[initialState], 1);
+        infection.contagion().initializeSignals(person, initialState);
+        long change = events.applyEvents(person, initialState, StateChange.NONE);
+        if (change != StateChange.NONE) {
+            applyChange(person, initialState, change);
+        } else {
+            progression.scheduleExit(person, initialState, initialState);
+            infection.contagion().updateSignals(person, initialState, initialState);
+        }
+    }
+
+    @Override
+    public void update(Vertex person) {
+        int state = (int) person.getLong(fields.state());
+        long change = infection.drawInfection(person, state);
+        if (change == StateChange.NONE) {
+            change = progression.findDueState(person, state);
+        }
+        if (events.occursAfterTickZero()) {
+            change = events.applyEvents(person, state, change);
+        }
+        // Infection has read the isolation of the previous tick, so it may be extended only now.
+        caseResponse.receiveTracing(person);
+        if (change != StateChange.NONE) {
+            applyChange(person, state, change);
+        } else if (caseResponse.hasRules()) {
+            infection.contagion().updateSignals(person, state, state);
+        }
+    }
+
+    @Override
+    public void adaptToFork(Vertex person) {
+        int state = person.getInt(fields.state());
+        progression.adaptToFork(person, state);
+        infection.contagion().adaptToFork(person, state);
+    }
+
+    private void applyChange(Vertex person, int previousState, long change) {
+        int state = StateChange.getState(change);
+        person.setLong(fields.state(), state);
+        progression.scheduleExit(person, previousState, state);
+        outputs.countTransition(person, previousState, state);
+        RowTable transitions = outputs.transitions();
+        if (transitions != null) {
+            person.emitRow(transitions, state, infection.getInfectorId(person, change));
+        }
+        if (caseResponse.hasRules()) {
+            caseResponse.handleEntry(person, state);
+        }
+        infection.contagion().updateSignals(person, previousState, state);
+    }
+}

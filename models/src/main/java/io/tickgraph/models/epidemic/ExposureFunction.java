@@ -1,0 +1,89 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.EdgeAttribute;
+import io.tickgraph.api.EdgeFunction;
+import io.tickgraph.api.EdgeSignal;
+import io.tickgraph.api.GraphSchema;
+import io.tickgraph.api.Parameter;
+import io.tickgraph.api.Trigger;
+import io.tickgraph.models.EdgeWeights;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the {@link Exposure} that crosses one edge.
+ *
+ * @param layerFactors the constant multiplier of each layer, including {@code weight_scale}
+ */
+record ExposureFunction(
+        int[][] contactClasses,
+        Layers layers,
+        double[] layerFactors,
+        @Nullable EdgeAttribute weight,
+        Restrictions.Restriction[] restrictions)
+        implements EdgeFunction {
+    static ExposureFunction parseFunction(
+            Configuration configuration, TransmissionTable table, Restrictions restrictions) {
+        Parameter model = configuration.builder().getParameters();
+        double[] layerFactors = new double[configuration.layers().count()];
+        Arrays.fill(layerFactors, Parameters.parseMultiplier(model.get("weight_scale")));
+        var scaledLayers = new BitSet();
+        for (Parameter entry : model.get("layer_factors").asList()) {
+            double factor = Parameters.parseRequiredMultiplier(entry, "factor");
+            BitSet layers = configuration.layers().parseSet(entry.get("layers"));
+            if (layers.intersects(scaledLayers)) {
+                throw entry.createError("an earlier entry already sets the factor of one of these layers");
+            }
+            scaledLayers.or(layers);
+            layers.stream().forEach(layer -> layerFactors[layer] *= factor);
+        }
+        boolean readsLayer = table.dependsOnLayer() || restrictions.all().length > 0 || !scaledLayers.isEmpty();
+        return new ExposureFunction(
+                table.contactClasses(),
+                readsLayer ? configuration.layers() : Layers.SINGLE,
+                layerFactors,
+                parseWeight(
+                        model.get("weight_attribute"), configuration.builder().getGraph()),
+                restrictions.all());
+    }
+
+    private static @Nullable EdgeAttribute parseWeight(Parameter parameter, GraphSchema graph) {
+        boolean isSwitch = parameter.getKind() == Parameter.Kind.BOOLEAN || !parameter.isPresent();
+        if (isSwitch && !parameter.asBooleanOr(graph.findEdgeAttribute("weight").isPresent())) {
+            return null;
+        }
+        EdgeAttribute attribute =
+                Attributes.findAttribute(parameter, isSwitch ? "weight" : parameter.asString(), graph.edgeAttributes());
+        Attributes.checkNumeric(parameter, attribute);
+        return attribute;
+    }
+
+    /** Returns whether every edge carries an exposure of strength 1 in every tick. */
+    boolean isUniform() {
+        return layers.attribute() == null && weight == null && restrictions.length == 0 && layerFactors[0] == 1;
+    }
+
+    @Override
+    public boolean apply(EdgeSignal signal) {
+        long payload = signal.getPayload(0);
+        int layer = layers.getIndex(signal);
+        int[] classes = contactClasses[Exposure.getIndex(payload)];
+        // The array is empty for a signal from a forked run's parent if the fork made its state non-contagious.
+        if (layer >= classes.length || classes[layer] == TransmissionTable.NO_CLASS) {
+            return false;
+        }
+        double strength = layerFactors[layer] * (weight == null ? 1 : EdgeWeights.getWeight(signal, weight));
+        int pendingMask = 0;
+        for (Restrictions.Restriction restriction : restrictions) {
+            Trigger trigger = restriction.trigger();
+            if ((trigger == null || signal.isActive(trigger)) && restriction.layers()[layer]) {
+                int pendingBit = restriction.membershipBit() & ~Exposure.getMask(payload);
+                pendingMask |= pendingBit;
+                strength *= pendingBit == 0 ? restriction.factor() : 1;
+            }
+        }
+        signal.setWord(0, Exposure.encodeWord(strength, classes[layer], pendingMask));
+        return strength > 0;
+    }
+}

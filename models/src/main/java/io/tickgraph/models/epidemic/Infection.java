@@ -1,0 +1,99 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.Column;
+import io.tickgraph.api.ModelBuilder;
+import io.tickgraph.api.RandomStream;
+import io.tickgraph.api.Vertex;
+
+/** The receiving side of transmission. One draw against the summed hazard decides whether a person is infected. */
+record Infection(
+        Contagion contagion,
+        PersonFields fields,
+        StratifiedValue susceptibility,
+        RandomStream infectionStream,
+        RandomStream infectorStream,
+        RandomStream outcomeStream) {
+    static Infection declareInfection(ModelBuilder builder, Contagion contagion, PersonFields fields) {
+        return new Infection(
+                contagion,
+                fields,
+                StratifiedValue.parseValue(
+                        builder.getParameters().get("susceptibility"), builder.getGraph(), Parameters::parseMultiplier),
+                builder.addRandomStream("infection"),
+                builder.addRandomStream("infector"),
+                builder.addRandomStream("outcome"));
+    }
+
+    /** Returns the {@link StateChange} that the signals of the previous tick cause. */
+    long drawInfection(Vertex person, int state) {
+        TransmissionTable.Outcomes[] outcomes = contagion.table().outcomes()[state];
+        if (outcomes.length == 0) {
+            return StateChange.NONE;
+        }
+        int signalCount = person.getSignalCount(contagion.counted());
+        if (signalCount > 0) {
+            return drawFromCounted(person, outcomes[0], signalCount);
+        }
+        signalCount = person.getSignalCount(contagion.detailed());
+        return signalCount > 0 ? drawFromDetailed(person, outcomes, signalCount) : StateChange.NONE;
+    }
+
+    /** Returns the {@code contact_pid} of the transition list. */
+    long getInfectorId(Vertex person, long change) {
+        int signalIndex = StateChange.getSignalIndex(change);
+        return switch (signalIndex) {
+            case StateChange.NO_SIGNAL -> -1;
+            case StateChange.UNKNOWN_SIGNAL -> Column.NULL;
+            default -> person.getSignalSourceId(contagion.detailed(), signalIndex);
+        };
+    }
+
+    private long drawFromCounted(Vertex person, TransmissionTable.Outcomes outcomes, int signalCount) {
+        double multiplier = computeSusceptibility(person);
+        long unitHazard =
+                multiplier == 1 ? outcomes.unitHazard() : Hazard.quantizeRate(outcomes.totalRate() * multiplier);
+        if (!Hazard.causesEvent(Hazard.multiplySaturating(unitHazard, signalCount), person.drawLong(infectionStream))) {
+            return StateChange.NONE;
+        }
+        return StateChange.encodeInfection(outcomes.selectState(person, outcomeStream), StateChange.UNKNOWN_SIGNAL);
+    }
+
+    private long drawFromDetailed(Vertex person, TransmissionTable.Outcomes[] outcomes, int signalCount) {
+        double multiplier = computeSusceptibility(person);
+        long hazard = 0;
+        // Signals are in canonical order, so this floating-point sum is reproducible.
+        double totalRate = 0;
+        for (int index = 0; index < signalCount; index++) {
+            double rate = computeRate(person, outcomes, index);
+            totalRate += rate;
+            hazard = Hazard.addSaturating(hazard, Hazard.quantizeRate(rate * multiplier));
+        }
+        if (!Hazard.causesEvent(hazard, person.drawLong(infectionStream))) {
+            return StateChange.NONE;
+        }
+        return selectInfector(person, outcomes, totalRate);
+    }
+
+    private long selectInfector(Vertex person, TransmissionTable.Outcomes[] outcomes, double totalRate) {
+        double position = person.drawDouble(infectorStream) * totalRate;
+        int index = -1;
+        for (double cumulative = 0; position >= cumulative && cumulative < totalRate; ) {
+            cumulative += computeRate(person, outcomes, ++index);
+        }
+        int contactClass = Exposure.getIndex(person.getSignalWord(contagion.detailed(), index, 0));
+        return StateChange.encodeInfection(outcomes[contactClass].selectState(person, outcomeStream), index);
+    }
+
+    private double computeRate(Vertex person, TransmissionTable.Outcomes[] outcomes, int signalIndex) {
+        long word = person.getSignalWord(contagion.detailed(), signalIndex, 0);
+        double rate = outcomes[Exposure.getIndex(word)].totalRate() * Exposure.getStrength(word);
+        int mask = contagion.restrictions().computeMembership(person, person.getTick() - 1, Exposure.getMask(word));
+        return mask == 0 ? rate : rate * contagion.restrictions().computeFactor(mask);
+    }
+
+    private double computeSusceptibility(Vertex person) {
+        long protection = person.getLong(fields.protection());
+        double value = susceptibility.getValue(person);
+        return protection == 0 ? value : value * (1 - (double) protection / PersonFields.FULL_PROTECTION);
+    }
+}

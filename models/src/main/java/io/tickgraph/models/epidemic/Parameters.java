@@ -1,0 +1,105 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.Parameter;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Conversions that several parts of the epidemic configuration share. */
+final class Parameters {
+    /** Keeps every product of multipliers finite. */
+    private static final double MAX_MULTIPLIER = 1e12;
+
+    private static final double PROBABILITY_SUM_TOLERANCE = 1e-6;
+    private static final int MAX_LISTED_NAME_COUNT = 20;
+
+    private Parameters() {}
+
+    /** Returns the elements of a non-empty list, or any other node as the only element. */
+    static List<Parameter> getElements(Parameter parameter) {
+        if (parameter.getKind() != Parameter.Kind.LIST) {
+            return List.of(parameter);
+        }
+        List<Parameter> elements = parameter.asList();
+        if (elements.isEmpty()) {
+            throw parameter.createError("expected at least one element");
+        }
+        return elements;
+    }
+
+    /** Returns the index in {@code names} of a string parameter. */
+    static int parseName(Parameter parameter, List<String> names) {
+        return findName(parameter, parameter.asString(), names);
+    }
+
+    /** Returns the index of {@code name}, or reports an error at {@code parameter}. */
+    static int findName(Parameter parameter, String name, List<String> names) {
+        int index = names.indexOf(name);
+        if (index < 0) {
+            throw parameter.createError("expected one of " + formatNames(names) + ", found '" + name + "'");
+        }
+        return index;
+    }
+
+    /** Returns the indexes in {@code names} of one string or a list of strings. */
+    static BitSet parseNames(Parameter parameter, List<String> names) {
+        var indexes = new BitSet();
+        getElements(parameter).forEach(element -> indexes.set(parseName(element, names)));
+        return indexes;
+    }
+
+    /** Like {@link #parseNames}; an absent parameter selects every name. */
+    static BitSet parseNamesOrAll(Parameter parameter, List<String> names) {
+        if (parameter.isPresent()) {
+            return parseNames(parameter, names);
+        }
+        var indexes = new BitSet();
+        indexes.set(0, names.size());
+        return indexes;
+    }
+
+    static String formatNames(List<String> names) {
+        return names.size() <= MAX_LISTED_NAME_COUNT
+                ? names.toString()
+                : names.subList(0, MAX_LISTED_NAME_COUNT) + " and " + (names.size() - MAX_LISTED_NAME_COUNT) + " more";
+    }
+
+    /** Returns a non-negative number that defaults to 1. */
+    static double parseMultiplier(Parameter parameter) {
+        return parameter.asDoubleIn(0, MAX_MULTIPLIER, 1);
+    }
+
+    static double parseRequiredMultiplier(Parameter table, String key) {
+        return parseMultiplier(table.get(requireExclusiveKey(table, key)));
+    }
+
+    /** Returns the last inclusive tick of a range that begins at {@code firstTick}; unlimited by default. */
+    static int parseLastTick(Parameter table, int firstTick) {
+        return table.get("end").asIntIn(firstTick, Integer.MAX_VALUE, Integer.MAX_VALUE);
+    }
+
+    /** Returns the one of the mutually exclusive {@code keys} that {@code table} sets, if any. */
+    static Optional<String> findExclusiveKey(Parameter table, String... keys) {
+        List<String> presentKeys =
+                Stream.of(keys).filter(key -> table.get(key).isPresent()).toList();
+        if (presentKeys.size() > 1) {
+            throw table.createError("the keys " + presentKeys + " are mutually exclusive");
+        }
+        return presentKeys.stream().findFirst();
+    }
+
+    static String requireExclusiveKey(Parameter table, String... keys) {
+        return findExclusiveKey(table, keys)
+                .orElseThrow(() ->
+                        table.createError("expected one of the keys " + List.of(keys) + ", found " + table.getKeys()));
+    }
+
+    /** Requires {@code sum} to be 1, or at most 1 if another outcome takes the remainder. */
+    static void checkProbabilitySum(Parameter parameter, String subject, double sum, boolean hasRemainder) {
+        if (sum > 1 + PROBABILITY_SUM_TOLERANCE || (!hasRemainder && sum < 1 - PROBABILITY_SUM_TOLERANCE)) {
+            throw parameter.createError("the probabilities of " + subject + " sum to " + sum + ", expected "
+                    + (hasRemainder ? "at most 1" : "1"));
+        }
+    }
+}

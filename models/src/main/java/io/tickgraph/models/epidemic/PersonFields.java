@@ -1,0 +1,44 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.Field;
+import io.tickgraph.api.FieldType;
+import io.tickgraph.api.ModelBuilder;
+import io.tickgraph.api.Timer;
+import io.tickgraph.api.Vertex;
+import java.util.List;
+
+/**
+ * The state of a person. Every scenario declares the same fields, so that digests do not depend on which features it
+ * uses and a fork can add any of them.
+ *
+ * @param exitTick the tick of the scheduled transition, or 0
+ * @param branch the index of the scheduled transition in {@link Branches}
+ * @param isolatedUntil the first tick after the person's latest isolation, or 0
+ * @param protection the vaccine efficacy in units of 1 / {@link #FULL_PROTECTION}
+ */
+record PersonFields(Field state, Timer exitTick, Field branch, Field isolatedUntil, Field protection) {
+    static final int FULL_PROTECTION = 10_000;
+
+    static PersonFields declareFields(ModelBuilder builder, List<String> states) {
+        return new PersonFields(
+                builder.addEnumField("state", states),
+                builder.addTimer("exit_tick"),
+                builder.addField("branch", FieldType.UINT8),
+                builder.addField("isolated_until", FieldType.INT32),
+                builder.addField("protection", FieldType.UINT16));
+    }
+
+    /** Returns {@code tick + tickCount}, saturated at the largest tick. */
+    static int addTicks(int tick, int tickCount) {
+        return (int) Math.min(Integer.MAX_VALUE, (long) tick + tickCount);
+    }
+
+    boolean isIsolated(Vertex person, int tick) {
+        return tick < person.getLong(isolatedUntil);
+    }
+
+    /** Isolates {@code person} for {@code tickCount} ticks from this one, without shortening a current isolation. */
+    void extendIsolation(Vertex person, int tickCount) {
+        person.setLong(isolatedUntil, Math.max(person.getLong(isolatedUntil), addTicks(person.getTick(), tickCount)));
+    }
+}

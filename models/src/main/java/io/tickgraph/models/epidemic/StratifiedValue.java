@@ -1,0 +1,106 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.GraphSchema;
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.Parameter;
+import io.tickgraph.api.ValueType;
+import io.tickgraph.api.VertexAttribute;
+import io.tickgraph.api.VertexView;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A number that is constant or depends on one attribute of a person.
+ *
+ * @param attribute null for a constant
+ * @param breaks for a numeric attribute, the ascending inclusive lower bounds of all strata but the first
+ * @param values one per stratum or label
+ */
+record StratifiedValue(@Nullable VertexAttribute attribute, double[] breaks, double[] values) {
+    static StratifiedValue createConstant(double value) {
+        return new StratifiedValue(null, new double[0], new double[] {value});
+    }
+
+    static StratifiedValue parseValue(
+            Parameter parameter, GraphSchema graph, ToDoubleFunction<Parameter> numberParser) {
+        if (parameter.getKind() != Parameter.Kind.TABLE) {
+            return createConstant(numberParser.applyAsDouble(parameter));
+        }
+        VertexAttribute attribute = Attributes.parseVertexAttribute(parameter.get("by"), graph);
+        if (attribute.type() == ValueType.CATEGORY) {
+            return new StratifiedValue(
+                    attribute, new double[0], parseLabelValues(parameter, attribute.labels(), numberParser));
+        }
+        double[] breaks = Parameters.getElements(parameter.get("breaks")).stream()
+                .mapToDouble(Parameter::asDouble)
+                .toArray();
+        if (IntStream.range(1, breaks.length).anyMatch(index -> breaks[index] <= breaks[index - 1])) {
+            throw parameter
+                    .get("breaks")
+                    .createError("expected strictly ascending numbers, found " + Arrays.toString(breaks));
+        }
+        double[] values = parameter.get("values").asList().stream()
+                .mapToDouble(numberParser)
+                .toArray();
+        if (values.length != breaks.length + 1) {
+            throw parameter
+                    .get("values")
+                    .createError("expected " + (breaks.length + 1) + " values for " + breaks.length + " breaks, found "
+                            + values.length);
+        }
+        return new StratifiedValue(attribute, breaks, values);
+    }
+
+    private static double[] parseLabelValues(
+            Parameter parameter, List<String> labels, ToDoubleFunction<Parameter> numberParser) {
+        Parameter table = parameter.get("values");
+        Parameter defaultValue = parameter.get("default");
+        table.getKeys().forEach(label -> Parameters.findName(table.get(label), label, labels));
+        return labels.stream()
+                .mapToDouble(label -> {
+                    Parameter value = table.get(label).isPresent() ? table.get(label) : defaultValue;
+                    if (!value.isPresent()) {
+                        throw table.createError("no value for the label '" + label + "'; add it or set 'default'");
+                    }
+                    return numberParser.applyAsDouble(value);
+                })
+                .toArray();
+    }
+
+    double getValue(VertexView person) {
+        if (attribute == null) {
+            return values[0];
+        }
+        double attributeValue = Attributes.getNumber(person, attribute);
+        if (Double.isNaN(attributeValue)) {
+            throw new InvalidInputException(
+                    "Person " + person.getId() + " has no value for attribute '" + attribute.name() + "'");
+        }
+        return getValueAt(attributeValue);
+    }
+
+    double getValueAt(double attributeValue) {
+        if (attribute != null && attribute.type() == ValueType.CATEGORY) {
+            return values[(int) attributeValue];
+        }
+        int stratum = 0;
+        for (double lowerBound : breaks) {
+            stratum += attributeValue >= lowerBound ? 1 : 0;
+        }
+        return values[stratum];
+    }
+
+    /** Returns the smallest attribute value of each stratum; nothing for a constant. */
+    DoubleStream listLowerBounds() {
+        if (attribute == null) {
+            return DoubleStream.empty();
+        }
+        return attribute.type() == ValueType.CATEGORY
+                ? IntStream.range(0, values.length).asDoubleStream()
+                : DoubleStream.concat(DoubleStream.of(Double.NEGATIVE_INFINITY), Arrays.stream(breaks));
+    }
+}
