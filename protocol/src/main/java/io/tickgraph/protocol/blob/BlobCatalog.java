@@ -1,0 +1,145 @@
+package io.tickgraph.protocol.blob;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.LiveNodes;
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.storage.BlobRef;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** The blob state machine of a coordinator. All of its state is rebuilt from the inventories of the processes. */
+public final class BlobCatalog implements BlobLocations {
+    private static final long RECONCILE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+    /** Until then inventories may be missing, which would cause needless repairs. */
+    private static final long STARTUP_NANOS = SECONDS.toNanos(3);
+    private static final long IDLE_SCAN_INTERVAL_NANOS = SECONDS.toNanos(3);
+
+    private final Environment environment;
+    private final BlobIndex index;
+    private final Replicator replicator;
+    private final BlobRepairer repairer;
+    private final BlobCollector collector;
+    private List<List<BlobRef>> currentInputGroups = List.of();
+    private List<List<BlobRef>> currentDerivedGroups = List.of();
+    private Set<BlobRef> inputs = Set.of();
+    private long highestStateSequence = Long.MIN_VALUE;
+    private long startNanos;
+    private long lastMaintainNanos;
+    private long lastReadNanos;
+    private long scanAtNanos;
+    private long scannedIndexVersion;
+
+    public BlobCatalog(Environment environment, NodeIdentity identity, LiveNodes liveNodes) {
+        this.environment = environment;
+        index = new BlobIndex(environment, liveNodes);
+        replicator = new Replicator(environment, index, identity.incarnation());
+        repairer = new BlobRepairer(environment, index, replicator);
+        collector = new BlobCollector(environment, index, replicator);
+    }
+
+    public void start() {
+        startNanos = environment.getNanos();
+        lastMaintainNanos = startNanos;
+        lastReadNanos = startNanos;
+        scanAtNanos = startNanos;
+        environment.schedule(0, this::reconcileHolders);
+    }
+
+    /** Handles {@code message}, or ignores it if it is addressed to a {@link BlobNode}. */
+    public void handleMessage(String senderAddress, BlobMessage message) {
+        switch (message) {
+            case BlobMessage.Inventory inventory -> {
+                index.handleInventory(senderAddress, inventory);
+                replicator.scheduleAdvance();
+            }
+            case BlobMessage.RetainStatus status -> replicator.handleStatus(status);
+            case BlobMessage.Locate locate -> sendSources(senderAddress, locate.blobs());
+            default -> {}
+        }
+    }
+
+    @Override
+    public List<String> getHolderNames(BlobRef blob) {
+        index.refreshLiveness();
+        return index.getCopies(blob).stream().filter(held -> held.holder().live).map(held -> held.holder().identity.name()).sorted().toList();
+    }
+
+    @Override
+    public void replicate(List<BlobRef> blobs, Consumer<Boolean> callback) {
+        replicator.startJob(blobs, _ -> true, callback);
+    }
+
+    /**
+     * Starts copying one blob to the workers that a later {@link #replicate} of its whole list would select.
+     *
+     * @param listKey any text that is equal for all blobs of the list, on whichever coordinator they arrive
+     */
+    public void startReplication(BlobRef blob, String listKey, int blobIndex, int blobCount) {
+        Objects.checkIndex(blobIndex, blobCount);
+        replicator.startJob(new BlobPlacement.Group(listKey, blobCount, List.of()), new TreeMap<>(Map.of(blobIndex, blob)), _ -> {});
+    }
+
+    /**
+     * Repairs the referenced blobs, trims their surplus copies and deletes the others. The leader calls this about once
+     * a second, with a state from a linearizable read that started after its previous call.
+     *
+     * @param stateSequence the number of commands applied to that state
+     * @param inputGroups the referenced lists of blobs that cannot be recomputed
+     * @param derivedGroups the other referenced lists
+     */
+    public void maintain(long stateSequence, List<List<BlobRef>> inputGroups, List<List<BlobRef>> derivedGroups) {
+        if (stateSequence < highestStateSequence) {
+            return;
+        }
+        highestStateSequence = stateSequence;
+        long nowNanos = environment.getNanos();
+        if (!inputGroups.equals(currentInputGroups) || !derivedGroups.equals(currentDerivedGroups)) {
+            updateReferences(inputGroups, derivedGroups);
+            scanAtNanos = nowNanos;
+        }
+        lastReadNanos = lastMaintainNanos;
+        lastMaintainNanos = nowNanos;
+        index.refreshLiveness();
+        if (nowNanos - startNanos >= STARTUP_NANOS && (nowNanos - scanAtNanos >= 0 || scannedIndexVersion != index.getVersion())) {
+            scannedIndexVersion = index.getVersion();
+            repairer.repairGroups(currentInputGroups);
+            repairer.repairGroups(currentDerivedGroups);
+            scanAtNanos = repairer.requestBackups(inputs) ? nowNanos : nowNanos + IDLE_SCAN_INTERVAL_NANOS;
+            collector.deleteUnreferenced(stateSequence, lastReadNanos);
+            collector.trimSurplus(inputs);
+        }
+    }
+
+    private void updateReferences(List<List<BlobRef>> inputGroups, List<List<BlobRef>> derivedGroups) {
+        currentInputGroups = inputGroups.stream().map(List::copyOf).toList();
+        currentDerivedGroups = derivedGroups.stream().map(List::copyOf).toList();
+        inputs = new LinkedHashSet<>();
+        inputGroups.forEach(inputs::addAll);
+        Set<BlobRef> referenced = new HashSet<>(inputs);
+        derivedGroups.forEach(referenced::addAll);
+        collector.setReferenced(referenced, lastReadNanos);
+    }
+
+    private void sendSources(String readerAddress, List<BlobRef> blobs) {
+        index.refreshLiveness();
+        for (BlobRef blob : blobs) {
+            List<String> addresses = index.findSources(blob, readerAddress, true);
+            if (!addresses.isEmpty()) {
+                environment.send(readerAddress, new BlobMessage.Sources(blob, addresses));
+            }
+        }
+    }
+
+    private void reconcileHolders() {
+        index.reconcileHolders();
+        environment.schedule(RECONCILE_INTERVAL_NANOS, this::reconcileHolders);
+    }
+}

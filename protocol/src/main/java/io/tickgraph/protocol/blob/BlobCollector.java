@@ -1,0 +1,150 @@
+package io.tickgraph.protocol.blob;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.storage.BlobRef;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Deletes unreferenced blobs and trims surplus copies.
+ *
+ * <p>A delete names the version of a copy, and every store or confirmation changes that version. A delete that was
+ * decided before a confirmation therefore has no effect after it, whoever sent it and however late it arrives.
+ */
+final class BlobCollector {
+    /** The time that a client has between the confirmation of a blob and the command that references it. */
+    private static final long UNREFERENCED_RETENTION_NANOS = HOURS.toNanos(1);
+    /** The same, if another reference to the blob existed after the confirmation and has since been removed. */
+    private static final long RELEASED_RETENTION_NANOS = SECONDS.toNanos(45);
+    private static final long SURPLUS_RETENTION_NANOS = MINUTES.toNanos(30);
+    private static final long TRIM_INTERVAL_NANOS = SECONDS.toNanos(5);
+    private static final int MAX_TRIMMED_BLOBS = 512;
+
+    private final Environment environment;
+    private final BlobIndex index;
+    private final Replicator replicator;
+    /** For each blob that is no longer referenced, a time that precedes a state that referenced it. */
+    private final Map<BlobRef, Long> lastReferencedNanos = new HashMap<>();
+    private Set<BlobRef> referenced = Set.of();
+    private long stateSequence;
+    private long trimAtNanos;
+    private boolean trimming;
+
+    BlobCollector(Environment environment, BlobIndex index, Replicator replicator) {
+        this.environment = environment;
+        this.index = index;
+        this.replicator = replicator;
+        trimAtNanos = environment.getNanos();
+    }
+
+    /** Replaces the referenced blobs. The previous set is from a state read after {@code previousReadNanos}. */
+    void setReferenced(Set<BlobRef> blobs, long previousReadNanos) {
+        for (BlobRef blob : referenced) {
+            if (!blobs.contains(blob)) {
+                lastReferencedNanos.put(blob, previousReadNanos);
+            }
+        }
+        lastReferencedNanos.keySet().removeIf(blob -> blobs.contains(blob) || index.getCopies(blob).isEmpty());
+        referenced = blobs;
+    }
+
+    /**
+     * Deletes the expired copies of unreferenced blobs. Ages are taken at {@code readNanos}, which precedes the read of
+     * the state, so a pause of this process after that read makes no copy look older.
+     */
+    void deleteUnreferenced(long currentStateSequence, long readNanos) {
+        stateSequence = currentStateSequence;
+        sendDeletes(index.getBlobs().stream()
+                .filter(blob -> !referenced.contains(blob))
+                .flatMap(blob -> index.getCopies(blob).stream())
+                .filter(held -> !held.copy().required() && isExpired(held, readNanos))
+                .toList());
+    }
+
+    /**
+     * Records the versions of the dispensable copies, has three machines confirm theirs, then deletes the recorded
+     * versions. Of two coordinators that trim at once, the later one to record cannot lose the copies that it confirms.
+     */
+    void trimSurplus(Set<BlobRef> inputs) {
+        if (trimming || environment.getNanos() - trimAtNanos < 0) {
+            return;
+        }
+        trimAtNanos = environment.getNanos() + TRIM_INTERVAL_NANOS;
+        List<HeldCopy> dispensable = index.getBlobs().stream()
+                .map(blob -> findDispensableCopies(blob, inputs.contains(blob)))
+                .filter(copies -> !copies.isEmpty())
+                .limit(MAX_TRIMMED_BLOBS)
+                .flatMap(List::stream)
+                .toList();
+        if (dispensable.isEmpty()) {
+            return;
+        }
+        trimming = true;
+        replicator.startJob(dispensable.stream().map(held -> held.copy().blob()).distinct().toList(), _ -> true, confirmed -> {
+            trimming = false;
+            if (confirmed && index.getTargetMachineCount() == BlobIndex.REPLICA_COUNT) {
+                sendDeletes(dispensable);
+            }
+        });
+    }
+
+    private boolean isExpired(HeldCopy held, long readNanos) {
+        long ageNanos = readNanos - held.versionNanos();
+        Long referencedNanos = lastReferencedNanos.get(held.copy().blob());
+        if (referencedNanos != null && !held.copy().confirmed()) {
+            return true;
+        }
+        boolean released = referencedNanos != null && referencedNanos - held.versionNanos() > 0;
+        return ageNanos > (released ? RELEASED_RETENTION_NANOS : UNREFERENCED_RETENTION_NANOS);
+    }
+
+    /** Returns the copies that may be deleted if three others are confirmed; empty if none would be. */
+    private List<HeldCopy> findDispensableCopies(BlobRef blob, boolean input) {
+        if (index.getCopies(blob).size() <= BlobIndex.REPLICA_COUNT || lastReferencedNanos.containsKey(blob)
+                || index.countMachines(blob, Holder::isLiveWorker) < BlobIndex.REPLICA_COUNT) {
+            return List.of();
+        }
+        List<HeldCopy> workerCopies = index.getCopies(blob).stream().filter(held -> held.holder().isLiveWorker()).toList();
+        List<String> requiringMachines = workerCopies.stream().filter(held -> held.copy().required()).map(held -> held.holder().getMachine()).toList();
+        int retainedCount = requiringMachines.size() + Math.max(0, BlobIndex.REPLICA_COUNT - Set.copyOf(requiringMachines).size());
+        Stream<HeldCopy> coordinatorCopies = index.getCopies(blob).stream()
+                .filter(held -> held.holder().live && !held.holder().worker)
+                .filter(held -> !input || !isBackup(held));
+        return Stream.concat(workerCopies.size() > retainedCount ? workerCopies.stream() : Stream.empty(), coordinatorCopies)
+                .filter(this::isIdle).toList();
+    }
+
+    private boolean isBackup(HeldCopy held) {
+        BlobRef blob = held.copy().blob();
+        return index.getCopies(blob).stream().map(HeldCopy::holder)
+                .filter(holder -> holder.live && !holder.worker && !holder.isUnderDiskPressure())
+                .min(Comparator.comparingLong(holder -> holder.computeRank(blob)))
+                .equals(Optional.of(held.holder()));
+    }
+
+    private boolean isIdle(HeldCopy held) {
+        return !held.copy().required() && (held.holder().isUnderDiskPressure()
+                || (referenced.contains(held.copy().blob()) && environment.getNanos() - held.changeNanos() > SURPLUS_RETENTION_NANOS));
+    }
+
+    private void sendDeletes(List<HeldCopy> copies) {
+        Map<NodeIdentity, List<BlobMessage.Copy>> copiesByHolder = new LinkedHashMap<>();
+        for (HeldCopy held : copies) {
+            if (held.holder().live) {
+                copiesByHolder.computeIfAbsent(held.holder().identity, _ -> new ArrayList<>()).add(held.copy());
+            }
+        }
+        copiesByHolder.forEach((holder, heldCopies) -> environment.send(holder.address(), new BlobMessage.Delete(holder.incarnation(), stateSequence, heldCopies)));
+    }
+}

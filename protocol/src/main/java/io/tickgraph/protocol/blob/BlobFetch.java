@@ -1,0 +1,160 @@
+package io.tickgraph.protocol.blob;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.storage.BlobRef;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pulls one blob through a window of chunk requests. It is active while it has a source. A timeout or refusal makes it
+ * inactive, and the next activation resumes at the first missing chunk.
+ */
+final class BlobFetch {
+    static final int WINDOW_CHUNKS = 8;
+    private static final long CHUNK_BYTES = BlobMessage.Chunk.SIZE_BYTES;
+    private static final long MIN_RESTART_DELAY_NANOS = MILLISECONDS.toNanos(100);
+    private static final long MAX_RESTART_DELAY_NANOS = SECONDS.toNanos(4);
+
+    private final Environment environment;
+    private final ChunkAssembler.Target target;
+    private final BlobRef blob;
+    private final SourceSelector sources;
+    private final Set<String> contributingAddresses = new LinkedHashSet<>();
+    private ChunkAssembler assembler;
+    private @Nullable String sourceAddress;
+    private int windowChunks;
+    private long requestedBytes;
+    private long waitingSinceNanos;
+    private long restartAtNanos;
+    private long restartDelayNanos;
+    private boolean diskFailed;
+
+    BlobFetch(Environment environment, ChunkAssembler.Target target, BlobRef blob, SourceSelector sources) {
+        this.environment = environment;
+        this.target = target;
+        this.blob = blob;
+        this.sources = sources;
+        restartAtNanos = environment.getNanos();
+        assembler = new ChunkAssembler(environment, target, blob, this::handleAssemblerEvent);
+    }
+
+    BlobRef getBlob() {
+        return blob;
+    }
+
+    SourceSelector getSources() {
+        return sources;
+    }
+
+    boolean isActive() {
+        return sourceAddress != null;
+    }
+
+    boolean hasDiskFailed() {
+        return diskFailed;
+    }
+
+    /** Selects a source, if one is available, and requests one chunk. The window opens when the source answers. */
+    void activate() {
+        long nowNanos = environment.getNanos();
+        if (nowNanos - restartAtNanos < 0) {
+            return;
+        }
+        if (blob.sizeBytes() == 0) {
+            assembler.startNextTask();
+            return;
+        }
+        sourceAddress = sources.selectSource(nowNanos).orElse(null);
+        windowChunks = 1;
+        requestedBytes = assembler.getContiguousBytes();
+        requestChunks();
+    }
+
+    void cancel() {
+        sourceAddress = null;
+        assembler.cancel();
+    }
+
+    /** Accepts a missing chunk from any source, and returns whether this fetch has never received it before. */
+    boolean handleChunk(String address, BlobMessage.Chunk chunk) {
+        long offset = chunk.offset();
+        sources.recordResponse(address, environment.getNanos() - chunk.requestNanos());
+        if (assembler.containsChunk(offset) || offset >= getWindowEndOffset(WINDOW_CHUNKS) || offset % CHUNK_BYTES != 0
+                || chunk.content().length != BlobMessage.Chunk.getSizeBytes(blob, offset)) {
+            return false;
+        }
+        waitingSinceNanos = environment.getNanos();
+        contributingAddresses.add(address);
+        if (address.equals(sourceAddress)) {
+            windowChunks = WINDOW_CHUNKS;
+        }
+        assembler.addChunk(offset, chunk.content());
+        requestChunks();
+        return restartDelayNanos == 0;
+    }
+
+    void handleRefusal(String address, boolean busy) {
+        if (address.equals(sourceAddress)) {
+            sources.recordRefusal(address, busy, environment.getNanos());
+            sourceAddress = null;
+        }
+    }
+
+    void checkTimeout() {
+        long nowNanos = environment.getNanos();
+        if (sourceAddress != null && isAwaitingChunk() && nowNanos - waitingSinceNanos > sources.getTimeoutNanos(sourceAddress)) {
+            sources.recordTimeout(sourceAddress, nowNanos);
+            sourceAddress = null;
+        }
+    }
+
+    private boolean isAwaitingChunk() {
+        return assembler.getContiguousBytes() < Math.min(requestedBytes, blob.sizeBytes());
+    }
+
+    /** The window starts at the written offset, so a slow disk limits the requests and the memory. */
+    private long getWindowEndOffset(int chunkCount) {
+        return Math.min(blob.sizeBytes(), assembler.getWrittenBytes() + chunkCount * CHUNK_BYTES);
+    }
+
+    private void requestChunks() {
+        if (sourceAddress == null) {
+            return;
+        }
+        long nowNanos = environment.getNanos();
+        if (!isAwaitingChunk()) {
+            waitingSinceNanos = nowNanos;
+        }
+        for (; requestedBytes < getWindowEndOffset(windowChunks); requestedBytes += CHUNK_BYTES) {
+            if (!assembler.containsChunk(requestedBytes)) {
+                environment.send(sourceAddress, new BlobMessage.ChunkRequest(blob, requestedBytes, nowNanos));
+            }
+        }
+    }
+
+    private void handleAssemblerEvent(ChunkAssembler.Event event) {
+        switch (event) {
+            case CHUNKS_WRITTEN -> requestChunks();
+            case HASH_MISMATCH -> {
+                contributingAddresses.forEach(address -> environment.send(address, new BlobMessage.HashMismatch(blob)));
+                sources.rotateSources();
+                scheduleRestart();
+            }
+            case DISK_FAILED -> {
+                diskFailed = true;
+                scheduleRestart();
+            }
+        }
+    }
+
+    private void scheduleRestart() {
+        sourceAddress = null;
+        contributingAddresses.clear();
+        restartDelayNanos = Math.clamp(2 * restartDelayNanos, MIN_RESTART_DELAY_NANOS, MAX_RESTART_DELAY_NANOS);
+        restartAtNanos = environment.getNanos() + restartDelayNanos;
+        assembler = new ChunkAssembler(environment, target, blob, this::handleAssemblerEvent);
+    }
+}

@@ -1,0 +1,185 @@
+package io.tickgraph.protocol.blob;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.LiveNodes;
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.storage.BlobRef;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The inventories that a catalog has received, joined with the liveness of their holders. */
+final class BlobIndex {
+    static final int REPLICA_COUNT = 3;
+    private static final long HOLDER_EXPIRY_NANOS = MINUTES.toNanos(5);
+    private static final int MAX_WORKER_SOURCES = 6;
+
+    private final Environment environment;
+    private final LiveNodes liveNodes;
+    private final Map<NodeIdentity, Holder> holders = new LinkedHashMap<>();
+    private final Map<BlobRef, List<HeldCopy>> copiesByBlob = new LinkedHashMap<>();
+    private List<NodeIdentity> workerIdentities = List.of();
+    private List<NodeIdentity> coordinatorIdentities = List.of();
+    private List<Holder> workers = List.of();
+    private List<Holder> coordinators = List.of();
+    private long machineCount;
+    private long machineCountSinceNanos;
+    private long livenessVersion;
+    private long inventoryVersion;
+
+    BlobIndex(Environment environment, LiveNodes liveNodes) {
+        this.environment = environment;
+        this.liveNodes = liveNodes;
+    }
+
+    List<Holder> getWorkers() {
+        return workers;
+    }
+
+    List<Holder> getCoordinators() {
+        return coordinators;
+    }
+
+    Set<BlobRef> getBlobs() {
+        return copiesByBlob.keySet();
+    }
+
+    /** Returns the known copies of {@code blob}, including those of holders that are not live. */
+    List<HeldCopy> getCopies(BlobRef blob) {
+        return copiesByBlob.getOrDefault(blob, List.of());
+    }
+
+    /** Counts the machines with a holder of {@code blob} that passes {@code filter}, up to {@link #REPLICA_COUNT}. */
+    int countMachines(BlobRef blob, Predicate<Holder> filter) {
+        return (int) getCopies(blob).stream().map(HeldCopy::holder).filter(filter).map(Holder::getMachine).distinct().limit(REPLICA_COUNT).count();
+    }
+
+    /** Returns the number of worker machines that should hold each blob. */
+    int getTargetMachineCount() {
+        return Math.clamp(machineCount, 1, REPLICA_COUNT);
+    }
+
+    long getMachineCountSinceNanos() {
+        return machineCountSinceNanos;
+    }
+
+    long getLivenessVersion() {
+        return livenessVersion;
+    }
+
+    /** Returns a value that grows with every change of an inventory or of the live processes. */
+    long getVersion() {
+        return livenessVersion + inventoryVersion;
+    }
+
+    /** Returns live holders, workers first, in an order that differs between readers to spread their load. */
+    List<String> findSources(BlobRef blob, String readerAddress, boolean includeCoordinators) {
+        String key = blob.sha256() + readerAddress;
+        List<Holder> sources = getCopies(blob).stream().map(HeldCopy::holder)
+                .filter(holder -> holder.live && !holder.identity.address().equals(readerAddress))
+                .sorted(Comparator.comparingLong(holder -> BlobPlacement.computeRank(key, holder.identity.name())))
+                .toList();
+        return Stream.concat(
+                        sources.stream().filter(holder -> holder.worker).limit(MAX_WORKER_SOURCES),
+                        sources.stream().filter(holder -> includeCoordinators && !holder.worker))
+                .map(holder -> holder.identity.address()).toList();
+    }
+
+    void refreshLiveness() {
+        List<NodeIdentity> currentWorkers = liveNodes.getWorkers();
+        List<NodeIdentity> currentCoordinators = liveNodes.getCoordinators();
+        if (currentWorkers.equals(workerIdentities) && currentCoordinators.equals(coordinatorIdentities)) {
+            return;
+        }
+        long nowNanos = environment.getNanos();
+        for (Holder holder : holders.values()) {
+            if (holder.live) {
+                holder.live = false;
+                holder.lastLiveNanos = nowNanos;
+            }
+        }
+        workerIdentities = List.copyOf(currentWorkers);
+        coordinatorIdentities = List.copyOf(currentCoordinators);
+        workers = markLive(workerIdentities, true);
+        coordinators = markLive(coordinatorIdentities, false);
+        long currentMachineCount = workers.stream().map(Holder::getMachine).distinct().count();
+        if (currentMachineCount != machineCount) {
+            machineCount = currentMachineCount;
+            machineCountSinceNanos = nowNanos;
+        }
+        livenessVersion++;
+    }
+
+    /** Requests the missing inventories, and drops those of processes that have long been absent. */
+    void reconcileHolders() {
+        refreshLiveness();
+        for (Holder holder : List.copyOf(holders.values())) {
+            if (holder.live && holder.sequence == 0) {
+                environment.send(holder.identity.address(), new BlobMessage.InventoryRequest());
+            } else if (!holder.live && environment.getNanos() - holder.lastLiveNanos > HOLDER_EXPIRY_NANOS) {
+                List.copyOf(holder.copies.keySet()).forEach(blob -> removeCopy(holder, blob));
+                holders.remove(holder.identity);
+            }
+        }
+    }
+
+    void handleInventory(String senderAddress, BlobMessage.Inventory inventory) {
+        Holder holder = getOrAddHolder(inventory.holder());
+        if (inventory.baseSequence() > holder.sequence) {
+            environment.send(senderAddress, new BlobMessage.InventoryRequest());
+            return;
+        }
+        if (inventory.sequence() > holder.sequence) {
+            Set<BlobRef> removed = new LinkedHashSet<>(inventory.baseSequence() == 0 ? holder.copies.keySet() : inventory.removed());
+            for (BlobMessage.Copy copy : inventory.copies()) {
+                removed.remove(copy.blob());
+                putCopy(holder, copy);
+            }
+            removed.forEach(blob -> removeCopy(holder, blob));
+            holder.sequence = inventory.sequence();
+            holder.freeBytes = inventory.freeBytes();
+            inventoryVersion++;
+        }
+        environment.send(senderAddress, new BlobMessage.InventoryAck(holder.identity.incarnation(), holder.sequence));
+    }
+
+    private List<Holder> markLive(List<NodeIdentity> identities, boolean worker) {
+        List<Holder> result = identities.stream().map(this::getOrAddHolder).toList();
+        for (Holder holder : result) {
+            holder.live = true;
+            holder.worker = worker;
+        }
+        return result;
+    }
+
+    private Holder getOrAddHolder(NodeIdentity identity) {
+        return holders.computeIfAbsent(identity, _ -> new Holder(identity, environment.getNanos()));
+    }
+
+    private void putCopy(Holder holder, BlobMessage.Copy copy) {
+        HeldCopy previous = holder.copies.get(copy.blob());
+        long nowNanos = environment.getNanos();
+        long versionNanos = previous != null && previous.copy().version() == copy.version() ? previous.versionNanos() : nowNanos;
+        removeCopy(holder, copy.blob());
+        var held = new HeldCopy(holder, copy, versionNanos, nowNanos);
+        holder.copies.put(copy.blob(), held);
+        holder.heldBytes += copy.blob().sizeBytes();
+        copiesByBlob.computeIfAbsent(copy.blob(), _ -> new ArrayList<>(REPLICA_COUNT + 1)).add(held);
+    }
+
+    private void removeCopy(Holder holder, BlobRef blob) {
+        HeldCopy held = holder.copies.remove(blob);
+        if (held != null) {
+            holder.heldBytes -= blob.sizeBytes();
+            getCopies(blob).remove(held);
+            copiesByBlob.remove(blob, List.<HeldCopy>of());
+        }
+    }
+}

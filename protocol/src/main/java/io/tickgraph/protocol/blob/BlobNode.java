@@ -1,0 +1,242 @@
+package io.tickgraph.protocol.blob;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import io.tickgraph.protocol.Environment.Lane;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.storage.BlobFiles;
+import io.tickgraph.storage.BlobRef;
+import io.tickgraph.storage.BlobWriter;
+import io.tickgraph.storage.Disk;
+import io.tickgraph.storage.MappedFile;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** The blob state machine of every process: stores, fetches and serves copies, and reports them to the catalogs. */
+public final class BlobNode implements LocalBlobs {
+    private static final long RETAIN_LEASE_NANOS = SECONDS.toNanos(5);
+    private static final int WRITE_BUFFER_BYTES = 64 << 10;
+
+    private final Environment environment;
+    private final NodeIdentity identity;
+    private final Disk disk;
+    private final List<String> coordinatorAddresses;
+    private final BlobFiles files;
+    private final BlobStore store;
+    private final InventoryReporter reporter;
+    private final ChunkServer chunkServer;
+    private final FetchScheduler fetcher;
+    private final Map<String, Requirement> requirements = new LinkedHashMap<>();
+    private final Map<BlobRef, Integer> ownerCounts = new HashMap<>();
+    /** For each blob, the replication jobs that await its confirmation, with the time of their latest request. */
+    private final Map<BlobRef, Map<Requester, Long>> pendingRetains = new HashMap<>();
+    private long highestStateSequence = Long.MIN_VALUE;
+    private boolean ready;
+
+    private record Requirement(Set<BlobRef> blobs, Runnable onStored) {}
+
+    private record Requester(String address, long jobId) {}
+
+    /** A durable temporary file, which {@link #publish} turns into a copy of {@code blob}. */
+    public record StagedBlob(BlobWriter writer, BlobRef blob) {}
+
+    public BlobNode(Environment environment, Disk disk, NodeIdentity identity, List<String> coordinatorAddresses) {
+        this.environment = environment;
+        this.identity = identity;
+        this.disk = disk;
+        this.coordinatorAddresses = List.copyOf(coordinatorAddresses);
+        files = new BlobFiles(disk, identity.incarnation());
+        store = new BlobStore(environment, disk, files, new StoreListener());
+        reporter = new InventoryReporter(environment, disk, identity, store);
+        chunkServer = new ChunkServer(environment, files, store);
+        fetcher = new FetchScheduler(environment, new ChunkAssembler.Target(disk, files, store), ownerCounts::containsKey, identity.incarnation());
+    }
+
+    /** Reads the list of stored blobs, then calls {@code onReady}. Messages that arrive before that are dropped. */
+    public void start(Runnable onReady) {
+        store.recoverCopies(() -> {
+            ready = true;
+            coordinatorAddresses.forEach(this::addCatalog);
+            reporter.start();
+            onReady.run();
+        });
+    }
+
+    /** Handles {@code message}, or ignores it if it is addressed to a catalog. */
+    public void handleMessage(String senderAddress, BlobMessage message) {
+        if (!ready) {
+            return;
+        }
+        switch (message) {
+            case BlobMessage.ChunkRequest request -> chunkServer.handleRequest(senderAddress, request);
+            case BlobMessage.Chunk chunk -> fetcher.handleChunk(senderAddress, chunk);
+            case BlobMessage.ChunkRefusal refusal -> fetcher.handleRefusal(senderAddress, refusal);
+            case BlobMessage.HashMismatch mismatch -> store.reverifyCopy(mismatch.blob());
+            case BlobMessage.Sources sources -> fetcher.setSources(sources.blob(), sources.addresses());
+            case BlobMessage.Retain retain -> handleRetain(new Requester(senderAddress, retain.jobId()), retain);
+            case BlobMessage.Delete delete -> handleDelete(delete);
+            case BlobMessage.InventoryAck ack -> reporter.handleAck(senderAddress, ack);
+            case BlobMessage.InventoryRequest _ -> addCatalog(senderAddress);
+            case BlobMessage.Inventory _, BlobMessage.Locate _, BlobMessage.RetainStatus _ -> {}
+        }
+    }
+
+    @Override
+    public boolean contains(BlobRef blob) {
+        return store.contains(blob);
+    }
+
+    @Override
+    public void require(String owner, Set<BlobRef> blobs, Runnable onStored) {
+        // The iteration order of the caller's set may differ between JVMs.
+        Set<BlobRef> sorted = new TreeSet<>(Comparator.comparing(BlobRef::sha256).thenComparingLong(BlobRef::sizeBytes));
+        sorted.addAll(blobs);
+        Requirement previous = sorted.isEmpty() ? requirements.remove(owner) : requirements.put(owner, new Requirement(sorted, onStored));
+        sorted.forEach(blob -> changeOwnerCount(blob, 1));
+        if (previous != null) {
+            previous.blobs().forEach(blob -> changeOwnerCount(blob, -1));
+        }
+    }
+
+    @Override
+    public void map(BlobRef blob, Consumer<MappedFile> onSuccess, Consumer<Throwable> onFailure) {
+        store.mapCopy(blob, onSuccess, onFailure);
+    }
+
+    @Override
+    public void invalidateVerification(BlobRef blob) {
+        store.invalidateVerification(blob);
+    }
+
+    @Override
+    public void store(Content content, Consumer<BlobRef> onSuccess, Consumer<Throwable> onFailure) {
+        environment.submit(Lane.DISK, () -> stage(content), staged -> publish(staged, onSuccess, onFailure), onFailure);
+    }
+
+    /** The blocking first half of {@link #store}, for a caller with its own thread. Not for the event loop. */
+    public StagedBlob stage(Content content) throws IOException {
+        BlobWriter writer = files.createWriter();
+        try {
+            var output = new BufferedOutputStream(writer, WRITE_BUFFER_BYTES);
+            content.writeTo(output);
+            output.flush();
+            return new StagedBlob(writer, writer.finish());
+        } catch (IOException | RuntimeException | Error failure) {
+            writer.discard();
+            throw failure;
+        }
+    }
+
+    /** The second half of {@link #store}. */
+    public void publish(StagedBlob staged, Consumer<BlobRef> onSuccess, Consumer<Throwable> onFailure) {
+        store.publishCopy(staged.writer(), staged.blob(), true, () -> onSuccess.accept(staged.blob()), onFailure);
+    }
+
+    /** Returns the free space of the disk. Blocks; not for the event loop. */
+    public long readFreeBytes() throws IOException {
+        return disk.getFreeBytes();
+    }
+
+    private void addCatalog(String address) {
+        reporter.addSubscriber(address);
+        fetcher.addCatalog(address);
+    }
+
+    private void changeOwnerCount(BlobRef blob, int delta) {
+        int ownerCount = ownerCounts.merge(blob, delta, Integer::sum);
+        ownerCounts.remove(blob, 0);
+        if (ownerCount == 0 || ownerCount == delta) {
+            updateFetch(blob);
+            if (store.contains(blob)) {
+                reporter.recordChange(blob);
+            }
+        }
+    }
+
+    private void updateFetch(BlobRef blob) {
+        if (!store.contains(blob) && (ownerCounts.containsKey(blob) || pendingRetains.containsKey(blob))) {
+            fetcher.startFetch(blob);
+        } else {
+            fetcher.cancelFetch(blob);
+        }
+    }
+
+    private void handleRetain(Requester requester, BlobMessage.Retain retain) {
+        BlobRef blob = retain.blob();
+        long requestNanos = environment.getNanos();
+        pendingRetains.computeIfAbsent(blob, _ -> new LinkedHashMap<>()).put(requester, requestNanos);
+        environment.schedule(RETAIN_LEASE_NANOS, () -> expireRetain(blob, requester, requestNanos));
+        if (store.contains(blob)) {
+            confirmRetains(blob);
+        } else {
+            fetcher.startFetch(blob);
+            fetcher.setSources(blob, retain.sourceAddresses());
+        }
+        boolean failed = fetcher.findFetch(blob).filter(BlobFetch::hasDiskFailed).isPresent();
+        sendStatus(requester, blob, failed ? BlobMessage.RetainState.DISK_FAILED : BlobMessage.RetainState.PENDING);
+    }
+
+    private void expireRetain(BlobRef blob, Requester requester, long requestNanos) {
+        Map<Requester, Long> requesters = pendingRetains.get(blob);
+        if (requesters != null && requesters.remove(requester, requestNanos) && requesters.isEmpty()) {
+            pendingRetains.remove(blob);
+            updateFetch(blob);
+        }
+    }
+
+    private void confirmRetains(BlobRef blob) {
+        store.confirmCopy(blob, intact -> {
+            Map<Requester, Long> requesters = intact ? pendingRetains.remove(blob) : null;
+            if (requesters != null) {
+                requesters.keySet().forEach(requester -> sendStatus(requester, blob, BlobMessage.RetainState.DURABLE));
+            }
+        });
+    }
+
+    private void sendStatus(Requester requester, BlobRef blob, BlobMessage.RetainState state) {
+        long progressBytes = fetcher.getFetchedBytes() + store.getVerifiedBytes();
+        environment.send(requester.address(), new BlobMessage.RetainStatus(requester.jobId(), blob, identity, state, progressBytes));
+    }
+
+    private void handleDelete(BlobMessage.Delete delete) {
+        if (delete.incarnation() == identity.incarnation() && delete.stateSequence() >= highestStateSequence) {
+            highestStateSequence = delete.stateSequence();
+            delete.copies().forEach(copy -> store.deleteCopy(copy.blob(), copy.version()));
+        }
+    }
+
+    private final class StoreListener implements BlobStore.Listener {
+        @Override
+        public boolean isRequired(BlobRef blob) {
+            return ownerCounts.containsKey(blob);
+        }
+
+        @Override
+        public void handleAdded(BlobRef blob) {
+            if (pendingRetains.containsKey(blob)) {
+                confirmRetains(blob);
+            }
+            // A callback may replace any owner's requirement.
+            for (String owner : List.copyOf(requirements.keySet())) {
+                Requirement requirement = requirements.get(owner);
+                if (requirement != null && requirement.blobs().contains(blob)) {
+                    requirement.onStored().run();
+                }
+            }
+        }
+
+        @Override
+        public void handleChanged(BlobRef blob) {
+            reporter.recordChange(blob);
+            updateFetch(blob);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package io.tickgraph.protocol.blob;
+
+import io.tickgraph.api.Hashing;
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.storage.BlobRef;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Selects workers for the copies of one list of blobs, given one set of live workers.
+ *
+ * <p>The list uses a pool of m machines, sorted by name. Blob i prefers machine {@code i % m}, then machines at a
+ * distance that depends on {@code i / m}. Every m consecutive blobs thus load all machines equally, and the blobs of one
+ * machine have their other copies on many. Coordinators that place different blobs of a list agree without
+ * communicating.
+ */
+final class BlobPlacement {
+    private static final int MAX_POOL_MACHINES = 32;
+
+    private final Map<String, List<Holder>> workersByMachine = new LinkedHashMap<>();
+    private final Map<String, Integer> copyCountsByMachine = new HashMap<>();
+    private final List<String> rankedMachines;
+    private final List<String> pool;
+    private final int maxCopiesPerMachine;
+
+    /**
+     * A list of blobs that are placed together.
+     *
+     * @param key selects the pool among machines that hold equally many of the blobs
+     * @param knownBlobs those of the {@code blobCount} blobs that the caller knows
+     */
+    record Group(String key, int blobCount, List<BlobRef> knownBlobs) {
+        static Group create(List<BlobRef> blobs) {
+            return new Group(blobs.isEmpty() ? "" : blobs.getFirst().sha256(), blobs.size(), List.copyOf(blobs));
+        }
+    }
+
+    BlobPlacement(BlobIndex index, Group group) {
+        Map<NodeIdentity, Integer> copyCountsByWorker = new HashMap<>();
+        for (BlobRef blob : group.knownBlobs()) {
+            for (HeldCopy held : index.getCopies(blob)) {
+                if (held.holder().isLiveWorker()) {
+                    copyCountsByWorker.merge(held.holder().identity, 1, Integer::sum);
+                    recordCopy(held.holder());
+                }
+            }
+        }
+        Comparator<Holder> workerOrder = Comparator.comparing(Holder::isUnderDiskPressure)
+                .thenComparingInt(worker -> -copyCountsByWorker.getOrDefault(worker.identity, 0))
+                .thenComparingLong(worker -> computeRank(group.key(), worker.getMachine()));
+        for (Holder worker : index.getWorkers().stream().sorted(workerOrder).toList()) {
+            workersByMachine.computeIfAbsent(worker.getMachine(), _ -> new ArrayList<>()).add(worker);
+        }
+        rankedMachines = List.copyOf(workersByMachine.keySet());
+        pool = rankedMachines.stream().limit(Math.clamp(group.blobCount(), BlobIndex.REPLICA_COUNT, MAX_POOL_MACHINES)).sorted().toList();
+        maxCopiesPerMachine = BlobIndex.REPLICA_COUNT * Math.ceilDiv(group.blobCount(), Math.max(1, pool.size()));
+    }
+
+    /** Returns the rendezvous hash of {@code name} for {@code key}. */
+    static long computeRank(String key, String name) {
+        return Hashing.mix64(Hashing.mix64(key.hashCode()) + name.hashCode());
+    }
+
+    /** Selects an {@code eligible} worker for one more copy of the blob at {@code blobIndex} of the list. */
+    Optional<Holder> selectWorker(int blobIndex, Predicate<Holder> eligible) {
+        List<String> preferred = IntStream.range(0, pool.size()).mapToObj(rank -> getPoolMachine(blobIndex, rank)).toList();
+        List<String> machines = new ArrayList<>(preferred);
+        machines.removeIf(machine -> copyCountsByMachine.getOrDefault(machine, 0) >= maxCopiesPerMachine);
+        machines.addAll(preferred);
+        machines.addAll(rankedMachines);
+        Optional<Holder> selected = findWorker(machines, eligible.and(worker -> !worker.isUnderDiskPressure())).or(() -> findWorker(machines, eligible));
+        selected.ifPresent(this::recordCopy);
+        return selected;
+    }
+
+    private Optional<Holder> findWorker(List<String> machines, Predicate<Holder> eligible) {
+        return machines.stream().flatMap(machine -> workersByMachine.getOrDefault(machine, List.of()).stream()).filter(eligible).findFirst();
+    }
+
+    private String getPoolMachine(int blobIndex, int rank) {
+        int round = blobIndex / pool.size();
+        int distance = rank == 0 ? 0 : 1 + ((BlobIndex.REPLICA_COUNT - 1) * round + rank - 1) % (pool.size() - 1);
+        return pool.get((blobIndex + distance) % pool.size());
+    }
+
+    private void recordCopy(Holder worker) {
+        copyCountsByMachine.merge(worker.getMachine(), 1, Integer::sum);
+    }
+}

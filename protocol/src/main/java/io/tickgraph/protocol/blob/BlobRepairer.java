@@ -1,0 +1,84 @@
+package io.tickgraph.protocol.blob;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.storage.BlobRef;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Restores the copies of referenced blobs: three on worker machines and, for inputs, one on a coordinator. */
+final class BlobRepairer {
+    /** Outlasts a pause or reboot of 30 s, after which the copies of the absent worker are usable again. */
+    private static final long GRACE_NANOS = SECONDS.toNanos(40);
+    private static final long SMALL_BLOB_GRACE_NANOS = SECONDS.toNanos(2);
+    private static final long SMALL_BLOB_BYTES = 1 << 20;
+    /** Limits the coordinators' fetches in progress, which share a disk with the commit log. */
+    private static final long MAX_BACKUP_BYTES = 64 << 20;
+    private static final long MIN_BACKUP_COST_BYTES = 128 << 10;
+
+    private final Environment environment;
+    private final BlobIndex index;
+    private final Replicator replicator;
+    private final Set<BlobRef> blobsInRepair = new HashSet<>();
+
+    BlobRepairer(Environment environment, BlobIndex index, Replicator replicator) {
+        this.environment = environment;
+        this.index = index;
+        this.replicator = replicator;
+    }
+
+    void repairGroups(List<List<BlobRef>> groups) {
+        // An earlier incarnation of one of these workers is not paused: it will not return.
+        Set<String> reportingNames = index.getWorkers().stream().filter(worker -> worker.sequence > 0).map(worker -> worker.identity.name()).collect(Collectors.toSet());
+        for (List<BlobRef> group : groups) {
+            Set<BlobRef> deficient = group.stream().filter(blob -> needsRepair(blob, reportingNames)).collect(Collectors.toSet());
+            if (!deficient.isEmpty()) {
+                blobsInRepair.addAll(deficient);
+                replicator.startJob(group, deficient::contains, _ -> blobsInRepair.removeAll(deficient));
+            }
+        }
+    }
+
+    /** Asks coordinators to fetch inputs that none of them holds, and returns whether it sent any request. */
+    boolean requestBackups(Set<BlobRef> inputs) {
+        long requestedBytes = 0;
+        for (BlobRef blob : inputs) {
+            if (requestedBytes >= MAX_BACKUP_BYTES) {
+                break;
+            }
+            if (index.countMachines(blob, holder -> !holder.worker && (holder.live || isInGracePeriod(holder, blob))) > 0
+                    || index.countMachines(blob, Holder::isLiveWorker) == 0) {
+                continue;
+            }
+            long addedBytes = requestedBytes + blob.sizeBytes();
+            Optional<Holder> target = index.getCoordinators().stream()
+                    .filter(coordinator -> coordinator.hasAmpleSpace(addedBytes))
+                    .min(Comparator.comparingLong(coordinator -> coordinator.computeRank(blob)));
+            if (target.isPresent()) {
+                String address = target.get().identity.address();
+                environment.send(address, new BlobMessage.Retain(0, blob, index.findSources(blob, address, false)));
+                requestedBytes += Math.max(MIN_BACKUP_COST_BYTES, blob.sizeBytes());
+            }
+        }
+        return requestedBytes > 0;
+    }
+
+    private boolean needsRepair(BlobRef blob, Set<String> reportingNames) {
+        int targetCount = index.getTargetMachineCount();
+        int liveCount = index.countMachines(blob, Holder::isLiveWorker);
+        if (liveCount >= targetCount || blobsInRepair.contains(blob) || index.countMachines(blob, holder -> holder.live) == 0) {
+            return false;
+        }
+        Predicate<Holder> expectedBack = holder -> isInGracePeriod(holder, blob) && !reportingNames.contains(holder.identity.name());
+        return liveCount < 2 || index.countMachines(blob, holder -> holder.worker && (holder.live || expectedBack.test(holder))) < targetCount;
+    }
+
+    private boolean isInGracePeriod(Holder holder, BlobRef blob) {
+        return environment.getNanos() - holder.lastLiveNanos < (blob.sizeBytes() < SMALL_BLOB_BYTES ? SMALL_BLOB_GRACE_NANOS : GRACE_NANOS);
+    }
+}

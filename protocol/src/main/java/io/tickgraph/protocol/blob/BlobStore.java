@@ -1,0 +1,269 @@
+package io.tickgraph.protocol.blob;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import io.tickgraph.protocol.Environment.Lane;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.storage.BlobFiles;
+import io.tickgraph.storage.BlobRef;
+import io.tickgraph.storage.BlobWriter;
+import io.tickgraph.storage.Disk;
+import io.tickgraph.storage.MappedFile;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The index of the local copies. Disk tasks run in any order, so the operations on one blob are queued, and each
+ * evaluates its preconditions when it starts. A copy is in the index only while its file is durable.
+ */
+final class BlobStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BlobStore.class);
+    private static final long RETRY_NANOS = MILLISECONDS.toNanos(250);
+    private static final int MAX_READ_RETRIES = 10;
+
+    private final Environment environment;
+    private final Disk disk;
+    private final BlobFiles files;
+    private final Listener listener;
+    private final Map<BlobRef, StoredCopy> copies = new LinkedHashMap<>();
+    private final Map<BlobRef, Queue<Runnable>> operations = new LinkedHashMap<>();
+    private boolean recovered;
+    private long lastVersion;
+    private long verifiedBytes;
+
+    /** The user of the store. */
+    interface Listener {
+        boolean isRequired(BlobRef blob);
+
+        void handleAdded(BlobRef blob);
+
+        /** Reports that the copy of {@code blob} was added, was removed or has a new version. */
+        void handleChanged(BlobRef blob);
+    }
+
+    private static final class StoredCopy {
+        long version;
+        boolean confirmed;
+        boolean verified;
+    }
+
+    BlobStore(Environment environment, Disk disk, BlobFiles files, Listener listener) {
+        this.environment = environment;
+        this.disk = disk;
+        this.files = files;
+        this.listener = listener;
+    }
+
+    void recoverCopies(Runnable onRecovered) {
+        environment.submit(Lane.DISK, files::recoverBlobs, blobs -> {
+            // An earlier incarnation may have confirmed any of these copies.
+            blobs.forEach(blob -> addCopy(blob, true, false));
+            recovered = true;
+            List.copyOf(operations.values()).forEach(queue -> queue.element().run());
+            onRecovered.run();
+        }, failure -> {
+            LOGGER.warn("Cannot list the stored blobs; retrying: {}", failure.toString());
+            environment.schedule(4 * RETRY_NANOS, () -> recoverCopies(onRecovered));
+        });
+    }
+
+    boolean contains(BlobRef blob) {
+        return copies.containsKey(blob);
+    }
+
+    Set<BlobRef> getBlobs() {
+        return copies.keySet();
+    }
+
+    long getVerifiedBytes() {
+        return verifiedBytes;
+    }
+
+    Optional<BlobMessage.Copy> findCopy(BlobRef blob) {
+        return Optional.ofNullable(copies.get(blob))
+                .map(copy -> new BlobMessage.Copy(blob, copy.version, copy.confirmed, listener.isRequired(blob)));
+    }
+
+    /** Adds the file of the finished {@code writer}, replacing any existing copy. */
+    void publishCopy(BlobWriter writer, BlobRef blob, boolean confirmed, Runnable onSuccess, Consumer<Throwable> onFailure) {
+        enqueueOperation(blob, () -> submitFinalTask(blob, () -> {
+            files.publish(writer, blob);
+            return blob;
+        }, _ -> {
+            addCopy(blob, confirmed, true);
+            onSuccess.run();
+        }, failure -> {
+            discardWriter(writer);
+            onFailure.accept(failure);
+        }));
+    }
+
+    void discardWriter(BlobWriter writer) {
+        environment.submit(Lane.DISK, () -> {
+            writer.discard();
+            return writer;
+        }, _ -> {}, BlobStore::logDeleteFailure);
+    }
+
+    /** Reports whether an intact copy exists. If so, its version changes, which invalidates every earlier delete. */
+    void confirmCopy(BlobRef blob, Consumer<Boolean> callback) {
+        enqueueVerified(blob, () -> {
+            addCopy(blob, true, true);
+            callback.accept(true);
+            finishOperation(blob);
+        }, _ -> callback.accept(false));
+    }
+
+    void mapCopy(BlobRef blob, Consumer<MappedFile> onSuccess, Consumer<Throwable> onFailure) {
+        enqueueVerified(blob, () -> submitFinalTask(blob, () -> disk.map(BlobFiles.getPath(blob)), onSuccess, failure -> {
+            reverifyCopy(blob);
+            onFailure.accept(failure);
+        }), onFailure);
+    }
+
+    void invalidateVerification(BlobRef blob) {
+        StoredCopy copy = copies.get(blob);
+        if (copy != null) {
+            copy.verified = false;
+        }
+    }
+
+    void reverifyCopy(BlobRef blob) {
+        invalidateVerification(blob);
+        enqueueVerified(blob, () -> finishOperation(blob), _ -> {});
+    }
+
+    void deleteCopy(BlobRef blob, long expectedVersion) {
+        enqueueOperation(blob, () -> {
+            StoredCopy copy = copies.get(blob);
+            if (copy != null && copy.version == expectedVersion && !listener.isRequired(blob)) {
+                removeCopy(blob);
+                deleteFile(blob);
+            } else {
+                finishOperation(blob);
+            }
+        });
+    }
+
+    /** Queues {@code operation}, which runs only on a verified copy and must finish itself. */
+    private void enqueueVerified(BlobRef blob, Runnable operation, Consumer<Throwable> onFailure) {
+        enqueueOperation(blob, () -> {
+            StoredCopy copy = copies.get(blob);
+            if (copy == null) {
+                onFailure.accept(new NoSuchFileException(BlobFiles.getPath(blob)));
+                finishOperation(blob);
+            } else if (copy.verified) {
+                operation.run();
+            } else {
+                verifyFile(blob, 0, () -> {
+                    copy.verified = true;
+                    operation.run();
+                }, onFailure);
+            }
+        });
+    }
+
+    /** Continues the current operation with {@code onIntact}, or removes the copy and finishes the operation. */
+    private void verifyFile(BlobRef blob, int retryCount, Runnable onIntact, Consumer<Throwable> onFailure) {
+        Consumer<Throwable> reportLoss = failure -> {
+            if (contains(blob)) {
+                LOGGER.warn("Lost the local copy of blob sha256={}: {}", blob.sha256(), failure.toString());
+                removeCopy(blob);
+            }
+            onFailure.accept(failure);
+        };
+        environment.submit(Lane.DISK, () -> files.verifyContent(blob), intact -> {
+            if (intact) {
+                verifiedBytes += blob.sizeBytes();
+                onIntact.run();
+            } else {
+                reportLoss.accept(new IOException(BlobFiles.getPath(blob) + " does not match its size and hash"));
+                deleteFile(blob);
+            }
+        }, failure -> {
+            reportLoss.accept(failure);
+            if (retryCount == MAX_READ_RETRIES) {
+                deleteFile(blob);
+            } else {
+                // A read error may be transient and this copy may be the last one, so the file stays for now.
+                environment.schedule(RETRY_NANOS << retryCount, () -> restoreCopy(blob, retryCount + 1));
+                finishOperation(blob);
+            }
+        });
+    }
+
+    private void restoreCopy(BlobRef blob, int retryCount) {
+        enqueueOperation(blob, () -> {
+            if (contains(blob)) {
+                finishOperation(blob);
+                return;
+            }
+            // The file may meanwhile have been replaced by a publication whose directory fsync failed.
+            verifyFile(blob, retryCount, () -> submitFinalTask(blob, files::recoverBlobs,
+                    _ -> addCopy(blob, true, true),
+                    _ -> environment.schedule(RETRY_NANOS << retryCount, () -> restoreCopy(blob, retryCount))), _ -> {});
+        });
+    }
+
+    private void addCopy(BlobRef blob, boolean confirmed, boolean verified) {
+        boolean added = !contains(blob);
+        StoredCopy copy = copies.computeIfAbsent(blob, _ -> new StoredCopy());
+        copy.version = ++lastVersion;
+        copy.confirmed |= confirmed;
+        copy.verified |= added && verified;
+        listener.handleChanged(blob);
+        if (added) {
+            listener.handleAdded(blob);
+        }
+    }
+
+    private void removeCopy(BlobRef blob) {
+        copies.remove(blob);
+        listener.handleChanged(blob);
+    }
+
+    private void deleteFile(BlobRef blob) {
+        // No fsync: a copy that reappears after a power loss is collected again.
+        submitFinalTask(blob, () -> {
+            disk.delete(BlobFiles.getPath(blob));
+            return blob;
+        }, _ -> {}, BlobStore::logDeleteFailure);
+    }
+
+    private static void logDeleteFailure(Throwable failure) {
+        LOGGER.warn("Cannot delete a blob file; it remains until the next start: {}", failure.toString());
+    }
+
+    private <T> void submitFinalTask(BlobRef blob, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+        environment.submit(Lane.DISK, task, onSuccess.andThen(_ -> finishOperation(blob)), onFailure.andThen(_ -> finishOperation(blob)));
+    }
+
+    private void enqueueOperation(BlobRef blob, Runnable operation) {
+        Queue<Runnable> queue = operations.computeIfAbsent(blob, _ -> new ArrayDeque<>());
+        queue.add(operation);
+        if (recovered && queue.size() == 1) {
+            environment.schedule(0, operation);
+        }
+    }
+
+    private void finishOperation(BlobRef blob) {
+        Queue<Runnable> queue = Objects.requireNonNull(operations.get(blob));
+        queue.remove();
+        if (queue.isEmpty()) {
+            operations.remove(blob);
+        } else {
+            environment.schedule(0, queue.element());
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package io.tickgraph.protocol.blob;
+
+import io.tickgraph.protocol.Environment.Lane;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.storage.BlobFiles;
+import io.tickgraph.storage.BlobRef;
+import io.tickgraph.storage.BlobWriter;
+import io.tickgraph.storage.Disk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes the chunks of one blob in order, checks the hash and publishes the copy. Not reused after a failure. */
+final class ChunkAssembler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ChunkAssembler.class);
+
+    private final Environment environment;
+    private final Target target;
+    private final BlobRef blob;
+    private final Consumer<Event> listener;
+    private final Map<Long, byte[]> unwrittenChunks = new HashMap<>();
+    private @Nullable BlobWriter writer;
+    private long contiguousBytes;
+    private long writtenBytes;
+    private boolean taskRunning;
+    private boolean cancelled;
+
+    /** The storage that receives the blob. */
+    record Target(Disk disk, BlobFiles files, BlobStore store) {}
+
+    enum Event { CHUNKS_WRITTEN, HASH_MISMATCH, DISK_FAILED }
+
+    ChunkAssembler(Environment environment, Target target, BlobRef blob, Consumer<Event> listener) {
+        this.environment = environment;
+        this.target = target;
+        this.blob = blob;
+        this.listener = listener;
+    }
+
+    long getWrittenBytes() {
+        return writtenBytes;
+    }
+
+    /** Returns the offset of the first missing chunk, or the size of the blob. */
+    long getContiguousBytes() {
+        return contiguousBytes;
+    }
+
+    boolean containsChunk(long offset) {
+        return offset < contiguousBytes || unwrittenChunks.containsKey(offset);
+    }
+
+    void addChunk(long offset, byte[] content) {
+        unwrittenChunks.put(offset, content);
+        while (unwrittenChunks.containsKey(contiguousBytes)) {
+            contiguousBytes += BlobMessage.Chunk.getSizeBytes(blob, contiguousBytes);
+        }
+        startNextTask();
+    }
+
+    void cancel() {
+        cancelled = true;
+        startNextTask();
+    }
+
+    void startNextTask() {
+        BlobWriter output = writer;
+        if (taskRunning) {
+            return;
+        }
+        if (cancelled) {
+            if (output != null) {
+                target.store().discardWriter(output);
+                writer = null;
+            }
+        } else if (output == null) {
+            submitTask(this::createWriter, created -> writer = created);
+        } else if (writtenBytes < contiguousBytes) {
+            writeChunks(output);
+        } else if (writtenBytes == blob.sizeBytes()) {
+            submitTask(output::finish, actual -> publishCopy(output, actual));
+        }
+    }
+
+    private BlobWriter createWriter() throws IOException {
+        long freeBytes = target.disk().getFreeBytes();
+        if (freeBytes < blob.sizeBytes()) {
+            throw new IOException("No space left: sizeBytes=" + blob.sizeBytes() + " exceeds freeBytes=" + freeBytes);
+        }
+        return target.files().createWriter();
+    }
+
+    private void writeChunks(BlobWriter output) {
+        List<byte[]> chunks = new ArrayList<>();
+        long endOffset = contiguousBytes;
+        for (long offset = writtenBytes; offset < endOffset; offset += BlobMessage.Chunk.SIZE_BYTES) {
+            chunks.add(unwrittenChunks.remove(offset));
+        }
+        submitTask(() -> {
+            for (byte[] chunk : chunks) {
+                output.write(chunk);
+            }
+            return endOffset;
+        }, _ -> {
+            writtenBytes = endOffset;
+            reportEvent(Event.CHUNKS_WRITTEN);
+        });
+    }
+
+    private void publishCopy(BlobWriter output, BlobRef actual) {
+        if (!actual.equals(blob)) {
+            reportEvent(Event.HASH_MISMATCH);
+        } else if (!cancelled) {
+            taskRunning = true; // The store owns the writer from here on.
+            target.store().publishCopy(output, blob, false, () -> {}, this::reportFailure);
+        }
+    }
+
+    private <T> void submitTask(Callable<T> task, Consumer<T> onSuccess) {
+        taskRunning = true;
+        environment.submit(Lane.DISK, task, result -> {
+            taskRunning = false;
+            onSuccess.accept(result);
+            startNextTask();
+        }, failure -> {
+            taskRunning = false;
+            reportFailure(failure);
+            startNextTask();
+        });
+    }
+
+    private void reportFailure(Throwable failure) {
+        LOGGER.warn("Cannot store blob sha256={}: {}", blob.sha256(), failure.toString());
+        reportEvent(Event.DISK_FAILED);
+    }
+
+    private void reportEvent(Event event) {
+        if (!cancelled) {
+            cancelled = event != Event.CHUNKS_WRITTEN;
+            listener.accept(event);
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package io.tickgraph.protocol.blob;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.storage.BlobRef;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Predicate;
+
+/** Locates the missing blobs and keeps a bounded number of their fetches active, those of required blobs first. */
+final class FetchScheduler {
+    private static final int MAX_ACTIVE_FETCHES = 6;
+    private static final int MAX_ACTIVE_BACKGROUND_FETCHES = 4;
+    private static final long POLL_NANOS = MILLISECONDS.toNanos(25);
+    private static final long LOCATE_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+    private final Environment environment;
+    private final ChunkAssembler.Target target;
+    private final Predicate<BlobRef> required;
+    private final List<String> catalogAddresses = new ArrayList<>();
+    private final SequencedMap<BlobRef, BlobFetch> fetches = new LinkedHashMap<>();
+    private final List<BlobFetch> activeFetches = new ArrayList<>();
+    private final Map<String, Long> timedOutNanos = new HashMap<>();
+    private long catalogIndex;
+    private long locateAtNanos;
+    private long fetchedBytes;
+    private boolean polling;
+    private boolean advanceScheduled;
+
+    FetchScheduler(Environment environment, ChunkAssembler.Target target, Predicate<BlobRef> required, long seed) {
+        this.environment = environment;
+        this.target = target;
+        this.required = required;
+        catalogIndex = seed;
+    }
+
+    void addCatalog(String address) {
+        if (!catalogAddresses.contains(address)) {
+            catalogAddresses.add(address);
+        }
+    }
+
+    long getFetchedBytes() {
+        return fetchedBytes;
+    }
+
+    Optional<BlobFetch> findFetch(BlobRef blob) {
+        return Optional.ofNullable(fetches.get(blob));
+    }
+
+    void startFetch(BlobRef blob) {
+        if (fetches.containsKey(blob)) {
+            return;
+        }
+        fetches.put(blob, new BlobFetch(environment, target, blob, new SourceSelector(timedOutNanos)));
+        locateAtNanos = environment.getNanos();
+        scheduleAdvance();
+        if (!polling) {
+            polling = true;
+            environment.schedule(POLL_NANOS, this::pollFetches);
+        }
+    }
+
+    void cancelFetch(BlobRef blob) {
+        BlobFetch fetch = fetches.remove(blob);
+        if (fetch != null) {
+            fetch.cancel();
+            scheduleAdvance();
+        }
+    }
+
+    void setSources(BlobRef blob, List<String> addresses) {
+        findFetch(blob).ifPresent(fetch -> fetch.getSources().setAddresses(addresses));
+        scheduleAdvance();
+    }
+
+    void handleChunk(String address, BlobMessage.Chunk chunk) {
+        BlobFetch fetch = fetches.get(chunk.blob());
+        if (fetch != null && fetch.handleChunk(address, chunk)) {
+            fetchedBytes += chunk.content().length;
+        }
+    }
+
+    void handleRefusal(String address, BlobMessage.ChunkRefusal refusal) {
+        findFetch(refusal.blob()).ifPresent(fetch -> fetch.handleRefusal(address, refusal.busy()));
+        scheduleAdvance();
+    }
+
+    private void pollFetches() {
+        activeFetches.forEach(BlobFetch::checkTimeout);
+        advanceFetches();
+        polling = !fetches.isEmpty();
+        if (polling) {
+            environment.schedule(POLL_NANOS, this::pollFetches);
+        } else {
+            timedOutNanos.clear();
+        }
+    }
+
+    private void scheduleAdvance() {
+        if (!advanceScheduled && !fetches.isEmpty()) {
+            advanceScheduled = true;
+            environment.schedule(0, () -> {
+                advanceScheduled = false;
+                advanceFetches();
+            });
+        }
+    }
+
+    private void advanceFetches() {
+        activeFetches.removeIf(fetch -> !fetch.isActive());
+        activateFetches(required, MAX_ACTIVE_FETCHES);
+        activateFetches(required.negate(), MAX_ACTIVE_BACKGROUND_FETCHES);
+        locateSources();
+    }
+
+    private void activateFetches(Predicate<BlobRef> filter, int maxActiveCount) {
+        int previousCount = activeFetches.size();
+        for (BlobFetch fetch : fetches.values()) {
+            if (activeFetches.size() >= maxActiveCount) {
+                break;
+            }
+            if (!fetch.isActive() && filter.test(fetch.getBlob())) {
+                fetch.activate();
+                if (fetch.isActive()) {
+                    activeFetches.add(fetch);
+                }
+            }
+        }
+        // Round robin: fetches whose sources keep timing out must not starve the others.
+        activeFetches.subList(previousCount, activeFetches.size()).forEach(fetch -> fetches.putLast(fetch.getBlob(), fetch));
+    }
+
+    private void locateSources() {
+        if (environment.getNanos() - locateAtNanos < 0 || catalogAddresses.isEmpty()) {
+            return;
+        }
+        List<BlobRef> blobs = fetches.values().stream().filter(fetch -> fetch.getSources().isOutdated()).map(BlobFetch::getBlob).toList();
+        if (!blobs.isEmpty()) {
+            locateAtNanos = environment.getNanos() + LOCATE_INTERVAL_NANOS;
+            environment.send(catalogAddresses.get(Math.floorMod(catalogIndex++, catalogAddresses.size())), new BlobMessage.Locate(blobs));
+        }
+    }
+}

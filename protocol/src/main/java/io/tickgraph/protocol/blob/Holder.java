@@ -1,0 +1,48 @@
+package io.tickgraph.protocol.blob;
+
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.storage.BlobRef;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** A catalog's record of one incarnation of a process. Only {@link BlobIndex} modifies it. */
+final class Holder {
+    private static final long MIN_FREE_BYTES = 64 << 20;
+
+    final NodeIdentity identity;
+    final Map<BlobRef, HeldCopy> copies = new LinkedHashMap<>();
+    /** The inventory sequence that {@link #copies} reflects; 0 before the first inventory. */
+    long sequence;
+    long freeBytes;
+    long heldBytes;
+    long lastLiveNanos;
+    boolean live;
+    boolean worker;
+
+    Holder(NodeIdentity identity, long nowNanos) {
+        this.identity = identity;
+        lastLiveNanos = nowNanos;
+    }
+
+    String getMachine() {
+        return identity.machine();
+    }
+
+    boolean isLiveWorker() {
+        return live && worker;
+    }
+
+    boolean isUnderDiskPressure() {
+        return freeBytes < Math.max(MIN_FREE_BYTES, heldBytes / 2);
+    }
+
+    /** Returns whether {@code addedBytes} more would leave twice the free space at which disk pressure starts. */
+    boolean hasAmpleSpace(long addedBytes) {
+        return freeBytes - addedBytes >= Math.max(2 * MIN_FREE_BYTES, heldBytes + addedBytes);
+    }
+
+    /** Returns this process's rank for {@code blob} in a pseudorandom order on which all coordinators agree. */
+    long computeRank(BlobRef blob) {
+        return BlobPlacement.computeRank(blob.sha256(), identity.name());
+    }
+}

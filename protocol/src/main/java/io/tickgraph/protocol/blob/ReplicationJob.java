@@ -1,0 +1,155 @@
+package io.tickgraph.protocol.blob;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.storage.BlobRef;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.function.Predicate;
+
+/**
+ * Obtains confirmations of durable copies of some blobs of a list, from workers on distinct machines. A request that
+ * fails, stalls or lags stays open while another worker is asked too; the first confirmations count.
+ */
+final class ReplicationJob {
+    private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(20);
+    /** Covers the delay of a new holder's inventory, and of all inventories after the catalog starts. */
+    private static final long NO_HOLDER_TIMEOUT_NANOS = SECONDS.toNanos(3);
+    /** A coordinator that has just started or resumed sees too few machines until their heartbeats arrive. */
+    private static final long STABLE_MACHINE_COUNT_NANOS = SECONDS.toNanos(1);
+    private static final long COORDINATOR_FALLBACK_NANOS = SECONDS.toNanos(1);
+    private static final long MIN_STRAGGLER_NANOS = SECONDS.toNanos(3);
+    private static final int MAX_RESPONSIVE_MACHINES = 2 * BlobIndex.REPLICA_COUNT;
+
+    private final Environment environment;
+    private final BlobIndex index;
+    private final long jobId;
+    private final BlobPlacement.Group group;
+    private final Map<BlobRef, Item> items = new LinkedHashMap<>();
+    private BlobPlacement placement;
+    private long livenessVersion;
+    private long progressNanos;
+    private long allHeldNanos;
+
+    enum Status { RUNNING, SUCCEEDED, FAILED }
+
+    private record Item(BlobRef blob, int blobIndex, List<CopyRequest> requests) {
+        Set<String> getMachines(Predicate<CopyRequest> filter) {
+            Set<String> machines = new HashSet<>();
+            for (CopyRequest request : requests) {
+                if (filter.test(request)) {
+                    machines.add(request.getWorker().getMachine());
+                }
+            }
+            return machines;
+        }
+
+        Optional<CopyRequest> findRequest(NodeIdentity worker) {
+            return requests.stream().filter(request -> request.getWorker().identity.equals(worker)).findFirst();
+        }
+    }
+
+    /** Creates the job for {@code blobsByIndex}, whose keys are indexes into the list of {@code group}. */
+    ReplicationJob(Environment environment, BlobIndex index, long jobId, BlobPlacement.Group group, SortedMap<Integer, BlobRef> blobsByIndex) {
+        this.environment = environment;
+        this.index = index;
+        this.jobId = jobId;
+        this.group = group;
+        blobsByIndex.forEach((blobIndex, blob) -> items.putIfAbsent(blob, new Item(blob, blobIndex, new ArrayList<>())));
+        placement = new BlobPlacement(index, group);
+        livenessVersion = index.getLivenessVersion();
+        progressNanos = environment.getNanos();
+        allHeldNanos = progressNanos;
+    }
+
+    void handleStatus(BlobMessage.RetainStatus status) {
+        Item item = items.get(status.blob());
+        Optional<CopyRequest> request = item == null ? Optional.empty() : item.findRequest(status.holder());
+        if (request.isPresent() && request.get().recordStatus(status, environment.getNanos())) {
+            progressNanos = environment.getNanos();
+        }
+    }
+
+    Status advance() {
+        long nowNanos = environment.getNanos();
+        if (livenessVersion != index.getLivenessVersion()) {
+            livenessVersion = index.getLivenessVersion();
+            placement = new BlobPlacement(index, group);
+            items.values().forEach(item -> item.requests().removeIf(request -> !request.getWorker().live));
+        }
+        int targetCount = index.getTargetMachineCount();
+        long maxDurationNanos = computeStragglerThresholdNanos();
+        boolean allConfirmed = true;
+        boolean allHeld = true;
+        for (Item item : items.values()) {
+            if (item.getMachines(CopyRequest::isConfirmed).size() >= targetCount) {
+                continue;
+            }
+            allConfirmed = false;
+            if (index.countMachines(item.blob(), holder -> holder.live) == 0) {
+                allHeld = false;
+            } else {
+                advanceItem(item, nowNanos, maxDurationNanos);
+            }
+        }
+        if (allConfirmed && (targetCount == BlobIndex.REPLICA_COUNT || items.isEmpty() || nowNanos - index.getMachineCountSinceNanos() >= STABLE_MACHINE_COUNT_NANOS)) {
+            return Status.SUCCEEDED;
+        }
+        if (allHeld) {
+            allHeldNanos = nowNanos;
+        }
+        return nowNanos - allHeldNanos > NO_HOLDER_TIMEOUT_NANOS || nowNanos - progressNanos > STALL_TIMEOUT_NANOS ? Status.FAILED : Status.RUNNING;
+    }
+
+    private void advanceItem(Item item, long nowNanos, long maxDurationNanos) {
+        BlobRef blob = item.blob();
+        boolean onWorker = index.countMachines(blob, Holder::isLiveWorker) > 0;
+        // The few coordinators limit an upload, so they send a large blob once and its first worker forwards it.
+        int targetCount = onWorker || blob.sizeBytes() <= BlobMessage.Chunk.SIZE_BYTES ? index.getTargetMachineCount() : 1;
+        Set<String> healthyMachines = item.getMachines(request -> request.isHealthy(nowNanos, maxDurationNanos));
+        while (healthyMachines.size() < targetCount && item.getMachines(request -> request.isResponsive(nowNanos)).size() < MAX_RESPONSIVE_MACHINES) {
+            Optional<Holder> worker = selectWorker(item, item.getMachines(_ -> true))
+                    .or(() -> selectWorker(item, item.getMachines(request -> request.isResponsive(nowNanos))));
+            if (worker.isEmpty()) {
+                break;
+            }
+            item.requests().add(new CopyRequest(worker.get(), blob, nowNanos));
+            healthyMachines.add(worker.get().getMachine());
+        }
+        for (CopyRequest request : item.requests()) {
+            if (request.pollSend(nowNanos)) {
+                String address = request.getWorker().identity.address();
+                boolean includeCoordinators = !onWorker || request.getIdleNanos(nowNanos) > COORDINATOR_FALLBACK_NANOS;
+                environment.send(address, new BlobMessage.Retain(jobId, blob, index.findSources(blob, address, includeCoordinators)));
+            }
+        }
+    }
+
+    /** Prefers the existing copies that are least likely to be trimmed, then asks the placement. */
+    private Optional<Holder> selectWorker(Item item, Set<String> excludedMachines) {
+        Predicate<Holder> eligible = worker -> worker.isLiveWorker() && !excludedMachines.contains(worker.getMachine()) && item.findRequest(worker.identity).isEmpty();
+        return index.getCopies(item.blob()).stream()
+                .filter(held -> eligible.test(held.holder()))
+                .min(Comparator.comparing((HeldCopy held) -> !held.copy().required())
+                        .thenComparing(held -> held.holder().isUnderDiskPressure())
+                        .thenComparing(held -> !held.copy().confirmed())
+                        .thenComparingLong(held -> held.holder().computeRank(item.blob())))
+                .map(HeldCopy::holder)
+                .or(() -> placement.selectWorker(item.blobIndex(), eligible));
+    }
+
+    /** Once most transfers have finished, one that takes four times their median duration is a straggler. */
+    private long computeStragglerThresholdNanos() {
+        List<CopyRequest> transfers = items.values().stream().flatMap(item -> item.requests().stream()).filter(CopyRequest::isTransfer).toList();
+        long[] durations = transfers.stream().filter(CopyRequest::isConfirmed).mapToLong(CopyRequest::getDurationNanos).sorted().toArray();
+        return 2 * durations.length > transfers.size() ? Math.max(MIN_STRAGGLER_NANOS, 4 * durations[transfers.size() / 2]) : Long.MAX_VALUE;
+    }
+}
