@@ -52,7 +52,8 @@ public final class BlobFiles {
     }
 
     public BlobWriter createWriter() throws IOException {
-        return new BlobWriter(disk, DIRECTORY + "/" + temporaryPrefix + writerCount.incrementAndGet() + TEMPORARY_SUFFIX);
+        return new BlobWriter(
+                disk, DIRECTORY + "/" + temporaryPrefix + writerCount.incrementAndGet() + TEMPORARY_SUFFIX);
     }
 
     /** Durably renames the file of {@code writer}, whose {@link BlobWriter#finish} returned {@code blob}. */

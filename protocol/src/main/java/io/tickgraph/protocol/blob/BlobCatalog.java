@@ -2,6 +2,7 @@ package io.tickgraph.protocol.blob;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.LiveNodes;
 import io.tickgraph.protocol.NodeIdentity;
@@ -20,6 +21,7 @@ public final class BlobCatalog implements BlobLocations {
     private static final long RECONCILE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
     /** Until then inventories may be missing, which would cause needless repairs. */
     private static final long STARTUP_NANOS = SECONDS.toNanos(3);
+
     private static final long IDLE_SCAN_INTERVAL_NANOS = SECONDS.toNanos(3);
 
     private final Environment environment;
@@ -69,7 +71,11 @@ public final class BlobCatalog implements BlobLocations {
     @Override
     public List<String> getHolderNames(BlobRef blob) {
         index.refreshLiveness();
-        return index.getCopies(blob).stream().filter(held -> held.holder().live).map(held -> held.holder().identity.name()).sorted().toList();
+        return index.getCopies(blob).stream()
+                .filter(held -> held.holder().live)
+                .map(held -> held.holder().identity.name())
+                .sorted()
+                .toList();
     }
 
     @Override
@@ -84,7 +90,10 @@ public final class BlobCatalog implements BlobLocations {
      */
     public void startReplication(BlobRef blob, String listKey, int blobIndex, int blobCount) {
         Objects.checkIndex(blobIndex, blobCount);
-        replicator.startJob(new BlobPlacement.Group(listKey, blobCount, List.of()), new TreeMap<>(Map.of(blobIndex, blob)), _ -> {});
+        replicator.startJob(
+                new BlobPlacement.Group(listKey, blobCount, List.of()),
+                new TreeMap<>(Map.of(blobIndex, blob)),
+                _ -> {});
     }
 
     /**
@@ -108,7 +117,8 @@ public final class BlobCatalog implements BlobLocations {
         lastReadNanos = lastMaintainNanos;
         lastMaintainNanos = nowNanos;
         index.refreshLiveness();
-        if (nowNanos - startNanos >= STARTUP_NANOS && (nowNanos - scanAtNanos >= 0 || scannedIndexVersion != index.getVersion())) {
+        if (nowNanos - startNanos >= STARTUP_NANOS
+                && (nowNanos - scanAtNanos >= 0 || scannedIndexVersion != index.getVersion())) {
             scannedIndexVersion = index.getVersion();
             repairer.repairGroups(currentInputGroups);
             repairer.repairGroups(currentDerivedGroups);

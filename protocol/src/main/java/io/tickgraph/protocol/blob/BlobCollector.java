@@ -3,6 +3,7 @@ package io.tickgraph.protocol.blob;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.storage.BlobRef;
@@ -27,6 +28,7 @@ final class BlobCollector {
     private static final long UNREFERENCED_RETENTION_NANOS = HOURS.toNanos(1);
     /** The same, if another reference to the blob existed after the confirmation and has since been removed. */
     private static final long RELEASED_RETENTION_NANOS = SECONDS.toNanos(45);
+
     private static final long SURPLUS_RETENTION_NANOS = MINUTES.toNanos(30);
     private static final long TRIM_INTERVAL_NANOS = SECONDS.toNanos(5);
     private static final int MAX_TRIMMED_BLOBS = 512;
@@ -36,6 +38,7 @@ final class BlobCollector {
     private final Replicator replicator;
     /** For each blob that is no longer referenced, a time that precedes a state that referenced it. */
     private final Map<BlobRef, Long> lastReferencedNanos = new HashMap<>();
+
     private Set<BlobRef> referenced = Set.of();
     private long stateSequence;
     private long trimAtNanos;
@@ -55,7 +58,9 @@ final class BlobCollector {
                 lastReferencedNanos.put(blob, previousReadNanos);
             }
         }
-        lastReferencedNanos.keySet().removeIf(blob -> blobs.contains(blob) || index.getCopies(blob).isEmpty());
+        lastReferencedNanos
+                .keySet()
+                .removeIf(blob -> blobs.contains(blob) || index.getCopies(blob).isEmpty());
         referenced = blobs;
     }
 
@@ -91,12 +96,13 @@ final class BlobCollector {
             return;
         }
         trimming = true;
-        replicator.startJob(dispensable.stream().map(held -> held.copy().blob()).distinct().toList(), _ -> true, confirmed -> {
-            trimming = false;
-            if (confirmed && index.getTargetMachineCount() == BlobIndex.REPLICA_COUNT) {
-                sendDeletes(dispensable);
-            }
-        });
+        replicator.startJob(
+                dispensable.stream().map(held -> held.copy().blob()).distinct().toList(), _ -> true, confirmed -> {
+                    trimming = false;
+                    if (confirmed && index.getTargetMachineCount() == BlobIndex.REPLICA_COUNT) {
+                        sendDeletes(dispensable);
+                    }
+                });
     }
 
     private boolean isExpired(HeldCopy held, long readNanos) {
@@ -111,40 +117,57 @@ final class BlobCollector {
 
     /** Returns the copies that may be deleted if three others are confirmed; empty if none would be. */
     private List<HeldCopy> findDispensableCopies(BlobRef blob, boolean input) {
-        if (index.getCopies(blob).size() <= BlobIndex.REPLICA_COUNT || lastReferencedNanos.containsKey(blob)
+        if (index.getCopies(blob).size() <= BlobIndex.REPLICA_COUNT
+                || lastReferencedNanos.containsKey(blob)
                 || index.countMachines(blob, Holder::isLiveWorker) < BlobIndex.REPLICA_COUNT) {
             return List.of();
         }
-        List<HeldCopy> workerCopies = index.getCopies(blob).stream().filter(held -> held.holder().isLiveWorker()).toList();
-        List<String> requiringMachines = workerCopies.stream().filter(held -> held.copy().required()).map(held -> held.holder().getMachine()).toList();
-        int retainedCount = requiringMachines.size() + Math.max(0, BlobIndex.REPLICA_COUNT - Set.copyOf(requiringMachines).size());
+        List<HeldCopy> workerCopies = index.getCopies(blob).stream()
+                .filter(held -> held.holder().isLiveWorker())
+                .toList();
+        List<String> requiringMachines = workerCopies.stream()
+                .filter(held -> held.copy().required())
+                .map(held -> held.holder().getMachine())
+                .toList();
+        int retainedCount = requiringMachines.size()
+                + Math.max(
+                        0,
+                        BlobIndex.REPLICA_COUNT - Set.copyOf(requiringMachines).size());
         Stream<HeldCopy> coordinatorCopies = index.getCopies(blob).stream()
                 .filter(held -> held.holder().live && !held.holder().worker)
                 .filter(held -> !input || !isBackup(held));
-        return Stream.concat(workerCopies.size() > retainedCount ? workerCopies.stream() : Stream.empty(), coordinatorCopies)
-                .filter(this::isIdle).toList();
+        return Stream.concat(
+                        workerCopies.size() > retainedCount ? workerCopies.stream() : Stream.empty(), coordinatorCopies)
+                .filter(this::isIdle)
+                .toList();
     }
 
     private boolean isBackup(HeldCopy held) {
         BlobRef blob = held.copy().blob();
-        return index.getCopies(blob).stream().map(HeldCopy::holder)
+        return index.getCopies(blob).stream()
+                .map(HeldCopy::holder)
                 .filter(holder -> holder.live && !holder.worker && !holder.isUnderDiskPressure())
                 .min(Comparator.comparingLong(holder -> holder.computeRank(blob)))
                 .equals(Optional.of(held.holder()));
     }
 
     private boolean isIdle(HeldCopy held) {
-        return !held.copy().required() && (held.holder().isUnderDiskPressure()
-                || (referenced.contains(held.copy().blob()) && environment.getNanos() - held.changeNanos() > SURPLUS_RETENTION_NANOS));
+        return !held.copy().required()
+                && (held.holder().isUnderDiskPressure()
+                        || (referenced.contains(held.copy().blob())
+                                && environment.getNanos() - held.changeNanos() > SURPLUS_RETENTION_NANOS));
     }
 
     private void sendDeletes(List<HeldCopy> copies) {
         Map<NodeIdentity, List<BlobMessage.Copy>> copiesByHolder = new LinkedHashMap<>();
         for (HeldCopy held : copies) {
             if (held.holder().live) {
-                copiesByHolder.computeIfAbsent(held.holder().identity, _ -> new ArrayList<>()).add(held.copy());
+                copiesByHolder
+                        .computeIfAbsent(held.holder().identity, _ -> new ArrayList<>())
+                        .add(held.copy());
             }
         }
-        copiesByHolder.forEach((holder, heldCopies) -> environment.send(holder.address(), new BlobMessage.Delete(holder.incarnation(), stateSequence, heldCopies)));
+        copiesByHolder.forEach((holder, heldCopies) -> environment.send(
+                holder.address(), new BlobMessage.Delete(holder.incarnation(), stateSequence, heldCopies)));
     }
 }

@@ -2,6 +2,7 @@ package io.tickgraph.protocol.blob;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.storage.BlobRef;
 import java.util.LinkedHashSet;
@@ -82,7 +83,9 @@ final class BlobFetch {
     boolean handleChunk(String address, BlobMessage.Chunk chunk) {
         long offset = chunk.offset();
         sources.recordResponse(address, environment.getNanos() - chunk.requestNanos());
-        if (assembler.containsChunk(offset) || offset >= getWindowEndOffset(WINDOW_CHUNKS) || offset % CHUNK_BYTES != 0
+        if (assembler.containsChunk(offset)
+                || offset >= getWindowEndOffset(WINDOW_CHUNKS)
+                || offset % CHUNK_BYTES != 0
                 || chunk.content().length != BlobMessage.Chunk.getSizeBytes(blob, offset)) {
             return false;
         }
@@ -105,7 +108,9 @@ final class BlobFetch {
 
     void checkTimeout() {
         long nowNanos = environment.getNanos();
-        if (sourceAddress != null && isAwaitingChunk() && nowNanos - waitingSinceNanos > sources.getTimeoutNanos(sourceAddress)) {
+        if (sourceAddress != null
+                && isAwaitingChunk()
+                && nowNanos - waitingSinceNanos > sources.getTimeoutNanos(sourceAddress)) {
             sources.recordTimeout(sourceAddress, nowNanos);
             sourceAddress = null;
         }

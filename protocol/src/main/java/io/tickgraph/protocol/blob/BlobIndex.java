@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.blob;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
+
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.LiveNodes;
 import io.tickgraph.protocol.NodeIdentity;
@@ -58,7 +59,13 @@ final class BlobIndex {
 
     /** Counts the machines with a holder of {@code blob} that passes {@code filter}, up to {@link #REPLICA_COUNT}. */
     int countMachines(BlobRef blob, Predicate<Holder> filter) {
-        return (int) getCopies(blob).stream().map(HeldCopy::holder).filter(filter).map(Holder::getMachine).distinct().limit(REPLICA_COUNT).count();
+        return (int) getCopies(blob).stream()
+                .map(HeldCopy::holder)
+                .filter(filter)
+                .map(Holder::getMachine)
+                .distinct()
+                .limit(REPLICA_COUNT)
+                .count();
     }
 
     /** Returns the number of worker machines that should hold each blob. */
@@ -82,14 +89,16 @@ final class BlobIndex {
     /** Returns live holders, workers first, in an order that differs between readers to spread their load. */
     List<String> findSources(BlobRef blob, String readerAddress, boolean includeCoordinators) {
         String key = blob.sha256() + readerAddress;
-        List<Holder> sources = getCopies(blob).stream().map(HeldCopy::holder)
+        List<Holder> sources = getCopies(blob).stream()
+                .map(HeldCopy::holder)
                 .filter(holder -> holder.live && !holder.identity.address().equals(readerAddress))
                 .sorted(Comparator.comparingLong(holder -> BlobPlacement.computeRank(key, holder.identity.name())))
                 .toList();
         return Stream.concat(
                         sources.stream().filter(holder -> holder.worker).limit(MAX_WORKER_SOURCES),
                         sources.stream().filter(holder -> includeCoordinators && !holder.worker))
-                .map(holder -> holder.identity.address()).toList();
+                .map(holder -> holder.identity.address())
+                .toList();
     }
 
     void refreshLiveness() {
@@ -109,7 +118,8 @@ final class BlobIndex {
         coordinatorIdentities = List.copyOf(currentCoordinators);
         workers = markLive(workerIdentities, true);
         coordinators = markLive(coordinatorIdentities, false);
-        long currentMachineCount = workers.stream().map(Holder::getMachine).distinct().count();
+        long currentMachineCount =
+                workers.stream().map(Holder::getMachine).distinct().count();
         if (currentMachineCount != machineCount) {
             machineCount = currentMachineCount;
             machineCountSinceNanos = nowNanos;
@@ -137,7 +147,8 @@ final class BlobIndex {
             return;
         }
         if (inventory.sequence() > holder.sequence) {
-            Set<BlobRef> removed = new LinkedHashSet<>(inventory.baseSequence() == 0 ? holder.copies.keySet() : inventory.removed());
+            Set<BlobRef> removed =
+                    new LinkedHashSet<>(inventory.baseSequence() == 0 ? holder.copies.keySet() : inventory.removed());
             for (BlobMessage.Copy copy : inventory.copies()) {
                 removed.remove(copy.blob());
                 putCopy(holder, copy);
@@ -166,12 +177,15 @@ final class BlobIndex {
     private void putCopy(Holder holder, BlobMessage.Copy copy) {
         HeldCopy previous = holder.copies.get(copy.blob());
         long nowNanos = environment.getNanos();
-        long versionNanos = previous != null && previous.copy().version() == copy.version() ? previous.versionNanos() : nowNanos;
+        long versionNanos =
+                previous != null && previous.copy().version() == copy.version() ? previous.versionNanos() : nowNanos;
         removeCopy(holder, copy.blob());
         var held = new HeldCopy(holder, copy, versionNanos, nowNanos);
         holder.copies.put(copy.blob(), held);
         holder.heldBytes += copy.blob().sizeBytes();
-        copiesByBlob.computeIfAbsent(copy.blob(), _ -> new ArrayList<>(REPLICA_COUNT + 1)).add(held);
+        copiesByBlob
+                .computeIfAbsent(copy.blob(), _ -> new ArrayList<>(REPLICA_COUNT + 1))
+                .add(held);
     }
 
     private void removeCopy(Holder holder, BlobRef blob) {

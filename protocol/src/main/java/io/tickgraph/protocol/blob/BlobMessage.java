@@ -17,7 +17,14 @@ public sealed interface BlobMessage extends Message {
     record Copy(BlobRef blob, long version, boolean confirmed, boolean required) {}
 
     /** Node to catalog: all changes in {@code (baseSequence, sequence]}. With {@code baseSequence} 0, all copies. */
-    record Inventory(NodeIdentity holder, long baseSequence, long sequence, List<Copy> copies, List<BlobRef> removed, long freeBytes) implements BlobMessage {}
+    record Inventory(
+            NodeIdentity holder,
+            long baseSequence,
+            long sequence,
+            List<Copy> copies,
+            List<BlobRef> removed,
+            long freeBytes)
+            implements BlobMessage {}
 
     /** Catalog to node: the inventory of {@code incarnation} is known through {@code sequence}. */
     record InventoryAck(long incarnation, long sequence) implements BlobMessage {}
@@ -39,10 +46,15 @@ public sealed interface BlobMessage extends Message {
      *
      * @param progressBytes grows while the holder fetches or verifies any blob, since this one may be queued behind it
      */
-    record RetainStatus(long jobId, BlobRef blob, NodeIdentity holder, RetainState state, long progressBytes) implements BlobMessage {}
+    record RetainStatus(long jobId, BlobRef blob, NodeIdentity holder, RetainState state, long progressBytes)
+            implements BlobMessage {}
 
     /** The outcome of a {@link Retain} so far. */
-    enum RetainState { PENDING, DISK_FAILED, DURABLE }
+    enum RetainState {
+        PENDING,
+        DISK_FAILED,
+        DURABLE
+    }
 
     /** Catalog to node: delete each copy that still has the given version and is not required. */
     record Delete(long incarnation, long stateSequence, List<Copy> copies) implements BlobMessage {}

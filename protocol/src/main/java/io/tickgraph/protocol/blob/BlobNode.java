@@ -1,8 +1,9 @@
 package io.tickgraph.protocol.blob;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
-import io.tickgraph.protocol.Environment.Lane;
+
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.Environment.Lane;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
@@ -38,6 +39,7 @@ public final class BlobNode implements LocalBlobs {
     private final Map<BlobRef, Integer> ownerCounts = new HashMap<>();
     /** For each blob, the replication jobs that await its confirmation, with the time of their latest request. */
     private final Map<BlobRef, Map<Requester, Long>> pendingRetains = new HashMap<>();
+
     private long highestStateSequence = Long.MIN_VALUE;
     private boolean ready;
 
@@ -57,7 +59,11 @@ public final class BlobNode implements LocalBlobs {
         store = new BlobStore(environment, disk, files, new StoreListener());
         reporter = new InventoryReporter(environment, disk, identity, store);
         chunkServer = new ChunkServer(environment, files, store);
-        fetcher = new FetchScheduler(environment, new ChunkAssembler.Target(disk, files, store), ownerCounts::containsKey, identity.incarnation());
+        fetcher = new FetchScheduler(
+                environment,
+                new ChunkAssembler.Target(disk, files, store),
+                ownerCounts::containsKey,
+                identity.incarnation());
     }
 
     /** Reads the list of stored blobs, then calls {@code onReady}. Messages that arrive before that are dropped. */
@@ -97,9 +103,12 @@ public final class BlobNode implements LocalBlobs {
     @Override
     public void require(String owner, Set<BlobRef> blobs, Runnable onStored) {
         // The iteration order of the caller's set may differ between JVMs.
-        Set<BlobRef> sorted = new TreeSet<>(Comparator.comparing(BlobRef::sha256).thenComparingLong(BlobRef::sizeBytes));
+        Set<BlobRef> sorted =
+                new TreeSet<>(Comparator.comparing(BlobRef::sha256).thenComparingLong(BlobRef::sizeBytes));
         sorted.addAll(blobs);
-        Requirement previous = sorted.isEmpty() ? requirements.remove(owner) : requirements.put(owner, new Requirement(sorted, onStored));
+        Requirement previous = sorted.isEmpty()
+                ? requirements.remove(owner)
+                : requirements.put(owner, new Requirement(sorted, onStored));
         sorted.forEach(blob -> changeOwnerCount(blob, 1));
         if (previous != null) {
             previous.blobs().forEach(blob -> changeOwnerCount(blob, -1));
@@ -180,7 +189,8 @@ public final class BlobNode implements LocalBlobs {
             fetcher.startFetch(blob);
             fetcher.setSources(blob, retain.sourceAddresses());
         }
-        boolean failed = fetcher.findFetch(blob).filter(BlobFetch::hasDiskFailed).isPresent();
+        boolean failed =
+                fetcher.findFetch(blob).filter(BlobFetch::hasDiskFailed).isPresent();
         sendStatus(requester, blob, failed ? BlobMessage.RetainState.DISK_FAILED : BlobMessage.RetainState.PENDING);
     }
 
@@ -203,7 +213,9 @@ public final class BlobNode implements LocalBlobs {
 
     private void sendStatus(Requester requester, BlobRef blob, BlobMessage.RetainState state) {
         long progressBytes = fetcher.getFetchedBytes() + store.getVerifiedBytes();
-        environment.send(requester.address(), new BlobMessage.RetainStatus(requester.jobId(), blob, identity, state, progressBytes));
+        environment.send(
+                requester.address(),
+                new BlobMessage.RetainStatus(requester.jobId(), blob, identity, state, progressBytes));
     }
 
     private void handleDelete(BlobMessage.Delete delete) {

@@ -56,10 +56,15 @@ final class BlobPlacement {
                 .thenComparingInt(worker -> -copyCountsByWorker.getOrDefault(worker.identity, 0))
                 .thenComparingLong(worker -> computeRank(group.key(), worker.getMachine()));
         for (Holder worker : index.getWorkers().stream().sorted(workerOrder).toList()) {
-            workersByMachine.computeIfAbsent(worker.getMachine(), _ -> new ArrayList<>()).add(worker);
+            workersByMachine
+                    .computeIfAbsent(worker.getMachine(), _ -> new ArrayList<>())
+                    .add(worker);
         }
         rankedMachines = List.copyOf(workersByMachine.keySet());
-        pool = rankedMachines.stream().limit(Math.clamp(group.blobCount(), BlobIndex.REPLICA_COUNT, MAX_POOL_MACHINES)).sorted().toList();
+        pool = rankedMachines.stream()
+                .limit(Math.clamp(group.blobCount(), BlobIndex.REPLICA_COUNT, MAX_POOL_MACHINES))
+                .sorted()
+                .toList();
         maxCopiesPerMachine = BlobIndex.REPLICA_COUNT * Math.ceilDiv(group.blobCount(), Math.max(1, pool.size()));
     }
 
@@ -70,18 +75,24 @@ final class BlobPlacement {
 
     /** Selects an {@code eligible} worker for one more copy of the blob at {@code blobIndex} of the list. */
     Optional<Holder> selectWorker(int blobIndex, Predicate<Holder> eligible) {
-        List<String> preferred = IntStream.range(0, pool.size()).mapToObj(rank -> getPoolMachine(blobIndex, rank)).toList();
+        List<String> preferred = IntStream.range(0, pool.size())
+                .mapToObj(rank -> getPoolMachine(blobIndex, rank))
+                .toList();
         List<String> machines = new ArrayList<>(preferred);
         machines.removeIf(machine -> copyCountsByMachine.getOrDefault(machine, 0) >= maxCopiesPerMachine);
         machines.addAll(preferred);
         machines.addAll(rankedMachines);
-        Optional<Holder> selected = findWorker(machines, eligible.and(worker -> !worker.isUnderDiskPressure())).or(() -> findWorker(machines, eligible));
+        Optional<Holder> selected = findWorker(machines, eligible.and(worker -> !worker.isUnderDiskPressure()))
+                .or(() -> findWorker(machines, eligible));
         selected.ifPresent(this::recordCopy);
         return selected;
     }
 
     private Optional<Holder> findWorker(List<String> machines, Predicate<Holder> eligible) {
-        return machines.stream().flatMap(machine -> workersByMachine.getOrDefault(machine, List.of()).stream()).filter(eligible).findFirst();
+        return machines.stream()
+                .flatMap(machine -> workersByMachine.getOrDefault(machine, List.of()).stream())
+                .filter(eligible)
+                .findFirst();
     }
 
     private String getPoolMachine(int blobIndex, int rank) {

@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.blob;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.storage.BlobRef;
 import java.util.Comparator;
@@ -15,10 +16,12 @@ import java.util.stream.Collectors;
 final class BlobRepairer {
     /** Outlasts a pause or reboot of 30 s, after which the copies of the absent worker are usable again. */
     private static final long GRACE_NANOS = SECONDS.toNanos(40);
+
     private static final long SMALL_BLOB_GRACE_NANOS = SECONDS.toNanos(2);
     private static final long SMALL_BLOB_BYTES = 1 << 20;
     /** Limits the coordinators' fetches in progress, which share a disk with the commit log. */
     private static final long MAX_BACKUP_BYTES = 64 << 20;
+
     private static final long MIN_BACKUP_COST_BYTES = 128 << 10;
 
     private final Environment environment;
@@ -34,9 +37,14 @@ final class BlobRepairer {
 
     void repairGroups(List<List<BlobRef>> groups) {
         // An earlier incarnation of one of these workers is not paused: it will not return.
-        Set<String> reportingNames = index.getWorkers().stream().filter(worker -> worker.sequence > 0).map(worker -> worker.identity.name()).collect(Collectors.toSet());
+        Set<String> reportingNames = index.getWorkers().stream()
+                .filter(worker -> worker.sequence > 0)
+                .map(worker -> worker.identity.name())
+                .collect(Collectors.toSet());
         for (List<BlobRef> group : groups) {
-            Set<BlobRef> deficient = group.stream().filter(blob -> needsRepair(blob, reportingNames)).collect(Collectors.toSet());
+            Set<BlobRef> deficient = group.stream()
+                    .filter(blob -> needsRepair(blob, reportingNames))
+                    .collect(Collectors.toSet());
             if (!deficient.isEmpty()) {
                 blobsInRepair.addAll(deficient);
                 replicator.startJob(group, deficient::contains, _ -> blobsInRepair.removeAll(deficient));
@@ -51,7 +59,8 @@ final class BlobRepairer {
             if (requestedBytes >= MAX_BACKUP_BYTES) {
                 break;
             }
-            if (index.countMachines(blob, holder -> !holder.worker && (holder.live || isInGracePeriod(holder, blob))) > 0
+            if (index.countMachines(blob, holder -> !holder.worker && (holder.live || isInGracePeriod(holder, blob)))
+                            > 0
                     || index.countMachines(blob, Holder::isLiveWorker) == 0) {
                 continue;
             }
@@ -71,14 +80,20 @@ final class BlobRepairer {
     private boolean needsRepair(BlobRef blob, Set<String> reportingNames) {
         int targetCount = index.getTargetMachineCount();
         int liveCount = index.countMachines(blob, Holder::isLiveWorker);
-        if (liveCount >= targetCount || blobsInRepair.contains(blob) || index.countMachines(blob, holder -> holder.live) == 0) {
+        if (liveCount >= targetCount
+                || blobsInRepair.contains(blob)
+                || index.countMachines(blob, holder -> holder.live) == 0) {
             return false;
         }
-        Predicate<Holder> expectedBack = holder -> isInGracePeriod(holder, blob) && !reportingNames.contains(holder.identity.name());
-        return liveCount < 2 || index.countMachines(blob, holder -> holder.worker && (holder.live || expectedBack.test(holder))) < targetCount;
+        Predicate<Holder> expectedBack =
+                holder -> isInGracePeriod(holder, blob) && !reportingNames.contains(holder.identity.name());
+        return liveCount < 2
+                || index.countMachines(blob, holder -> holder.worker && (holder.live || expectedBack.test(holder)))
+                        < targetCount;
     }
 
     private boolean isInGracePeriod(Holder holder, BlobRef blob) {
-        return environment.getNanos() - holder.lastLiveNanos < (blob.sizeBytes() < SMALL_BLOB_BYTES ? SMALL_BLOB_GRACE_NANOS : GRACE_NANOS);
+        return environment.getNanos() - holder.lastLiveNanos
+                < (blob.sizeBytes() < SMALL_BLOB_BYTES ? SMALL_BLOB_GRACE_NANOS : GRACE_NANOS);
     }
 }

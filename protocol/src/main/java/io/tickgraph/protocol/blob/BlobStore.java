@@ -1,8 +1,9 @@
 package io.tickgraph.protocol.blob;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import io.tickgraph.protocol.Environment.Lane;
+
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.Environment.Lane;
 import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.BlobWriter;
@@ -66,16 +67,21 @@ final class BlobStore {
     }
 
     void recoverCopies(Runnable onRecovered) {
-        environment.submit(Lane.DISK, files::recoverBlobs, blobs -> {
-            // An earlier incarnation may have confirmed any of these copies.
-            blobs.forEach(blob -> addCopy(blob, true, false));
-            recovered = true;
-            List.copyOf(operations.values()).forEach(queue -> queue.element().run());
-            onRecovered.run();
-        }, failure -> {
-            LOGGER.warn("Cannot list the stored blobs; retrying: {}", failure.toString());
-            environment.schedule(4 * RETRY_NANOS, () -> recoverCopies(onRecovered));
-        });
+        environment.submit(
+                Lane.DISK,
+                files::recoverBlobs,
+                blobs -> {
+                    // An earlier incarnation may have confirmed any of these copies.
+                    blobs.forEach(blob -> addCopy(blob, true, false));
+                    recovered = true;
+                    List.copyOf(operations.values())
+                            .forEach(queue -> queue.element().run());
+                    onRecovered.run();
+                },
+                failure -> {
+                    LOGGER.warn("Cannot list the stored blobs; retrying: {}", failure.toString());
+                    environment.schedule(4 * RETRY_NANOS, () -> recoverCopies(onRecovered));
+                });
     }
 
     boolean contains(BlobRef blob) {
@@ -96,40 +102,57 @@ final class BlobStore {
     }
 
     /** Adds the file of the finished {@code writer}, replacing any existing copy. */
-    void publishCopy(BlobWriter writer, BlobRef blob, boolean confirmed, Runnable onSuccess, Consumer<Throwable> onFailure) {
-        enqueueOperation(blob, () -> submitFinalTask(blob, () -> {
-            files.publish(writer, blob);
-            return blob;
-        }, _ -> {
-            addCopy(blob, confirmed, true);
-            onSuccess.run();
-        }, failure -> {
-            discardWriter(writer);
-            onFailure.accept(failure);
-        }));
+    void publishCopy(
+            BlobWriter writer, BlobRef blob, boolean confirmed, Runnable onSuccess, Consumer<Throwable> onFailure) {
+        enqueueOperation(
+                blob,
+                () -> submitFinalTask(
+                        blob,
+                        () -> {
+                            files.publish(writer, blob);
+                            return blob;
+                        },
+                        _ -> {
+                            addCopy(blob, confirmed, true);
+                            onSuccess.run();
+                        },
+                        failure -> {
+                            discardWriter(writer);
+                            onFailure.accept(failure);
+                        }));
     }
 
     void discardWriter(BlobWriter writer) {
-        environment.submit(Lane.DISK, () -> {
-            writer.discard();
-            return writer;
-        }, _ -> {}, BlobStore::logDeleteFailure);
+        environment.submit(
+                Lane.DISK,
+                () -> {
+                    writer.discard();
+                    return writer;
+                },
+                _ -> {},
+                BlobStore::logDeleteFailure);
     }
 
     /** Reports whether an intact copy exists. If so, its version changes, which invalidates every earlier delete. */
     void confirmCopy(BlobRef blob, Consumer<Boolean> callback) {
-        enqueueVerified(blob, () -> {
-            addCopy(blob, true, true);
-            callback.accept(true);
-            finishOperation(blob);
-        }, _ -> callback.accept(false));
+        enqueueVerified(
+                blob,
+                () -> {
+                    addCopy(blob, true, true);
+                    callback.accept(true);
+                    finishOperation(blob);
+                },
+                _ -> callback.accept(false));
     }
 
     void mapCopy(BlobRef blob, Consumer<MappedFile> onSuccess, Consumer<Throwable> onFailure) {
-        enqueueVerified(blob, () -> submitFinalTask(blob, () -> disk.map(BlobFiles.getPath(blob)), onSuccess, failure -> {
-            reverifyCopy(blob);
-            onFailure.accept(failure);
-        }), onFailure);
+        enqueueVerified(
+                blob,
+                () -> submitFinalTask(blob, () -> disk.map(BlobFiles.getPath(blob)), onSuccess, failure -> {
+                    reverifyCopy(blob);
+                    onFailure.accept(failure);
+                }),
+                onFailure);
     }
 
     void invalidateVerification(BlobRef blob) {
@@ -166,10 +189,14 @@ final class BlobStore {
             } else if (copy.verified) {
                 operation.run();
             } else {
-                verifyFile(blob, 0, () -> {
-                    copy.verified = true;
-                    operation.run();
-                }, onFailure);
+                verifyFile(
+                        blob,
+                        0,
+                        () -> {
+                            copy.verified = true;
+                            operation.run();
+                        },
+                        onFailure);
             }
         });
     }
@@ -183,24 +210,29 @@ final class BlobStore {
             }
             onFailure.accept(failure);
         };
-        environment.submit(Lane.DISK, () -> files.verifyContent(blob), intact -> {
-            if (intact) {
-                verifiedBytes += blob.sizeBytes();
-                onIntact.run();
-            } else {
-                reportLoss.accept(new IOException(BlobFiles.getPath(blob) + " does not match its size and hash"));
-                deleteFile(blob);
-            }
-        }, failure -> {
-            reportLoss.accept(failure);
-            if (retryCount == MAX_READ_RETRIES) {
-                deleteFile(blob);
-            } else {
-                // A read error may be transient and this copy may be the last one, so the file stays for now.
-                environment.schedule(RETRY_NANOS << retryCount, () -> restoreCopy(blob, retryCount + 1));
-                finishOperation(blob);
-            }
-        });
+        environment.submit(
+                Lane.DISK,
+                () -> files.verifyContent(blob),
+                intact -> {
+                    if (intact) {
+                        verifiedBytes += blob.sizeBytes();
+                        onIntact.run();
+                    } else {
+                        reportLoss.accept(
+                                new IOException(BlobFiles.getPath(blob) + " does not match its size and hash"));
+                        deleteFile(blob);
+                    }
+                },
+                failure -> {
+                    reportLoss.accept(failure);
+                    if (retryCount == MAX_READ_RETRIES) {
+                        deleteFile(blob);
+                    } else {
+                        // A read error may be transient and this copy may be the last one, so the file stays for now.
+                        environment.schedule(RETRY_NANOS << retryCount, () -> restoreCopy(blob, retryCount + 1));
+                        finishOperation(blob);
+                    }
+                });
     }
 
     private void restoreCopy(BlobRef blob, int retryCount) {
@@ -210,9 +242,15 @@ final class BlobStore {
                 return;
             }
             // The file may meanwhile have been replaced by a publication whose directory fsync failed.
-            verifyFile(blob, retryCount, () -> submitFinalTask(blob, files::recoverBlobs,
-                    _ -> addCopy(blob, true, true),
-                    _ -> environment.schedule(RETRY_NANOS << retryCount, () -> restoreCopy(blob, retryCount))), _ -> {});
+            verifyFile(
+                    blob,
+                    retryCount,
+                    () -> submitFinalTask(
+                            blob,
+                            files::recoverBlobs,
+                            _ -> addCopy(blob, true, true),
+                            _ -> environment.schedule(RETRY_NANOS << retryCount, () -> restoreCopy(blob, retryCount))),
+                    _ -> {});
         });
     }
 
@@ -235,18 +273,27 @@ final class BlobStore {
 
     private void deleteFile(BlobRef blob) {
         // No fsync: a copy that reappears after a power loss is collected again.
-        submitFinalTask(blob, () -> {
-            disk.delete(BlobFiles.getPath(blob));
-            return blob;
-        }, _ -> {}, BlobStore::logDeleteFailure);
+        submitFinalTask(
+                blob,
+                () -> {
+                    disk.delete(BlobFiles.getPath(blob));
+                    return blob;
+                },
+                _ -> {},
+                BlobStore::logDeleteFailure);
     }
 
     private static void logDeleteFailure(Throwable failure) {
         LOGGER.warn("Cannot delete a blob file; it remains until the next start: {}", failure.toString());
     }
 
-    private <T> void submitFinalTask(BlobRef blob, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-        environment.submit(Lane.DISK, task, onSuccess.andThen(_ -> finishOperation(blob)), onFailure.andThen(_ -> finishOperation(blob)));
+    private <T> void submitFinalTask(
+            BlobRef blob, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+        environment.submit(
+                Lane.DISK,
+                task,
+                onSuccess.andThen(_ -> finishOperation(blob)),
+                onFailure.andThen(_ -> finishOperation(blob)));
     }
 
     private void enqueueOperation(BlobRef blob, Runnable operation) {

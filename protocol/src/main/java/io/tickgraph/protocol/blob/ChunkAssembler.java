@@ -1,7 +1,7 @@
 package io.tickgraph.protocol.blob;
 
-import io.tickgraph.protocol.Environment.Lane;
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.Environment.Lane;
 import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.BlobWriter;
@@ -35,7 +35,11 @@ final class ChunkAssembler {
     /** The storage that receives the blob. */
     record Target(Disk disk, BlobFiles files, BlobStore store) {}
 
-    enum Event { CHUNKS_WRITTEN, HASH_MISMATCH, DISK_FAILED }
+    enum Event {
+        CHUNKS_WRITTEN,
+        HASH_MISMATCH,
+        DISK_FAILED
+    }
 
     ChunkAssembler(Environment environment, Target target, BlobRef blob, Consumer<Event> listener) {
         this.environment = environment;
@@ -103,15 +107,17 @@ final class ChunkAssembler {
         for (long offset = writtenBytes; offset < endOffset; offset += BlobMessage.Chunk.SIZE_BYTES) {
             chunks.add(unwrittenChunks.remove(offset));
         }
-        submitTask(() -> {
-            for (byte[] chunk : chunks) {
-                output.write(chunk);
-            }
-            return endOffset;
-        }, _ -> {
-            writtenBytes = endOffset;
-            reportEvent(Event.CHUNKS_WRITTEN);
-        });
+        submitTask(
+                () -> {
+                    for (byte[] chunk : chunks) {
+                        output.write(chunk);
+                    }
+                    return endOffset;
+                },
+                _ -> {
+                    writtenBytes = endOffset;
+                    reportEvent(Event.CHUNKS_WRITTEN);
+                });
     }
 
     private void publishCopy(BlobWriter output, BlobRef actual) {
@@ -125,15 +131,19 @@ final class ChunkAssembler {
 
     private <T> void submitTask(Callable<T> task, Consumer<T> onSuccess) {
         taskRunning = true;
-        environment.submit(Lane.DISK, task, result -> {
-            taskRunning = false;
-            onSuccess.accept(result);
-            startNextTask();
-        }, failure -> {
-            taskRunning = false;
-            reportFailure(failure);
-            startNextTask();
-        });
+        environment.submit(
+                Lane.DISK,
+                task,
+                result -> {
+                    taskRunning = false;
+                    onSuccess.accept(result);
+                    startNextTask();
+                },
+                failure -> {
+                    taskRunning = false;
+                    reportFailure(failure);
+                    startNextTask();
+                });
     }
 
     private void reportFailure(Throwable failure) {

@@ -1,8 +1,9 @@
 package io.tickgraph.protocol.blob;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import io.tickgraph.protocol.Environment.Lane;
+
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.Environment.Lane;
 import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
 import java.util.HashMap;
@@ -37,14 +38,18 @@ final class ChunkServer {
             return;
         }
         pendingReadCount++;
-        environment.submit(Lane.DISK, () -> files.readChunk(blob, offset, BlobMessage.Chunk.getSizeBytes(blob, offset)), content -> {
-            pendingReadCount--;
-            environment.send(address, new BlobMessage.Chunk(blob, offset, request.requestNanos(), content));
-        }, _ -> {
-            pendingReadCount--;
-            environment.send(address, new BlobMessage.ChunkRefusal(blob, false));
-            store.reverifyCopy(blob);
-        });
+        environment.submit(
+                Lane.DISK,
+                () -> files.readChunk(blob, offset, BlobMessage.Chunk.getSizeBytes(blob, offset)),
+                content -> {
+                    pendingReadCount--;
+                    environment.send(address, new BlobMessage.Chunk(blob, offset, request.requestNanos(), content));
+                },
+                _ -> {
+                    pendingReadCount--;
+                    environment.send(address, new BlobMessage.ChunkRefusal(blob, false));
+                    store.reverifyCopy(blob);
+                });
     }
 
     private boolean admitRequest(Transfer transfer, long offset) {

@@ -2,6 +2,7 @@ package io.tickgraph.protocol.blob;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.tickgraph.storage.BlobRef;
 
 /** A replication job's request that one worker confirm a copy of one blob. */
@@ -46,12 +47,16 @@ final class CopyRequest {
 
     /** Returns whether the worker has confirmed, or answers without reporting a disk failure. */
     boolean isResponsive(long nowNanos) {
-        return isConfirmed() || (state != BlobMessage.RetainState.DISK_FAILED && nowNanos - responseNanos < RESPONSE_TIMEOUT_NANOS);
+        return isConfirmed()
+                || (state != BlobMessage.RetainState.DISK_FAILED && nowNanos - responseNanos < RESPONSE_TIMEOUT_NANOS);
     }
 
     /** Returns whether the worker has confirmed, or is expected to within {@code maxDurationNanos} of the request. */
     boolean isHealthy(long nowNanos, long maxDurationNanos) {
-        return isConfirmed() || (isResponsive(nowNanos) && getIdleNanos(nowNanos) < PROGRESS_TIMEOUT_NANOS && nowNanos - startNanos < maxDurationNanos);
+        return isConfirmed()
+                || (isResponsive(nowNanos)
+                        && getIdleNanos(nowNanos) < PROGRESS_TIMEOUT_NANOS
+                        && nowNanos - startNanos < maxDurationNanos);
     }
 
     long getIdleNanos(long nowNanos) {

@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.blob;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.storage.BlobRef;
 import java.util.ArrayList;
@@ -133,17 +134,24 @@ final class FetchScheduler {
             }
         }
         // Round robin: fetches whose sources keep timing out must not starve the others.
-        activeFetches.subList(previousCount, activeFetches.size()).forEach(fetch -> fetches.putLast(fetch.getBlob(), fetch));
+        activeFetches
+                .subList(previousCount, activeFetches.size())
+                .forEach(fetch -> fetches.putLast(fetch.getBlob(), fetch));
     }
 
     private void locateSources() {
         if (environment.getNanos() - locateAtNanos < 0 || catalogAddresses.isEmpty()) {
             return;
         }
-        List<BlobRef> blobs = fetches.values().stream().filter(fetch -> fetch.getSources().isOutdated()).map(BlobFetch::getBlob).toList();
+        List<BlobRef> blobs = fetches.values().stream()
+                .filter(fetch -> fetch.getSources().isOutdated())
+                .map(BlobFetch::getBlob)
+                .toList();
         if (!blobs.isEmpty()) {
             locateAtNanos = environment.getNanos() + LOCATE_INTERVAL_NANOS;
-            environment.send(catalogAddresses.get(Math.floorMod(catalogIndex++, catalogAddresses.size())), new BlobMessage.Locate(blobs));
+            environment.send(
+                    catalogAddresses.get(Math.floorMod(catalogIndex++, catalogAddresses.size())),
+                    new BlobMessage.Locate(blobs));
         }
     }
 }

@@ -1,7 +1,5 @@
 package io.tickgraph.protocol.blob;
 
-
-
 /**
  * A copy as one catalog knows it. Times are on that catalog's clock, and never earlier than the event at the holder.
  *

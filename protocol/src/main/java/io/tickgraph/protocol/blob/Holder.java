@@ -13,6 +13,7 @@ final class Holder {
     final Map<BlobRef, HeldCopy> copies = new LinkedHashMap<>();
     /** The inventory sequence that {@link #copies} reflects; 0 before the first inventory. */
     long sequence;
+
     long freeBytes;
     long heldBytes;
     long lastLiveNanos;

@@ -2,8 +2,9 @@ package io.tickgraph.protocol.blob;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import io.tickgraph.protocol.Environment.Lane;
+
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.Environment.Lane;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.Disk;
@@ -35,6 +36,7 @@ final class InventoryReporter {
         final Map<BlobRef, Long> pendingChanges = new LinkedHashMap<>();
         /** Changes up to this sequence are not in {@link #pendingChanges}, so an older acknowledgement is useless. */
         final long firstSequence;
+
         long acknowledgedSequence;
         long sentSequence;
         long sendCount;
@@ -76,8 +78,10 @@ final class InventoryReporter {
 
     void handleAck(String address, BlobMessage.InventoryAck ack) {
         Subscriber subscriber = subscribers.get(address);
-        if (subscriber == null || ack.incarnation() != identity.incarnation()
-                || ack.sequence() < subscriber.firstSequence || ack.sequence() <= subscriber.acknowledgedSequence) {
+        if (subscriber == null
+                || ack.incarnation() != identity.incarnation()
+                || ack.sequence() < subscriber.firstSequence
+                || ack.sequence() <= subscriber.acknowledgedSequence) {
             return;
         }
         subscriber.acknowledgedSequence = ack.sequence();
@@ -121,10 +125,14 @@ final class InventoryReporter {
         }
         List<BlobMessage.Copy> copies = new ArrayList<>();
         List<BlobRef> removed = new ArrayList<>();
-        for (BlobRef blob : subscriber.acknowledgedSequence == 0 ? store.getBlobs() : subscriber.pendingChanges.keySet()) {
+        for (BlobRef blob :
+                subscriber.acknowledgedSequence == 0 ? store.getBlobs() : subscriber.pendingChanges.keySet()) {
             store.findCopy(blob).ifPresentOrElse(copies::add, () -> removed.add(blob));
         }
-        environment.send(address, new BlobMessage.Inventory(identity, subscriber.acknowledgedSequence, sequence, copies, removed, freeBytes));
+        environment.send(
+                address,
+                new BlobMessage.Inventory(
+                        identity, subscriber.acknowledgedSequence, sequence, copies, removed, freeBytes));
         subscriber.sentSequence = sequence;
         long sendCount = ++subscriber.sendCount;
         environment.schedule(subscriber.retryNanos, () -> {

@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.blob;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.storage.BlobRef;
@@ -25,6 +26,7 @@ final class ReplicationJob {
     private static final long NO_HOLDER_TIMEOUT_NANOS = SECONDS.toNanos(3);
     /** A coordinator that has just started or resumed sees too few machines until their heartbeats arrive. */
     private static final long STABLE_MACHINE_COUNT_NANOS = SECONDS.toNanos(1);
+
     private static final long COORDINATOR_FALLBACK_NANOS = SECONDS.toNanos(1);
     private static final long MIN_STRAGGLER_NANOS = SECONDS.toNanos(3);
     private static final int MAX_RESPONSIVE_MACHINES = 2 * BlobIndex.REPLICA_COUNT;
@@ -39,7 +41,11 @@ final class ReplicationJob {
     private long progressNanos;
     private long allHeldNanos;
 
-    enum Status { RUNNING, SUCCEEDED, FAILED }
+    enum Status {
+        RUNNING,
+        SUCCEEDED,
+        FAILED
+    }
 
     private record Item(BlobRef blob, int blobIndex, List<CopyRequest> requests) {
         Set<String> getMachines(Predicate<CopyRequest> filter) {
@@ -53,17 +59,25 @@ final class ReplicationJob {
         }
 
         Optional<CopyRequest> findRequest(NodeIdentity worker) {
-            return requests.stream().filter(request -> request.getWorker().identity.equals(worker)).findFirst();
+            return requests.stream()
+                    .filter(request -> request.getWorker().identity.equals(worker))
+                    .findFirst();
         }
     }
 
     /** Creates the job for {@code blobsByIndex}, whose keys are indexes into the list of {@code group}. */
-    ReplicationJob(Environment environment, BlobIndex index, long jobId, BlobPlacement.Group group, SortedMap<Integer, BlobRef> blobsByIndex) {
+    ReplicationJob(
+            Environment environment,
+            BlobIndex index,
+            long jobId,
+            BlobPlacement.Group group,
+            SortedMap<Integer, BlobRef> blobsByIndex) {
         this.environment = environment;
         this.index = index;
         this.jobId = jobId;
         this.group = group;
-        blobsByIndex.forEach((blobIndex, blob) -> items.putIfAbsent(blob, new Item(blob, blobIndex, new ArrayList<>())));
+        blobsByIndex.forEach(
+                (blobIndex, blob) -> items.putIfAbsent(blob, new Item(blob, blobIndex, new ArrayList<>())));
         placement = new BlobPlacement(index, group);
         livenessVersion = index.getLivenessVersion();
         progressNanos = environment.getNanos();
@@ -100,22 +114,29 @@ final class ReplicationJob {
                 advanceItem(item, nowNanos, maxDurationNanos);
             }
         }
-        if (allConfirmed && (targetCount == BlobIndex.REPLICA_COUNT || items.isEmpty() || nowNanos - index.getMachineCountSinceNanos() >= STABLE_MACHINE_COUNT_NANOS)) {
+        if (allConfirmed
+                && (targetCount == BlobIndex.REPLICA_COUNT
+                        || items.isEmpty()
+                        || nowNanos - index.getMachineCountSinceNanos() >= STABLE_MACHINE_COUNT_NANOS)) {
             return Status.SUCCEEDED;
         }
         if (allHeld) {
             allHeldNanos = nowNanos;
         }
-        return nowNanos - allHeldNanos > NO_HOLDER_TIMEOUT_NANOS || nowNanos - progressNanos > STALL_TIMEOUT_NANOS ? Status.FAILED : Status.RUNNING;
+        return nowNanos - allHeldNanos > NO_HOLDER_TIMEOUT_NANOS || nowNanos - progressNanos > STALL_TIMEOUT_NANOS
+                ? Status.FAILED
+                : Status.RUNNING;
     }
 
     private void advanceItem(Item item, long nowNanos, long maxDurationNanos) {
         BlobRef blob = item.blob();
         boolean onWorker = index.countMachines(blob, Holder::isLiveWorker) > 0;
         // The few coordinators limit an upload, so they send a large blob once and its first worker forwards it.
-        int targetCount = onWorker || blob.sizeBytes() <= BlobMessage.Chunk.SIZE_BYTES ? index.getTargetMachineCount() : 1;
+        int targetCount =
+                onWorker || blob.sizeBytes() <= BlobMessage.Chunk.SIZE_BYTES ? index.getTargetMachineCount() : 1;
         Set<String> healthyMachines = item.getMachines(request -> request.isHealthy(nowNanos, maxDurationNanos));
-        while (healthyMachines.size() < targetCount && item.getMachines(request -> request.isResponsive(nowNanos)).size() < MAX_RESPONSIVE_MACHINES) {
+        while (healthyMachines.size() < targetCount
+                && item.getMachines(request -> request.isResponsive(nowNanos)).size() < MAX_RESPONSIVE_MACHINES) {
             Optional<Holder> worker = selectWorker(item, item.getMachines(_ -> true))
                     .or(() -> selectWorker(item, item.getMachines(request -> request.isResponsive(nowNanos))));
             if (worker.isEmpty()) {
@@ -128,14 +149,18 @@ final class ReplicationJob {
             if (request.pollSend(nowNanos)) {
                 String address = request.getWorker().identity.address();
                 boolean includeCoordinators = !onWorker || request.getIdleNanos(nowNanos) > COORDINATOR_FALLBACK_NANOS;
-                environment.send(address, new BlobMessage.Retain(jobId, blob, index.findSources(blob, address, includeCoordinators)));
+                environment.send(
+                        address,
+                        new BlobMessage.Retain(jobId, blob, index.findSources(blob, address, includeCoordinators)));
             }
         }
     }
 
     /** Prefers the existing copies that are least likely to be trimmed, then asks the placement. */
     private Optional<Holder> selectWorker(Item item, Set<String> excludedMachines) {
-        Predicate<Holder> eligible = worker -> worker.isLiveWorker() && !excludedMachines.contains(worker.getMachine()) && item.findRequest(worker.identity).isEmpty();
+        Predicate<Holder> eligible = worker -> worker.isLiveWorker()
+                && !excludedMachines.contains(worker.getMachine())
+                && item.findRequest(worker.identity).isEmpty();
         return index.getCopies(item.blob()).stream()
                 .filter(held -> eligible.test(held.holder()))
                 .min(Comparator.comparing((HeldCopy held) -> !held.copy().required())
@@ -148,8 +173,17 @@ final class ReplicationJob {
 
     /** Once most transfers have finished, one that takes four times their median duration is a straggler. */
     private long computeStragglerThresholdNanos() {
-        List<CopyRequest> transfers = items.values().stream().flatMap(item -> item.requests().stream()).filter(CopyRequest::isTransfer).toList();
-        long[] durations = transfers.stream().filter(CopyRequest::isConfirmed).mapToLong(CopyRequest::getDurationNanos).sorted().toArray();
-        return 2 * durations.length > transfers.size() ? Math.max(MIN_STRAGGLER_NANOS, 4 * durations[transfers.size() / 2]) : Long.MAX_VALUE;
+        List<CopyRequest> transfers = items.values().stream()
+                .flatMap(item -> item.requests().stream())
+                .filter(CopyRequest::isTransfer)
+                .toList();
+        long[] durations = transfers.stream()
+                .filter(CopyRequest::isConfirmed)
+                .mapToLong(CopyRequest::getDurationNanos)
+                .sorted()
+                .toArray();
+        return 2 * durations.length > transfers.size()
+                ? Math.max(MIN_STRAGGLER_NANOS, 4 * durations[transfers.size() / 2])
+                : Long.MAX_VALUE;
     }
 }

@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.blob;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tickgraph.api.Hashing;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.storage.BlobRef;
@@ -46,7 +47,9 @@ final class Replicator {
 
     void startJob(BlobPlacement.Group group, SortedMap<Integer, BlobRef> blobsByIndex, Consumer<Boolean> callback) {
         long jobId = nextJobId++;
-        jobs.put(jobId, new RunningJob(jobId, new ReplicationJob(environment, index, jobId, group, blobsByIndex), callback));
+        jobs.put(
+                jobId,
+                new RunningJob(jobId, new ReplicationJob(environment, index, jobId, group, blobsByIndex), callback));
         scheduleAdvance();
     }
 

@@ -2,6 +2,7 @@ package io.tickgraph.protocol.blob;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,6 +21,7 @@ final class SourceSelector {
 
     /** The time of each source's latest timeout. Shared, so that a paused source delays only its current readers. */
     private final Map<String, Long> timedOutNanos;
+
     private final Map<String, Long> retryAtNanos = new HashMap<>();
     private final Map<String, Long> timeoutNanos = new HashMap<>();
     private List<String> addresses = List.of();

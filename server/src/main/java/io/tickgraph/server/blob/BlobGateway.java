@@ -1,6 +1,7 @@
 package io.tickgraph.server.blob;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.protocol.blob.BlobCatalog;
 import io.tickgraph.protocol.blob.BlobNode;
@@ -20,6 +21,8 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class BlobGateway {
     /** Free space that uploads leave for the commit log, which shares the disk. */
     private static final long RESERVED_BYTES = 32 << 20;
+
+    private static final int UPLOAD_BUFFER_BYTES = 256 << 10;
     private static final int MAX_LIST_BLOBS = 1 << 24;
     private static final Duration PUBLISH_TIMEOUT = Duration.ofMinutes(2);
 
@@ -27,7 +30,6 @@ public final class BlobGateway {
     private final BlobNode node;
     private final BlobCatalog catalog;
     private final AtomicLong downloadCount = new AtomicLong();
-    private final AtomicLong uploadingBytes = new AtomicLong();
 
     public BlobGateway(Executor eventLoop, BlobNode node, BlobCatalog catalog) {
         this.eventLoop = eventLoop;
@@ -59,7 +61,8 @@ public final class BlobGateway {
      */
     public void startReplication(BlobRef blob, String listKey, int index, int count) {
         if (index < 0 || index >= count || count > MAX_LIST_BLOBS) {
-            throw new InvalidInputException("Expected 0 <= index < count <= " + MAX_LIST_BLOBS + ", got index=" + index + " and count=" + count);
+            throw new InvalidInputException("Expected 0 <= index < count <= " + MAX_LIST_BLOBS + ", got index=" + index
+                    + " and count=" + count);
         }
         eventLoop.execute(() -> catalog.startReplication(blob, listKey, index, count));
     }
@@ -81,24 +84,55 @@ public final class BlobGateway {
         }
     }
 
-    private void mapCopy(BlobRef blob, CompletableFuture<MappedFile> result) {
-        node.map(blob, mapping -> {
-            if (!result.complete(mapping)) {
-                mapping.close();
-            }
-        }, failure -> {
-            // A missing or corrupt copy is being fetched, and its arrival repeats this call.
-            if (node.contains(blob)) {
-                result.completeExceptionally(failure);
-            }
+    private BlobNode.StagedBlob stageUpload(BlobRef expected, InputStream content) throws IOException {
+        return node.stage(output -> {
+            byte[] buffer = new byte[UPLOAD_BUFFER_BYTES];
+            long remainingBytes = expected.sizeBytes();
+            int readBytes;
+            do {
+                checkFreeSpace(remainingBytes);
+                readBytes = content.readNBytes(buffer, 0, buffer.length);
+                remainingBytes -= readBytes;
+                if (remainingBytes < 0) {
+                    throw new InvalidInputException("The uploaded content exceeds sizeBytes=" + expected.sizeBytes());
+                }
+                output.write(buffer, 0, readBytes);
+            } while (readBytes == buffer.length);
         });
     }
 
-    private static <T> T awaitResult(CompletableFuture<T> result, Duration timeout, String operation) throws IOException {
+    private void checkFreeSpace(long remainingBytes) throws IOException {
+        long freeBytes = node.readFreeBytes();
+        if (remainingBytes > freeBytes - RESERVED_BYTES) {
+            throw new IOException("No space left on this coordinator: the upload needs " + remainingBytes
+                    + " more bytes, freeBytes=" + freeBytes + " and reservedBytes=" + RESERVED_BYTES);
+        }
+    }
+
+    private void mapCopy(BlobRef blob, CompletableFuture<MappedFile> result) {
+        node.map(
+                blob,
+                mapping -> {
+                    if (!result.complete(mapping)) {
+                        mapping.close();
+                    }
+                },
+                failure -> {
+                    // A missing or corrupt copy is being fetched, and its arrival repeats this call.
+                    if (node.contains(blob)) {
+                        result.completeExceptionally(failure);
+                    }
+                });
+    }
+
+    private static <T> T awaitResult(CompletableFuture<T> result, Duration timeout, String operation)
+            throws IOException {
         try {
             return result.orTimeout(timeout.toNanos(), NANOSECONDS).get();
         } catch (ExecutionException exception) {
-            String reason = exception.getCause() instanceof TimeoutException ? "timed out after " + timeout.toMillis() + " ms" : String.valueOf(exception.getCause());
+            String reason = exception.getCause() instanceof TimeoutException
+                    ? "timed out after " + timeout.toMillis() + " ms"
+                    : String.valueOf(exception.getCause());
             throw new IOException("Cannot " + operation + ": " + reason, exception);
         } catch (InterruptedException exception) {
             result.cancel(false);
