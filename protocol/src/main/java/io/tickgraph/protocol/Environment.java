@@ -10,8 +10,11 @@ import java.util.function.Consumer;
  * loop, never inside the call that registered it.
  */
 public interface Environment {
-    /** Returns monotonic time with an arbitrary origin. */
+    /** Returns monotonic time with an arbitrary origin. Tasks may call it too. */
     long getNanos();
+
+    /** Blocks the calling {@link Lane#DISK} task, to pace its writes. Never called on the event loop. */
+    default void pauseTask(long durationNanos) {}
 
     /** Returns wall-clock time, which may jump. For display only. */
     long getEpochMillis();

@@ -8,4 +8,9 @@ public interface LiveNodes {
 
     /** Returns the live coordinators, including this one. */
     List<NodeIdentity> getCoordinators();
+
+    /** Returns whether a live worker is being emptied: it may serve data, but is given none and counts as no copy. */
+    default boolean isDrained(String workerName) {
+        return false;
+    }
 }

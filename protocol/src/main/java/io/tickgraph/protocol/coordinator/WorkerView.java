@@ -1,0 +1,7 @@
+package io.tickgraph.protocol.coordinator;
+
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.WorkerCapacity;
+
+/** A worker as of its last heartbeat. */
+public record WorkerView(NodeIdentity identity, boolean isLive, WorkerCapacity capacity) {}

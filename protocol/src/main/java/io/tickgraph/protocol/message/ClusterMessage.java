@@ -1,0 +1,29 @@
+package io.tickgraph.protocol.message;
+
+import io.tickgraph.protocol.Message;
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.WorkerCapacity;
+import java.util.List;
+
+/** Heartbeats, by which coordinators learn which processes are alive. */
+public sealed interface ClusterMessage extends Message {
+    /**
+     * From a worker to every coordinator.
+     *
+     * @param witnessedSequence the highest commit-log sequence that the worker has seen
+     */
+    record WorkerHeartbeat(NodeIdentity worker, WorkerCapacity capacity, long witnessedSequence)
+            implements ClusterMessage {}
+
+    /**
+     * The leader's answer to a worker that holds data of a run or has not seen the current sequence.
+     *
+     * @param obsoleteRunIds the worker's runs that are retired or deleted
+     * @param busyWorkerCount the workers of the machine that hold runs and so share its checkpoint budget
+     */
+    record HeartbeatReply(long sequence, List<Long> obsoleteRunIds, int busyWorkerCount) implements ClusterMessage {}
+
+    /** From a coordinator to every other. */
+    record CoordinatorHeartbeat(NodeIdentity coordinator, long sequence, int liveWorkerCount)
+            implements ClusterMessage {}
+}

@@ -1,0 +1,16 @@
+package io.tickgraph.protocol.message;
+
+/** Work other than a tick that every shard's primary does once. */
+public sealed interface Job {
+    /** Computes a shard's term of a setup round. */
+    record Setup(long[] globals) implements Job {}
+
+    /** Checks a shard's whole state against its digest. */
+    record VerifyState() implements Job {}
+
+    /** Stores a shard's state as a blob. */
+    record StoreSnapshot() implements Job {}
+
+    /** Stores the output rows of several shards in {@code firstTick..lastTick} as one blob. */
+    record StoreOutputs(int firstTick, int lastTick) implements Job {}
+}

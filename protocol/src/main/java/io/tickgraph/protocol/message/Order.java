@@ -1,0 +1,75 @@
+package io.tickgraph.protocol.message;
+
+import io.tickgraph.protocol.Message;
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.state.GraphRecord;
+import io.tickgraph.protocol.state.Progress;
+import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.storage.BlobRef;
+import io.tickgraph.storage.LogPosition;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+
+/** A message from a run's coordinator to a worker. Each may be repeated. */
+public sealed interface Order extends Message {
+    RunEpoch run();
+
+    /** Introduces an epoch. A worker ignores all other orders until it has their epoch's descriptor. */
+    record Descriptor(RunEpoch run, RunSpec spec, GraphRecord graph, List<Progress.Discard> discards)
+            implements Order {}
+
+    /**
+     * Assigns replicas and roles.
+     *
+     * @param version grows within an epoch
+     * @param workers the table to which the members refer
+     */
+    record Placement(
+            RunEpoch run, int version, int committedTick, List<NodeIdentity> workers, List<ShardPlacement> shards)
+            implements Order {}
+
+    /**
+     * The members of one shard.
+     *
+     * @param sourceIndex the worker from which the others replicate, which is the primary if there is one; or -1
+     * @param committed every valid replica that reaches this position's tick contains the position
+     * @param isFullyReplicated whether a worker that is no member may delete its replica
+     * @param snapshot a blob with the state at {@code committed}, for a source without a replica
+     */
+    record ShardPlacement(
+            List<Member> members,
+            int sourceIndex,
+            LogPosition committed,
+            boolean isFullyReplicated,
+            Optional<BlobRef> snapshot) {}
+
+    /** A worker that keeps a replica. */
+    record Member(int workerIndex, Role role) {}
+
+    /** Lets the receiver's primaries execute {@code tick}. One that has executed it repeats its report. */
+    record Release(RunEpoch run, int tick, long[] globals, List<ShardRelease> shards) implements Order {}
+
+    /**
+     * The manifest of one shard's tick.
+     *
+     * @param previousTick the last tick that the shard executed before
+     * @param sources the shards that sent it a batch in the preceding tick
+     */
+    record ShardRelease(int shard, int previousTick, BitSet sources) {}
+
+    /**
+     * Requests a {@link Report.Status}.
+     *
+     * @param completedTick the last tick that has passed the barrier
+     * @param sealedTick output rows up to this tick may be dropped
+     */
+    record Poll(RunEpoch run, long pollId, int committedTick, int completedTick, int sealedTick) implements Order {}
+
+    /** Requests one {@link Report.JobResult} for {@code shards} together, whose executors must be at those ticks. */
+    record JobRequest(RunEpoch run, long jobId, Job job, List<Integer> shards, List<Integer> positionTicks)
+            implements Order {}
+
+    /** Fault injection; see {@code ShardExecutor.flipStateBit}. */
+    record FlipBit(RunEpoch run, int shard, long bitIndex) implements Order {}
+}

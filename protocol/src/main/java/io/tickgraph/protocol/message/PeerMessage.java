@@ -1,0 +1,65 @@
+package io.tickgraph.protocol.message;
+
+import io.tickgraph.protocol.Message;
+import io.tickgraph.storage.LogPosition;
+import io.tickgraph.storage.LogRecord;
+import java.util.List;
+
+/** A message between the workers of a run. Content verifies it, so it carries a generation but no epoch. */
+public sealed interface PeerMessage extends Message {
+    RunGeneration run();
+
+    /** A run, and the number of uncommitted tails that it has discarded. */
+    record RunGeneration(long runId, int generation) {}
+
+    /** The batches of {@code tick}: for each source, for each destination, a varint size and that many bytes. */
+    record Batches(RunGeneration run, int tick, int[] sources, int[] destinations, byte[] data)
+            implements PeerMessage {}
+
+    /** Requests the retained batches of {@code firstTick..lastTick} for {@code destinations}. */
+    record FetchBatches(RunGeneration run, int firstTick, int lastTick, int[] destinations) implements PeerMessage {}
+
+    /** Requests the log records after each cursor, now and as they are appended. */
+    record Subscribe(RunGeneration run, List<Cursor> cursors) implements PeerMessage {}
+
+    /**
+     * The end of a follower's log.
+     *
+     * @param isRestart false for a periodic reminder, which records in transit may have outdated
+     */
+    record Cursor(int shard, LogPosition position, int checkpointTick, boolean isRestart) {}
+
+    /** Answers {@link FetchBatches} and {@link Subscribe}, to show that both directions of the link work. */
+    record Acknowledgement(RunGeneration run) implements PeerMessage {}
+
+    /** Log records, each shard's in order. */
+    record Records(RunGeneration run, List<LogRecord> records) implements PeerMessage {
+        @Override
+        public Priority getPriority() {
+            return Priority.LOG;
+        }
+    }
+
+    /** Tells a follower that its position is not in the committed history. */
+    record RejectCursor(RunGeneration run, int shard, LogPosition position) implements PeerMessage {}
+
+    /** Announces the source's checkpoint, whose tick is committed. */
+    record CheckpointOffer(RunGeneration run, int shard, LogPosition position, long sizeBytes) implements PeerMessage {
+        @Override
+        public Priority getPriority() {
+            return Priority.LOG;
+        }
+    }
+
+    /** Requests a range of an offered checkpoint. */
+    record ChunkRequest(RunGeneration run, int shard, LogPosition position, long offset, int sizeBytes)
+            implements PeerMessage {}
+
+    /** A range of a checkpoint file. */
+    record Chunk(RunGeneration run, int shard, LogPosition position, long offset, byte[] data) implements PeerMessage {
+        @Override
+        public Priority getPriority() {
+            return Priority.BULK;
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package io.tickgraph.protocol.message;
+
+import io.tickgraph.protocol.Message;
+import io.tickgraph.protocol.state.Frontier;
+import io.tickgraph.storage.BlobRef;
+import io.tickgraph.storage.LogPosition;
+import java.util.List;
+import java.util.Optional;
+
+/** A message from a worker to a run's coordinator. */
+public sealed interface Report extends Message {
+    Sender sender();
+
+    /** The epoch that a report answers, and the worker process that sends it. */
+    record Sender(RunEpoch run, String workerName, long incarnation) {}
+
+    /** Answers a poll of an epoch whose descriptor the worker lacks. */
+    record DescriptorRequest(Sender sender) implements Report {}
+
+    /** The results of the worker's released shards, and where its time went; see {@code TickTimings}. */
+    record TickReport(
+            Sender sender, int tick, List<ShardReport> shards, long exchangeNanos, long computeNanos, long encodeNanos)
+            implements Report {}
+
+    /**
+     * The result of one tick of one shard.
+     *
+     * @param previousHash the hash of the position from which the tick was executed
+     * @param logBytes the size of the log record
+     */
+    record ShardReport(
+            int shard,
+            long previousHash,
+            Frontier.Shard result,
+            long[] contributions,
+            Flow sent,
+            Flow consumed,
+            int logBytes,
+            int outputBytes) {}
+
+    /** The signals that a shard sent or consumed in one tick, and the sum of the hashes of their batches. */
+    record Flow(long signalCount, long batchHash) {}
+
+    /**
+     * Answers a poll.
+     *
+     * @param logBacklogNanos the age of the oldest log record that is not durable
+     * @param storageError the last write error, until a write succeeds again; otherwise empty
+     * @param unreachableAddresses the peers that have left requests unanswered
+     */
+    record Status(
+            Sender sender,
+            long pollId,
+            int placementVersion,
+            List<ReplicaStatus> replicas,
+            long logBacklogNanos,
+            String storageError,
+            List<String> unreachableAddresses,
+            Optional<Fault> fault)
+            implements Report {}
+
+    /**
+     * One replica on one worker.
+     *
+     * @param durable the last durable position not after the poll's completed tick
+     * @param lastTick the last tick in the log, durable or not
+     * @param executor absent if no executor is loaded
+     * @param lacksMemory whether the replica's role needs an executor that does not fit
+     */
+    record ReplicaStatus(
+            int shard,
+            LogPosition durable,
+            int lastTick,
+            int checkpointTick,
+            boolean hasInputs,
+            Optional<ExecutorStatus> executor,
+            boolean lacksMemory) {}
+
+    /**
+     * One executor.
+     *
+     * @param loadedTick the tick of the checkpoint from which it started
+     * @param busyNanos its execution time since the previous status
+     * @param workUnits a machine-independent measure of the work done in that time
+     */
+    record ExecutorStatus(int loadedTick, int tick, long busyNanos, long workUnits) {}
+
+    /** A model exception, or a result that differs from the recorded one. */
+    record Fault(int shard, int tick, String cause) {}
+
+    /** The worker discarded an executor whose state did not match its digest, or a damaged replica. */
+    record Corruption(Sender sender, int shard, int tick, String detail) implements Report {}
+
+    /** Answers a job request, with the values of a setup round or the blob that was stored. */
+    record JobResult(Sender sender, long jobId, List<Integer> shards, long[] values, Optional<BlobRef> blob)
+            implements Report {}
+}

@@ -1,0 +1,55 @@
+package io.tickgraph.protocol.state;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Where and how a run executes. No guarantee depends on it: clients display it, and a new coordinator starts from it.
+ *
+ * @param workerNames the workers among which the run spreads its shards
+ * @param shards empty until the first placement
+ * @param recoveryCounts the takeovers of each shard
+ * @param events the most recent events, oldest first
+ */
+public record Activity(
+        List<String> workerNames,
+        List<ShardLayout> shards,
+        int[] recoveryCounts,
+        List<RunEvent> events,
+        TickTimings timings) {
+    private static final int MAX_EVENT_COUNT = 4096;
+
+    /**
+     * The processes of one shard.
+     *
+     * @param worker its primary executor, or an empty string
+     * @param replicas the workers that hold a current replica, including {@code worker}
+     */
+    public record ShardLayout(String worker, List<String> replicas, int checkpointTick) {}
+
+    static Activity createEmpty(int shardCount) {
+        return new Activity(List.of(), List.of(), new int[shardCount], List.of(), TickTimings.ZERO);
+    }
+
+    Activity withLayout(List<String> newWorkerNames, List<ShardLayout> newShards) {
+        return new Activity(newWorkerNames, newShards, recoveryCounts, events, timings);
+    }
+
+    Activity addTimings(TickTimings added) {
+        return new Activity(workerNames, shards, recoveryCounts, events, timings.add(added));
+    }
+
+    Activity addEvents(List<RunEvent> added) {
+        int[] counts = recoveryCounts.clone();
+        added.stream()
+                .filter(event -> event.type() == RunEvent.Type.TAKEOVER)
+                .forEach(event -> counts[event.shard()]++);
+        int excessCount = Math.max(0, events.size() + added.size() - MAX_EVENT_COUNT);
+        return new Activity(
+                workerNames,
+                shards,
+                counts,
+                Stream.concat(events.stream(), added.stream()).skip(excessCount).toList(),
+                timings);
+    }
+}

@@ -1,0 +1,93 @@
+package io.tickgraph.protocol.state;
+
+import io.tickgraph.storage.BlobRef;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The blobs that outlive a run's replicas.
+ *
+ * @param snapshots in order of registration
+ * @param sealedTick the output rows of all ticks up to this one are in {@code outputParts}
+ */
+public record Archive(List<Snapshot> snapshots, List<OutputPart> outputParts, int sealedTick) {
+    static final Archive EMPTY = new Archive(List.of(), List.of(), -1);
+
+    /** How many snapshots are kept beside the pinned ones, so that concurrent exports can download theirs. */
+    private static final int UNPINNED_SNAPSHOT_COUNT = 4;
+
+    /** The state of every shard after {@code frontier.tick()}; {@code CheckpointFile} reads the blobs. */
+    public record Snapshot(Frontier frontier, List<BlobRef> shards) {
+        public int getTick() {
+            return frontier.tick();
+        }
+    }
+
+    /**
+     * A sequence of big-endian {@code int shard, int tick, int length, byte[length] rows}. A reader skips ticks after
+     * {@code lastTick}, which occur in a part that a fork shares with its parent.
+     */
+    public record OutputPart(BlobRef blob, int firstTick, int lastTick) {}
+
+    public Optional<Snapshot> findSnapshot(int tick) {
+        return findLatestSnapshot(tick, tick);
+    }
+
+    Optional<Snapshot> findLatestSnapshot(int firstTick, int lastTick) {
+        return snapshots.stream()
+                .filter(snapshot -> snapshot.getTick() >= firstTick && snapshot.getTick() <= lastTick)
+                .max(Comparator.comparingInt(Snapshot::getTick));
+    }
+
+    Archive addSnapshot(Snapshot added, RunSpec spec) {
+        var kept = new ArrayList<>(removeSnapshot(added.getTick()).snapshots());
+        kept.add(added);
+        int originTick = spec.origin().map(RunSpec.Origin::tick).orElse(-1);
+        List<Integer> unpinnedTicks = kept.stream()
+                .map(Snapshot::getTick)
+                .filter(tick -> tick != spec.finalTick()
+                        && tick != originTick
+                        && !spec.snapshotTicks().contains(tick))
+                .toList();
+        var archive = new Archive(kept, outputParts, sealedTick);
+        return unpinnedTicks.size() > UNPINNED_SNAPSHOT_COUNT
+                ? archive.removeSnapshot(unpinnedTicks.getFirst())
+                : archive;
+    }
+
+    Archive removeSnapshot(int tick) {
+        return new Archive(
+                snapshots.stream()
+                        .filter(snapshot -> snapshot.getTick() != tick)
+                        .toList(),
+                outputParts,
+                sealedTick);
+    }
+
+    /** Makes {@code parts} the only parts of {@code firstTick..lastTick}. */
+    Archive replaceOutputs(int firstTick, int lastTick, List<OutputPart> parts) {
+        Stream<OutputPart> others =
+                outputParts.stream().filter(part -> part.lastTick() < firstTick || part.firstTick() > lastTick);
+        return new Archive(
+                snapshots,
+                Stream.concat(others, parts.stream())
+                        .sorted(Comparator.comparingInt(OutputPart::firstTick))
+                        .toList(),
+                Math.max(sealedTick, lastTick));
+    }
+
+    Archive truncateAfter(int tick) {
+        return new Archive(
+                snapshots.stream()
+                        .filter(snapshot -> snapshot.getTick() <= tick)
+                        .toList(),
+                outputParts.stream()
+                        .filter(part -> part.firstTick() <= tick)
+                        .map(part -> new OutputPart(part.blob(), part.firstTick(), Math.min(tick, part.lastTick())))
+                        .toList(),
+                Math.min(sealedTick, tick));
+    }
+}

@@ -1,0 +1,89 @@
+package io.tickgraph.protocol.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The state of the commit log. Immutable.
+ *
+ * @param sequence the number of commands applied
+ * @param deletionSequence the sequence of the last deletion of a graph or run
+ * @param nextRunId every lower id belongs to a run that exists or was deleted
+ * @param runs ascending by id, including internal runs
+ */
+public record ClusterState(
+        long sequence,
+        long deletionSequence,
+        long nextRunId,
+        List<GraphRecord> graphs,
+        List<RunRecord> runs,
+        List<String> drainedWorkerNames) {
+    public static final ClusterState INITIAL = new ClusterState(0, 0, 1, List.of(), List.of(), List.of());
+
+    public Optional<GraphRecord> findGraph(String graphId) {
+        return graphs.stream().filter(graph -> graph.id().equals(graphId)).findFirst();
+    }
+
+    public Optional<RunRecord> findRun(long runId) {
+        return runs.reversed().stream().filter(run -> run.id() == runId).findFirst();
+    }
+
+    public Optional<RunRecord> findRunByRequest(String requestId) {
+        return runs.stream()
+                .filter(run -> !run.isInternal() && run.submission().requestId().equals(requestId))
+                .findFirst();
+    }
+
+    /** Returns the internal runs, unfinished or failed, that recompute ticks of {@code runId}. */
+    public List<RunRecord> getRecomputations(long runId) {
+        return runs.stream().filter(run -> run.isRecomputationOf(runId)).toList();
+    }
+
+    public List<RunRecord> getLiveRuns() {
+        return runs.stream().filter(run -> run.lifecycle().isLive()).toList();
+    }
+
+    /** Replaces the run with the same id, or appends a new one. */
+    ClusterState putRun(RunRecord run) {
+        var newRuns = new ArrayList<>(runs);
+        if (run.id() == nextRunId) {
+            newRuns.add(run);
+        } else {
+            newRuns.replaceAll(other -> other.id() == run.id() ? run : other);
+        }
+        return new ClusterState(
+                sequence, deletionSequence, Math.max(nextRunId, run.id() + 1), graphs, newRuns, drainedWorkerNames);
+    }
+
+    /** Removes a run, and the recomputations that serve it directly or indirectly. */
+    ClusterState removeRun(long runId) {
+        var state = new ClusterState(
+                sequence,
+                deletionSequence,
+                nextRunId,
+                graphs,
+                runs.stream().filter(run -> run.id() != runId).toList(),
+                drainedWorkerNames);
+        for (RunRecord recomputation : getRecomputations(runId)) {
+            state = state.removeRun(recomputation.id());
+        }
+        return state;
+    }
+
+    ClusterState withGraphs(List<GraphRecord> value) {
+        return new ClusterState(sequence, deletionSequence, nextRunId, value, runs, drainedWorkerNames);
+    }
+
+    ClusterState withDrainedWorkers(List<String> value) {
+        return new ClusterState(sequence, deletionSequence, nextRunId, graphs, runs, value);
+    }
+
+    ClusterState markDeletion() {
+        return new ClusterState(sequence, sequence, nextRunId, graphs, runs, drainedWorkerNames);
+    }
+
+    ClusterState incrementSequence() {
+        return new ClusterState(sequence + 1, deletionSequence, nextRunId, graphs, runs, drainedWorkerNames);
+    }
+}

@@ -1,0 +1,174 @@
+package io.tickgraph.protocol.state;
+
+import io.tickgraph.protocol.StateMachine;
+import io.tickgraph.storage.RecordCodec;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Applies commands to the {@link ClusterState}, and defines the stored form of both. */
+public final class ClusterStateMachine implements StateMachine<ClusterState, Command> {
+    private static final byte FORMAT_VERSION = 1;
+    private static final RecordCodec<ClusterState> STATE_CODEC = RecordCodec.create(ClusterState.class);
+    private static final RecordCodec<Command> COMMAND_CODEC = RecordCodec.create(Command.class);
+
+    @Override
+    public ClusterState createInitialState() {
+        return ClusterState.INITIAL;
+    }
+
+    @Override
+    public ClusterState apply(ClusterState previous, Command command) {
+        return applyCommand(previous.incrementSequence(), command);
+    }
+
+    private static ClusterState applyCommand(ClusterState state, Command command) {
+        return switch (command) {
+            case Command.UnlessDeletedSince guarded ->
+                state.deletionSequence() > guarded.readSequence() ? state : applyCommand(state, guarded.command());
+            case Command.RegisterGraph(GraphRecord graph) -> registerGraph(state, graph);
+            case Command.DeleteGraph(String graphId) ->
+                deleteGraph(state, graphId).markDeletion();
+            case Command.SubmitRun submit -> submitRun(state, submit);
+            case Command.SetPaused(long runId, boolean isPaused) ->
+                changeRun(state, runId, run -> run.withLifecycle(run.lifecycle().withUserPause(isPaused)));
+            case Command.CancelRun(long runId) -> changeRun(state, runId, ClusterStateMachine::cancelRun);
+            case Command.DeleteRun(long runId) -> state.removeRun(runId).markDeletion();
+            case Command.Recompute recompute -> Recomputations.start(state, recompute.purpose(), recompute.tick());
+            case Command.DropSnapshot(long runId, int tick) ->
+                changeRun(state, runId, run -> run.withArchive(run.archive().removeSnapshot(tick)));
+            case Command.SetDrained drain -> setDrained(state, drain);
+            case Command.AdmitRun admit -> changeRun(state, admit.runId(), run -> admitRun(run, admit));
+            case Command.AssignRun assign -> changeRun(state, assign.runId(), run -> assignRun(run, assign));
+            case Command.UpdateRun update ->
+                Recomputations.settle(
+                        changeRun(state, update.runId(), run -> RunUpdates.apply(run, update)), update.runId());
+        };
+    }
+
+    private static ClusterState changeRun(ClusterState state, long runId, UnaryOperator<RunRecord> change) {
+        return state.findRun(runId).map(change).map(state::putRun).orElse(state);
+    }
+
+    private static ClusterState registerGraph(ClusterState state, GraphRecord graph) {
+        if (state.findGraph(graph.id()).isPresent()) {
+            return state;
+        }
+        return state.withGraphs(
+                Stream.concat(state.graphs().stream(), Stream.of(graph)).toList());
+    }
+
+    private static ClusterState deleteGraph(ClusterState state, String graphId) {
+        if (state.runs().stream().anyMatch(run -> run.getSpec().graphId().equals(graphId))) {
+            return state;
+        }
+        return state.withGraphs(state.graphs().stream()
+                .filter(graph -> !graph.id().equals(graphId))
+                .toList());
+    }
+
+    private static ClusterState submitRun(ClusterState state, Command.SubmitRun submit) {
+        RunSpec spec = submit.spec();
+        if (state.findRunByRequest(submit.requestId()).isPresent()
+                || state.findGraph(spec.graphId()).isEmpty()) {
+            return state;
+        }
+        Progress progress = Progress.NONE;
+        Archive archive = Archive.EMPTY;
+        if (submit.forkPoint().isPresent()) {
+            int tick = submit.forkPoint().get().tick();
+            RunRecord parent =
+                    state.findRun(submit.forkPoint().get().parentRunId()).orElse(null);
+            if (parent == null
+                    || tick < 0
+                    || tick > Math.min(parent.getCommittedTick(), spec.finalTick())
+                    || !parent.getSpec().graphId().equals(spec.graphId())) {
+                return state;
+            }
+            spec = spec.withOrigin(new RunSpec.Origin(parent.getSpec().getSpecAt(tick), tick));
+            archive = parent.archive().truncateAfter(tick);
+            progress = new Progress(
+                    parent.progress().history().truncateAfter(tick),
+                    archive.findSnapshot(tick).map(Archive.Snapshot::frontier),
+                    List.of());
+        }
+        // A cluster whose workers have not yet started must not be taken for a small one.
+        int replicaCount = submit.machineCount() == 0
+                ? Submission.FULL_REPLICA_COUNT
+                : Math.min(submit.machineCount(), Submission.FULL_REPLICA_COUNT);
+        var submission = new Submission(submit.requestId(), submit.epochMillis(), spec, replicaCount, Optional.empty());
+        return state.putRun(RunRecord.createQueued(state.nextRunId(), submission, progress, archive));
+    }
+
+    private static RunRecord cancelRun(RunRecord run) {
+        if (run.lifecycle().phase().isTerminal()) {
+            return run;
+        }
+        Lifecycle cancelled = run.lifecycle().withPhase(RunState.CANCELLED);
+        return run.withLifecycle(run.lifecycle().isLive() ? cancelled : cancelled.retire());
+    }
+
+    private static ClusterState setDrained(ClusterState state, Command.SetDrained drain) {
+        var names = new TreeSet<>(state.drainedWorkerNames());
+        if (drain.isDrained()) {
+            names.add(drain.workerName());
+        } else {
+            names.remove(drain.workerName());
+        }
+        return state.withDrainedWorkers(List.copyOf(names));
+    }
+
+    private static RunRecord admitRun(RunRecord run, Command.AdmitRun admit) {
+        if (run.lifecycle().phase() != RunState.QUEUED || run.isAwaitingSnapshot()) {
+            return run;
+        }
+        return run.withLifecycle(run.lifecycle().withPhase(RunState.RUNNING))
+                .withActivity(run.activity().withLayout(admit.workerNames(), List.of()));
+    }
+
+    private static RunRecord assignRun(RunRecord run, Command.AssignRun assign) {
+        if (!run.lifecycle().isLive() || run.ownership().epoch() != assign.expectedEpoch()) {
+            return run;
+        }
+        return run.withOwnership(run.ownership().startNextEpoch(Optional.of(assign.coordinator())));
+    }
+
+    @Override
+    public byte[] encodeState(ClusterState state) {
+        return prependVersion(STATE_CODEC.encode(state));
+    }
+
+    @Override
+    public ClusterState decodeState(byte[] encoded) {
+        return STATE_CODEC.decode(removeVersion(encoded));
+    }
+
+    @Override
+    public byte[] encodeCommand(Command command) {
+        return prependVersion(COMMAND_CODEC.encode(command));
+    }
+
+    @Override
+    public Command decodeCommand(byte[] encoded) {
+        return COMMAND_CODEC.decode(removeVersion(encoded));
+    }
+
+    private static byte[] prependVersion(byte[] body) {
+        return ByteBuffer.allocate(body.length + 1)
+                .put(FORMAT_VERSION)
+                .put(body)
+                .array();
+    }
+
+    private static byte[] removeVersion(byte[] encoded) {
+        if (encoded.length == 0 || encoded[0] != FORMAT_VERSION) {
+            throw new IllegalStateException("The commit log does not have format version " + FORMAT_VERSION
+                    + ". Start this coordinator with the release that wrote it, or a later one.");
+        }
+        return Arrays.copyOfRange(encoded, 1, encoded.length);
+    }
+}

@@ -1,0 +1,105 @@
+package io.tickgraph.protocol.state;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Creates internal runs that repeat committed ticks of another run, verifies them against that run's history, and hands
+ * over their results.
+ */
+final class Recomputations {
+    private Recomputations() {}
+
+    static ClusterState start(ClusterState state, Submission.Recomputation purpose, int tick) {
+        RunRecord target = state.findRun(purpose.targetRunId()).orElse(null);
+        if (target == null || tick < 0 || tick > target.getCommittedTick()) {
+            return state;
+        }
+        boolean isForOutputs = purpose.goal() == Submission.Goal.OUTPUTS;
+        boolean isStarted = state.getRecomputations(target.id()).stream()
+                .anyMatch(run ->
+                        run.getSpec().finalTick() == tick && run.submission().hasGoal(purpose.goal()));
+        if (isStarted || (!isForOutputs && target.archive().findSnapshot(tick).isPresent())) {
+            return state;
+        }
+        RunSpec spec = target.getSpec().getSpecAt(tick).truncateAfter(tick);
+        int originTick = spec.origin().map(RunSpec.Origin::tick).orElse(-1);
+        Optional<Archive.Snapshot> base =
+                target.archive().findLatestSnapshot(originTick, (isForOutputs ? purpose.firstOutputTick() : tick) - 1);
+        if (base.isEmpty() && originTick >= 0) {
+            Submission.Goal goal = isForOutputs ? Submission.Goal.SNAPSHOT : purpose.goal();
+            return start(state, new Submission.Recomputation(target.id(), goal, 0), originTick);
+        }
+        var progress = new Progress(
+                target.progress()
+                        .history()
+                        .truncateAfter(base.map(Archive.Snapshot::getTick).orElse(-1)),
+                base.map(Archive.Snapshot::frontier),
+                List.of());
+        // A snapshot carries the output rows that the target has not sealed yet.
+        int sealedTick =
+                isForOutputs ? purpose.firstOutputTick() - 1 : target.archive().sealedTick();
+        var submission = new Submission(
+                "", target.submission().epochMillis(), spec, target.submission().replicaCount(), Optional.of(purpose));
+        return state.putRun(RunRecord.createQueued(
+                state.nextRunId(),
+                submission,
+                progress,
+                new Archive(base.stream().toList(), List.of(), sealedTick)));
+    }
+
+    /** Applies the consequences that the retirement of run {@code runId} has for other runs. */
+    static ClusterState settle(ClusterState original, long runId) {
+        RunRecord run = original.findRun(runId).orElse(null);
+        if (run == null || !run.lifecycle().isRetired()) {
+            return original;
+        }
+        ClusterState state = original;
+        for (RunRecord recomputation : original.getRecomputations(runId)) {
+            if (recomputation.submission().hasGoal(Submission.Goal.RECOVERY)) {
+                state = state.removeRun(recomputation.id());
+            }
+        }
+        return run.isInternal() ? deliverResult(state, run) : state;
+    }
+
+    private static ClusterState deliverResult(ClusterState state, RunRecord run) {
+        Submission.Recomputation purpose = run.submission().recomputation().orElseThrow();
+        RunRecord target = state.findRun(purpose.targetRunId()).orElseThrow();
+        Optional<String> failure = run.lifecycle().phase() == RunState.FAILED
+                ? Optional.of(run.lifecycle().failure())
+                : findMismatch(run, target);
+        if (failure.isPresent()) {
+            Lifecycle failed = Lifecycle.createFailed(failure.get());
+            ClusterState marked = state.putRun(run.withLifecycle(failed).withArchive(Archive.EMPTY));
+            return target.lifecycle().isRetired()
+                    ? marked
+                    : settle(marked.putRun(RunUpdates.retireRun(target, failed)), target.id());
+        }
+        int tick = run.getSpec().finalTick();
+        Optional<Archive.Snapshot> snapshot = run.archive().findSnapshot(tick);
+        if (purpose.goal() == Submission.Goal.OUTPUTS && run.lifecycle().phase() == RunState.COMPLETED) {
+            target = target.withArchive(target.archive()
+                    .replaceOutputs(
+                            purpose.firstOutputTick(), tick, run.archive().outputParts()));
+        } else if (snapshot.isPresent()) {
+            target = target.withArchive(target.archive().addSnapshot(snapshot.get(), target.getSpec()));
+            if (target.isAwaitingSnapshot() && target.getCommittedTick() == tick) {
+                target = target.withProgress(target.progress().withFrontier(snapshot.map(Archive.Snapshot::frontier)));
+            }
+        }
+        return state.putRun(target).removeRun(run.id());
+    }
+
+    private static Optional<String> findMismatch(RunRecord run, RunRecord target) {
+        List<TickSummary> expected = target.progress().history().getRange(0, run.getCommittedTick());
+        return run.progress().history().getRange(0, run.getCommittedTick()).stream()
+                .filter(actual -> actual.digest() != expected.get(actual.tick()).digest()
+                        || !Arrays.equals(
+                                actual.counters(), expected.get(actual.tick()).counters()))
+                .findFirst()
+                .map(actual -> "A recomputation of tick " + actual.tick() + " differs from the committed result. "
+                        + "The model is not deterministic, or a worker's memory is faulty.");
+    }
+}

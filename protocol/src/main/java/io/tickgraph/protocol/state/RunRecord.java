@@ -1,0 +1,85 @@
+package io.tickgraph.protocol.state;
+
+/** Everything that the commit log holds about one run. */
+public record RunRecord(
+        long id,
+        Submission submission,
+        Lifecycle lifecycle,
+        Ownership ownership,
+        Progress progress,
+        Archive archive,
+        Activity activity) {
+
+    static RunRecord createQueued(long id, Submission submission, Progress progress, Archive archive) {
+        return new RunRecord(
+                id,
+                submission,
+                Lifecycle.QUEUED,
+                Ownership.NONE,
+                progress,
+                archive,
+                Activity.createEmpty(submission.spec().getShardCount()));
+    }
+
+    public RunSpec getSpec() {
+        return submission.spec();
+    }
+
+    /** Returns the last committed tick, or -1. */
+    public int getCommittedTick() {
+        return progress.history().getLastTick();
+    }
+
+    /** Returns the last tick up to which the archive holds every output row. */
+    public int getOutputTick() {
+        boolean isSealed = progress.frontier()
+                .filter(frontier -> frontier.lastOutputTick() <= archive.sealedTick())
+                .isPresent();
+        return isSealed ? getCommittedTick() : archive.sealedTick();
+    }
+
+    /** Returns whether {@code shard} did not execute the last committed tick, or the run is retired. */
+    public boolean isSleeping(int shard) {
+        return progress.frontier()
+                .map(frontier -> frontier.getPosition(shard).tick() < frontier.tick())
+                .orElse(lifecycle.isRetired());
+    }
+
+    public boolean isInternal() {
+        return submission.recomputation().isPresent();
+    }
+
+    public boolean isRecomputationOf(long runId) {
+        return submission
+                .recomputation()
+                .filter(purpose -> purpose.targetRunId() == runId)
+                .isPresent();
+    }
+
+    /** Returns whether this is a fork that cannot start until its snapshot has been recomputed. */
+    public boolean isAwaitingSnapshot() {
+        return lifecycle.phase() == RunState.QUEUED
+                && getCommittedTick() >= 0
+                && progress.frontier().isEmpty();
+    }
+
+    RunRecord withLifecycle(Lifecycle value) {
+        return new RunRecord(id, submission, value, ownership, progress, archive, activity);
+    }
+
+    RunRecord withOwnership(Ownership value) {
+        return new RunRecord(id, submission, lifecycle, value, progress, archive, activity);
+    }
+
+    RunRecord withProgress(Progress value) {
+        return new RunRecord(id, submission, lifecycle, ownership, value, archive, activity);
+    }
+
+    RunRecord withArchive(Archive value) {
+        return new RunRecord(id, submission, lifecycle, ownership, progress, value, activity);
+    }
+
+    RunRecord withActivity(Activity value) {
+        return new RunRecord(id, submission, lifecycle, ownership, progress, archive, value);
+    }
+}

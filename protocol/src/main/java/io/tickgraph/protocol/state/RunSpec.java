@@ -1,0 +1,107 @@
+package io.tickgraph.protocol.state;
+
+import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.storage.BlobRef;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The immutable inputs of a run.
+ *
+ * @param globalPlan the encoded {@link GlobalPlan}
+ * @param verifiesAll whether two machines execute every tick of every shard before it is committed
+ * @param stateBytes the estimated checkpoint size of each shard
+ * @param memoryBytes the estimated memory of each shard's executor, topology included
+ * @param origin for a fork, what governs the ticks before the fork
+ */
+public record RunSpec(
+        String graphId,
+        String scenarioJson,
+        Optional<BlobRef> modelJar,
+        byte[] globalPlan,
+        int finalTick,
+        List<Integer> snapshotTicks,
+        boolean verifiesAll,
+        long[] stateBytes,
+        long[] memoryBytes,
+        Optional<Origin> origin) {
+
+    /** Ticks up to {@code tick} inclusive were executed under {@code spec}. */
+    public record Origin(RunSpec spec, int tick) {}
+
+    /** The keys of a scenario that the protocol interprets. */
+    public record Schedule(int finalTick, List<Integer> snapshotTicks, boolean verifiesAll) {}
+
+    public static RunSpec create(
+            GraphRecord graph,
+            String scenarioJson,
+            Optional<BlobRef> modelJar,
+            ShardProgram program,
+            Schedule schedule) {
+        var stateBytes = new long[graph.shards().size()];
+        var memoryBytes = new long[stateBytes.length];
+        Arrays.setAll(stateBytes, program::estimateStateBytes);
+        Arrays.setAll(
+                memoryBytes,
+                shard -> program.estimateMemoryBytes(shard)
+                        + graph.shards().get(shard).sizeBytes());
+        return new RunSpec(
+                graph.id(),
+                scenarioJson,
+                modelJar,
+                program.getGlobalPlan().encode(),
+                schedule.finalTick(),
+                schedule.snapshotTicks(),
+                schedule.verifiesAll(),
+                stateBytes,
+                memoryBytes,
+                Optional.empty());
+    }
+
+    public int getShardCount() {
+        return stateBytes.length;
+    }
+
+    /** Returns the memory without which the run cannot advance. */
+    public long getRequiredMemoryBytes() {
+        return Arrays.stream(memoryBytes).sum() * (verifiesAll ? 2 : 1);
+    }
+
+    /** Returns the log size at which a shard is due for a checkpoint, however fast its replay is. */
+    public long getLogLimitBytes(int shard) {
+        return Math.clamp(4 * stateBytes[shard], 1L << 20, 256L << 20);
+    }
+
+    /** Returns the disk that a replica needs beside its topology: two checkpoints and the log between them. */
+    public long getReplicaDiskBytes(int shard) {
+        return 2 * stateBytes[shard] + getLogLimitBytes(shard);
+    }
+
+    /** Returns the spec, this one or an ancestor's, under which {@code tick} is executed. */
+    RunSpec getSpecAt(int tick) {
+        return origin.filter(parent -> tick <= parent.tick())
+                .map(parent -> parent.spec().getSpecAt(tick))
+                .orElse(this);
+    }
+
+    RunSpec withOrigin(Origin newOrigin) {
+        return new RunSpec(
+                graphId,
+                scenarioJson,
+                modelJar,
+                globalPlan,
+                finalTick,
+                snapshotTicks,
+                verifiesAll,
+                stateBytes,
+                memoryBytes,
+                Optional.of(newOrigin));
+    }
+
+    /** Returns the spec of a recomputation, which is verified against the committed history instead of twice. */
+    RunSpec truncateAfter(int tick) {
+        return new RunSpec(
+                graphId, scenarioJson, modelJar, globalPlan, tick, List.of(), false, stateBytes, memoryBytes, origin);
+    }
+}

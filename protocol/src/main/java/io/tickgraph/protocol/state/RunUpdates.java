@@ -1,0 +1,90 @@
+package io.tickgraph.protocol.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Applies the {@link RunChange}s of a run's coordinator. */
+final class RunUpdates {
+    private RunUpdates() {}
+
+    static RunRecord apply(RunRecord original, Command.UpdateRun update) {
+        Ownership ownership = original.ownership();
+        if (ownership.epoch() != update.epoch() || ownership.updateSequence() >= update.sequence()) {
+            return original;
+        }
+        RunRecord run =
+                original.withOwnership(new Ownership(ownership.epoch(), ownership.coordinator(), update.sequence()));
+        for (RunChange change : update.changes()) {
+            if (run.lifecycle().isLive() && run.ownership().epoch() == update.epoch()) {
+                run = applyChange(run, change);
+            }
+        }
+        return run;
+    }
+
+    private static RunRecord applyChange(RunRecord run, RunChange change) {
+        return switch (change) {
+            case RunChange.Commit commit -> applyCommit(run, commit);
+            case RunChange.SetLayout layout ->
+                run.withActivity(run.activity().withLayout(layout.workerNames(), layout.shards()));
+            case RunChange.AddEvents added -> run.withActivity(run.activity().addEvents(added.events()));
+            case RunChange.SetStall stall -> run.withLifecycle(run.lifecycle().withStall(stall.stall()));
+            case RunChange.AddSnapshot added ->
+                run.withArchive(run.archive().addSnapshot(added.snapshot(), run.getSpec()));
+            case RunChange.SealOutputs seal -> sealOutputs(run, seal);
+            case RunChange.ReportFault fault -> applyFault(run, fault);
+            case RunChange.Complete _ ->
+                run.lifecycle().acceptsCommits()
+                                && run.getCommittedTick() == run.getSpec().finalTick()
+                        ? run.withLifecycle(run.lifecycle().withPhase(RunState.COMPLETED))
+                        : run;
+            case RunChange.Retire _ ->
+                run.lifecycle().phase().isTerminal()
+                        ? retireRun(run, run.lifecycle().retire())
+                        : run;
+        };
+    }
+
+    private static RunRecord applyCommit(RunRecord run, RunChange.Commit commit) {
+        if (!run.lifecycle().acceptsCommits() || commit.ticks().getFirst().tick() != run.getCommittedTick() + 1) {
+            return run;
+        }
+        Progress progress = run.progress();
+        return run.withProgress(new Progress(
+                        progress.history().append(commit.ticks()), Optional.of(commit.frontier()), progress.discards()))
+                .withActivity(run.activity().addTimings(commit.timings()));
+    }
+
+    private static RunRecord sealOutputs(RunRecord run, RunChange.SealOutputs seal) {
+        if (seal.firstTick() != run.archive().sealedTick() + 1) {
+            return run;
+        }
+        List<Archive.OutputPart> parts = seal.parts().stream()
+                .map(blob -> new Archive.OutputPart(blob, seal.firstTick(), seal.lastTick()))
+                .toList();
+        return run.withArchive(run.archive().replaceOutputs(seal.firstTick(), seal.lastTick(), parts));
+    }
+
+    private static RunRecord applyFault(RunRecord run, RunChange.ReportFault fault) {
+        Progress progress = run.progress();
+        int committedTick = run.getCommittedTick();
+        boolean isRecurrence =
+                !progress.discards().isEmpty() && progress.discards().getLast().faultTick() > committedTick;
+        if (fault.tick() <= committedTick || isRecurrence) {
+            return retireRun(run, Lifecycle.createFailed(fault.reason()));
+        }
+        var discards = new ArrayList<>(progress.discards());
+        discards.add(new Progress.Discard(committedTick, fault.tick()));
+        return run.withProgress(new Progress(progress.history(), progress.frontier(), discards))
+                .withOwnership(run.ownership().startNextEpoch(run.ownership().coordinator()));
+    }
+
+    /** Drops the frontier, which only a coordinator needs, so that finished runs keep the commit log small. */
+    static RunRecord retireRun(RunRecord run, Lifecycle retired) {
+        Archive archive = run.archive();
+        return run.withArchive(new Archive(archive.snapshots(), archive.outputParts(), run.getOutputTick()))
+                .withProgress(run.progress().withFrontier(Optional.empty()))
+                .withLifecycle(retired);
+    }
+}

@@ -1,0 +1,41 @@
+package io.tickgraph.protocol.state;
+
+import java.util.Optional;
+
+/**
+ * What was asked for. Immutable.
+ *
+ * @param requestId chosen by the client, so that a retry starts no second run
+ * @param replicaCount 3, or the number of machines at submission if that was lower
+ * @param recomputation present in an internal run, which clients do not see
+ */
+public record Submission(
+        String requestId, long epochMillis, RunSpec spec, int replicaCount, Optional<Recomputation> recomputation) {
+    public static final int FULL_REPLICA_COUNT = 3;
+
+    /**
+     * The purpose of a run that repeats committed ticks of run {@code targetRunId}.
+     *
+     * @param firstOutputTick for {@code OUTPUTS}, the first tick whose rows are regenerated
+     */
+    public record Recomputation(long targetRunId, Goal goal, int firstOutputTick) {}
+
+    /** What a recomputation produces. */
+    public enum Goal {
+        /** A snapshot for an export or a fork. */
+        SNAPSHOT,
+        /** A snapshot from which a shard without replicas is restored. */
+        RECOVERY,
+        /** Output parts that replace lost ones. */
+        OUTPUTS
+    }
+
+    /** Returns the number of machines on which a tick must be durable before it is committed. */
+    public int getRequiredCopyCount() {
+        return Math.min(2, replicaCount);
+    }
+
+    public boolean hasGoal(Goal goal) {
+        return recomputation.isPresent() && recomputation.get().goal() == goal;
+    }
+}

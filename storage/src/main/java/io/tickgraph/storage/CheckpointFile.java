@@ -1,0 +1,79 @@
+package io.tickgraph.storage;
+
+import io.tickgraph.engine.BatchSet;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+
+/** The format of checkpoints and snapshot blobs: checksummed blocks with a version, a header and a state capture. */
+public final class CheckpointFile {
+    /** The run key of a snapshot blob, which several runs may share. */
+    public static final long SNAPSHOT_RUN_KEY = 0;
+
+    private static final int MAGIC = 0x54474350;
+    private static final int FORMAT_VERSION = 1;
+    private static final RecordCodec<Header> CODEC = RecordCodec.create(Header.class);
+
+    private CheckpointFile() {}
+
+    /**
+     * What a shard needs beside its state to continue after {@code position}.
+     *
+     * @param outbox the batches of the last tick, which their destinations may not have logged yet
+     * @param outputs the output rows that may not be in an output part yet
+     */
+    public record Header(
+            long runKey, int shard, LogPosition position, long digest, BatchSet outbox, List<OutputChunk> outputs) {
+        public Header withRunKey(long newRunKey) {
+            return new Header(newRunKey, shard, position, digest, outbox, outputs);
+        }
+    }
+
+    /** The output rows of one tick of one shard. */
+    public record OutputChunk(int tick, byte[] rows) {}
+
+    /** An opened file. {@code state} yields what {@code StateCapture.writeTo} wrote. */
+    public record Reader(Header header, InputStream state) {}
+
+    /** Produces a state capture. */
+    @FunctionalInterface
+    public interface StateWriter {
+        void writeTo(OutputStream output) throws IOException;
+    }
+
+    public static void write(OutputStream target, Header header, StateWriter state) throws IOException {
+        var blocks = new BlockOutputStream(target);
+        byte[] encodedHeader = CODEC.encode(header);
+        var output = new DataOutputStream(blocks);
+        output.writeInt(MAGIC);
+        output.writeInt(FORMAT_VERSION);
+        output.writeInt(encodedHeader.length);
+        output.write(encodedHeader);
+        state.writeTo(blocks);
+        blocks.finish();
+    }
+
+    /** Reads the header, and checks that the file belongs to {@code shard} of the run with {@code runKey}. */
+    public static Reader open(InputStream source, long runKey, int shard) throws IOException {
+        var input = new DataInputStream(new BlockInputStream(source));
+        if (input.readInt() != MAGIC || input.readInt() != FORMAT_VERSION) {
+            throw new IOException(
+                    "The file for shard=" + shard + " is not a checkpoint of format version " + FORMAT_VERSION);
+        }
+        Header header = CODEC.decode(input.readNBytes(input.readInt()));
+        if (header.runKey() != runKey || header.shard() != shard) {
+            throw new IOException("The checkpoint for shard=" + shard + " belongs to another cluster, run or shard");
+        }
+        return new Reader(header, input);
+    }
+
+    /** Verifies every block of a file, and returns its position. */
+    public static LogPosition verify(DiskFile file, long runKey, int shard) throws IOException {
+        Reader reader = open(DiskStreams.openInput(file), runKey, shard);
+        reader.state().transferTo(OutputStream.nullOutputStream());
+        return reader.header().position();
+    }
+}
