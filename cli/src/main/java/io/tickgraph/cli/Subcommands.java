@@ -15,6 +15,7 @@ final class Subcommands {
         // Runs
 
         // Verification
+        commands.add(ReferenceCommand.class);
 
         // Cluster administration
 

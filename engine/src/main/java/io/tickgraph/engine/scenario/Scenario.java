@@ -2,10 +2,12 @@ package io.tickgraph.engine.scenario;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.Parameter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -142,6 +144,12 @@ public final class Scenario {
     public Optional<String> getModelJarSha256() {
         Parameter hash = createModelParameters().get(JAR_HASH_KEY);
         return hash.isPresent() ? Optional.of(hash.asString()) : Optional.empty();
+    }
+
+    /** Returns the SHA-256 of the canonical {@code [model]} table, which covers the parameters and the jar. */
+    public String computeModelHash() {
+        Node model = Objects.requireNonNull(root.entries().get("model"));
+        return ScenarioFiles.computeSha256(JsonNodes.format(model).getBytes(StandardCharsets.UTF_8));
     }
 
     /** Returns the jar that {@code model.jar} named. It is empty for a built-in model and after {@link #parseJson}. */

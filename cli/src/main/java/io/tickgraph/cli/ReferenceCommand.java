@@ -1,0 +1,61 @@
+package io.tickgraph.cli;
+
+import io.tickgraph.engine.reference.ReferenceRun;
+import io.tickgraph.engine.reference.TickSummary;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.graph.Graph;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "reference", description = "Run a scenario on this machine with the reference engine.")
+final class ReferenceCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec command;
+
+    @Parameters(paramLabel = "SCENARIO", description = "The scenario's TOML file.")
+    private Path scenarioFile;
+
+    @Option(names = "--graph", required = true, paramLabel = "GRAPH", description = "The graph directory.")
+    private Path graphDirectory;
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Override a scenario key; repeatable.")
+    private List<String> overrides = new ArrayList<>();
+
+    @Option(
+            names = "--export-tick",
+            paramLabel = "T",
+            description = "Write the state after tick T to DIR/state-T.csv; repeatable.")
+    private Set<Integer> exportTicks = new TreeSet<>();
+
+    @Option(names = "--output", required = true, paramLabel = "DIR", description = "The directory for result files.")
+    private Path outputDirectory;
+
+    @Override
+    public Integer call() throws IOException {
+        Scenario scenario = Scenario.readFile(scenarioFile, overrides);
+        PrintWriter errorOutput = command.commandLine().getErr();
+        try (Graph graph = Graph.open(graphDirectory)) {
+            TickSummary last = ReferenceRun.writeResults(scenario, graph, exportTicks, outputDirectory, _ -> {});
+            errorOutput.printf(
+                    Locale.ROOT,
+                    "Tick %d has digest %016x. Results are in %s%n",
+                    last.tick(),
+                    last.digest(),
+                    outputDirectory);
+        }
+        return ExitCode.OK;
+    }
+}

@@ -1,0 +1,69 @@
+package io.tickgraph.engine.reference;
+
+import io.tickgraph.api.Aggregate;
+import io.tickgraph.api.EdgeFunction;
+import io.tickgraph.api.EdgeSignal;
+import io.tickgraph.api.SignalType;
+import io.tickgraph.api.TickView;
+import io.tickgraph.api.Trigger;
+
+/** The argument of an edge function: it reads {@code payload} and writes {@code words}. */
+final class EdgeSignalCursor extends EdgeCursor implements EdgeSignal {
+    private final TickView globals;
+    private final SignalType type;
+    private final long[] payload;
+    private final long[] words;
+
+    EdgeSignalCursor(GraphCursor source, TickView globals, SignalType type, long[] payload) {
+        super(source, globals);
+        this.globals = globals;
+        this.type = type;
+        this.payload = payload;
+        words = new long[type.wordCount()];
+    }
+
+    /** Returns whether the signal of the selected edge is delivered, with {@link #getWords}. */
+    boolean applyFunction(EdgeFunction function) {
+        for (int index = 0; index < words.length; index++) {
+            words[index] =
+                    type.combined() ? type.combiners().get(index).reduction().getIdentity() : 0;
+        }
+        try {
+            return function.apply(this);
+        } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError cause) {
+            throw new ModelFailureException(getTick(), getSourceId(), cause);
+        }
+    }
+
+    long[] getWords() {
+        return words;
+    }
+
+    @Override
+    public long getPayload(int wordIndex) {
+        return payload[wordIndex];
+    }
+
+    @Override
+    public void setWord(int wordIndex, long value) {
+        if (type.combined()) {
+            type.combiners().get(wordIndex).checkWord(value);
+        }
+        words[wordIndex] = value;
+    }
+
+    @Override
+    public int getTick() {
+        return globals.getTick();
+    }
+
+    @Override
+    public boolean isActive(Trigger trigger) {
+        return globals.isActive(trigger);
+    }
+
+    @Override
+    public long getAggregate(Aggregate aggregate) {
+        return globals.getAggregate(aggregate);
+    }
+}

@@ -1,0 +1,89 @@
+package io.tickgraph.engine.reference;
+
+import io.tickgraph.api.Combiner;
+import io.tickgraph.api.Reduction;
+import io.tickgraph.api.SignalType;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+
+/** The signals of one type that all vertices receive in one tick. Threads add signals concurrently, then read them. */
+final class Inbox {
+    private static final VarHandle INTS = MethodHandles.arrayElementVarHandle(int[].class);
+    private static final VarHandle LONGS = MethodHandles.arrayElementVarHandle(long[].class);
+
+    private final SignalType type;
+    private final int[] counts;
+    private final Reduction[] reductions;
+    /** Indexed by word, then by vertex. */
+    private final long[][] combinedWords;
+    /** Per vertex, the address of its latest uncombined signal: the index of a list and an offset in it. */
+    private final long[] latestSignals;
+    /** Per sending task, its uncombined signals: address of the recipient's previous signal, source id, words. */
+    private final LongList[] signalLists;
+
+    Inbox(SignalType type, int vertexCount, int rangeCount) {
+        this.type = type;
+        counts = new int[vertexCount];
+        reductions = type.combiners().stream().map(Combiner::reduction).toArray(Reduction[]::new);
+        combinedWords = new long[reductions.length][vertexCount];
+        latestSignals = new long[type.combined() ? 0 : vertexCount];
+        signalLists = new LongList[rangeCount];
+    }
+
+    /** Removes the signals to the vertices {@code start..end-1}, and the storage of those sent by this range. */
+    void clearRange(int rangeIndex, int start, int end) {
+        Arrays.fill(counts, start, end, 0);
+        for (int word = 0; word < reductions.length; word++) {
+            Arrays.fill(combinedWords[word], start, end, reductions[word].getIdentity());
+        }
+        signalLists[rangeIndex] = new LongList();
+    }
+
+    void addSignal(int rangeIndex, long sourceId, int target, long[] words) {
+        INTS.getAndAdd(counts, target, 1);
+        if (type.combined()) {
+            for (int word = 0; word < reductions.length; word++) {
+                combineWord(combinedWords[word], target, reductions[word], words[word]);
+            }
+        } else {
+            LongList signals = signalLists[rangeIndex];
+            long address = ((long) rangeIndex << Integer.SIZE) | signals.size();
+            signals.add((long) LONGS.getAndSet(latestSignals, target, address));
+            signals.add(sourceId);
+            signals.addAll(words);
+        }
+    }
+
+    void removeSignals(int vertex) {
+        counts[vertex] = 0;
+    }
+
+    int getCount(int vertex) {
+        return counts[vertex];
+    }
+
+    long getCombined(int vertex, int wordIndex) {
+        return combinedWords[wordIndex][vertex];
+    }
+
+    /** Returns the uncombined signals of {@code vertex} in canonical order, each as its source id and its words. */
+    long[][] listSignals(int vertex) {
+        long[][] signals = new long[counts[vertex]][1 + type.wordCount()];
+        long address = latestSignals[vertex];
+        for (long[] signal : signals) {
+            LongList list = signalLists[(int) (address >>> Integer.SIZE)];
+            list.copyTo((int) address + 1, signal);
+            address = list.get((int) address);
+        }
+        Arrays.sort(signals, Arrays::compare);
+        return signals;
+    }
+
+    private static void combineWord(long[] accumulators, int target, Reduction reduction, long word) {
+        long current;
+        do {
+            current = (long) LONGS.getVolatile(accumulators, target);
+        } while (!LONGS.compareAndSet(accumulators, target, current, reduction.apply(current, word)));
+    }
+}

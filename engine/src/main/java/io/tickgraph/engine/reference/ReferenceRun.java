@@ -1,0 +1,65 @@
+package io.tickgraph.engine.reference;
+
+import io.tickgraph.api.Counter;
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.engine.results.ManifestFile;
+import io.tickgraph.engine.results.OutputTables;
+import io.tickgraph.engine.results.StateFile;
+import io.tickgraph.engine.results.TicksWriter;
+import io.tickgraph.engine.scenario.ModelLoader;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.graph.Graph;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Runs a scenario on the reference engine and writes its result files. */
+public final class ReferenceRun {
+    private ReferenceRun() {}
+
+    /**
+     * Returns the summary of the last tick.
+     *
+     * @param exportTicks the ticks T for which to write {@code state-T.csv}
+     * @param tickListener called after each tick
+     */
+    public static TickSummary writeResults(
+            Scenario scenario,
+            Graph graph,
+            Set<Integer> exportTicks,
+            Path outputDirectory,
+            Consumer<TickSummary> tickListener)
+            throws IOException {
+        int lastTick = scenario.getTickCount();
+        for (int tick : exportTicks) {
+            if (tick < 0 || tick > lastTick) {
+                throw new InvalidInputException("--export-tick must be in 0.." + lastTick + ", found " + tick);
+            }
+        }
+        ModelDefinition model = ModelLoader.loadModel(scenario, graph.getManifest(), scenario.getModelJar());
+        List<String> counterNames = model.counters().stream().map(Counter::name).toList();
+        try (var engine = new ReferenceEngine(graph, model);
+                var ticks = new TicksWriter(outputDirectory, counterNames);
+                var tables = new OutputTables(outputDirectory, model, scenario.getOutputFormats())) {
+            TickSummary summary;
+            do {
+                summary = engine.executeTick();
+                ticks.writeTick(summary.tick(), summary.digest(), summary.counters());
+                ticks.flush();
+                engine.writeOutput(tables);
+                if (exportTicks.contains(summary.tick())) {
+                    Path file = outputDirectory.resolve("state-" + summary.tick() + ".csv");
+                    StateFile.write(file, model.fields(), engine.listStateViews());
+                }
+                tickListener.accept(summary);
+            } while (summary.tick() < lastTick);
+            ticks.commit();
+            tables.commit(lastTick);
+            ManifestFile.write(outputDirectory, scenario, graph.getManifest(), lastTick, summary.digest());
+            return summary;
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package io.tickgraph.engine.reference;
+
+import io.tickgraph.api.Sample;
+import io.tickgraph.api.VertexView;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** The size of a sample and the largest rank in it. */
+record SampleCutoff(long size, long maxRank) {
+    static SampleCutoff compute(Sample sample, FlatGraph graph, VertexRanges ranges) {
+        List<long[]> candidates = ranges.mapRanges((_, start, end) -> {
+            var cursor = new GraphCursor(graph);
+            LongStream.Builder ranks = LongStream.builder();
+            for (int vertex = start; vertex < end; vertex++) {
+                cursor.selectVertex(vertex);
+                try {
+                    if (sample.predicate().test(cursor)) {
+                        ranks.add(sample.computeRank(cursor.getId()));
+                    }
+                } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError cause) {
+                    throw new ModelFailureException(0, cursor.getId(), cause);
+                }
+            }
+            return ranks.build().sorted().limit(sample.count()).toArray();
+        });
+        long[] ranks = candidates.stream().flatMapToLong(Arrays::stream).toArray();
+        Arrays.parallelSort(ranks);
+        int size = (int) Math.min(sample.count(), ranks.length);
+        return new SampleCutoff(size, size == 0 ? Long.MIN_VALUE : ranks[size - 1]);
+    }
+
+    boolean containsVertex(Sample sample, VertexView vertex) {
+        return size > 0
+                && sample.computeRank(vertex.getId()) <= maxRank
+                && sample.predicate().test(vertex);
+    }
+}

@@ -1,0 +1,72 @@
+package io.tickgraph.engine.results;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Writes UTF-8 CSV with a header, LF line ends and RFC 4180 quoting. */
+final class CsvWriter implements AutoCloseable {
+    /**
+     * Matches text that a spreadsheet would evaluate. Leading apostrophes are ignored, so the same pattern recognises
+     * the result of {@link #escapeFormula}. The syntax is valid in both Java and RE2.
+     */
+    static final Pattern FORMULA = Pattern.compile("(?s)^'*(?:[=@\\t\\r]|[+-].*[^0-9.])");
+
+    private static final Pattern SPECIAL_CHARACTER = Pattern.compile("[\",\r\n#]");
+    private static final int BUFFER_LENGTH = 1 << 16;
+
+    private final OutputStream output;
+    private final StringBuilder buffer = new StringBuilder();
+
+    CsvWriter(Path file, List<String> columnNames) throws IOException {
+        output = Files.newOutputStream(file);
+        columnNames.forEach(name -> writeEncoded(encodeText(name)));
+        endRow();
+    }
+
+    static String escapeFormula(String text) {
+        return FORMULA.matcher(text).find() ? "'" + text : text;
+    }
+
+    /** Returns {@code text} as a CSV field. Empty text is quoted, because an empty field is a missing value. */
+    static String encodeText(String text) {
+        String escaped = escapeFormula(text);
+        return text.isEmpty() || SPECIAL_CHARACTER.matcher(text).find()
+                ? '"' + escaped.replace("\"", "\"\"") + '"'
+                : escaped;
+    }
+
+    void writeLong(long value) {
+        buffer.append(value).append(',');
+    }
+
+    /** Writes a number or a result of {@link #encodeText}. */
+    void writeEncoded(String field) {
+        buffer.append(field).append(',');
+    }
+
+    void endRow() throws IOException {
+        buffer.setCharAt(buffer.length() - 1, '\n');
+        if (buffer.length() >= BUFFER_LENGTH) {
+            flush();
+        }
+    }
+
+    void flush() throws IOException {
+        output.write(buffer.toString().getBytes(StandardCharsets.UTF_8));
+        buffer.setLength(0);
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (output) {
+            if (!buffer.isEmpty()) {
+                flush();
+            }
+        }
+    }
+}

@@ -1,0 +1,12 @@
+package io.tickgraph.engine.results;
+
+import io.tickgraph.api.CounterTable;
+import io.tickgraph.api.RowTable;
+
+/** Receives a run's output. Only the rows of one vertex in one tick must arrive in order. Arrays are not retained. */
+public interface OutputSink {
+    void acceptRow(int tick, RowTable table, long vertexId, long[] values);
+
+    /** Adds one delta per counter of {@code table} to the group with the attribute values {@code groupValues}. */
+    void acceptCounterDeltas(int tick, CounterTable table, long[] groupValues, long[] deltas);
+}

@@ -1,0 +1,142 @@
+package io.tickgraph.engine.results;
+
+import io.tickgraph.api.Counter;
+import io.tickgraph.api.CounterTable;
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.RowTable;
+import io.tickgraph.engine.scenario.OutputFormat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a model's output tables. The files depend on neither the order in which output arrives nor its sharding.
+ * Tables are matched by name, so that a fork's files can include its parent's output. Not thread-safe.
+ */
+public final class OutputTables implements OutputSink, AutoCloseable {
+    private final Path outputDirectory;
+    private final List<OutputFormat> formats;
+    private final Map<String, RowResultTable> rowTables = new HashMap<>();
+    private final Map<String, CounterResultTable> counterTables = new HashMap<>();
+    private @Nullable ScratchDatabase database;
+
+    public OutputTables(Path outputDirectory, ModelDefinition model, List<OutputFormat> formats) throws IOException {
+        this.outputDirectory = outputDirectory;
+        this.formats = formats;
+        try {
+            for (RowTable table : model.rowTables()) {
+                rowTables.put(table.name(), new RowResultTable(getDatabase(), table));
+            }
+            for (CounterTable table : model.counterTables()) {
+                counterTables.put(table.name(), new CounterResultTable(getDatabase(), table));
+            }
+        } catch (SQLException exception) {
+            close();
+            throw ScratchDatabase.convertException(exception);
+        }
+    }
+
+    @Override
+    public void acceptRow(int tick, RowTable table, long vertexId, long[] values) {
+        RowResultTable target = rowTables.get(table.name());
+        if (target == null) {
+            return;
+        }
+        checkColumns(table.name(), table.columns(), target.getDeclaration().columns());
+        try {
+            target.addRow(tick, vertexId, values);
+        } catch (SQLException exception) {
+            throw new UncheckedIOException(ScratchDatabase.convertException(exception));
+        }
+    }
+
+    @Override
+    public void acceptCounterDeltas(int tick, CounterTable table, long[] groupValues, long[] deltas) {
+        CounterResultTable target = counterTables.get(table.name());
+        if (target == null) {
+            return;
+        }
+        checkColumns(table.name(), table.groupBy(), target.getDeclaration().groupBy());
+        try {
+            target.addDeltas(
+                    tick,
+                    groupValues,
+                    alignDeltas(
+                            deltas, table.counters(), target.getDeclaration().counters()));
+        } catch (SQLException exception) {
+            throw new UncheckedIOException(ScratchDatabase.convertException(exception));
+        }
+    }
+
+    /** Writes the files for the ticks {@code 0..lastTick}, whose output must be complete. Call it once. */
+    public void commit(int lastTick) throws IOException {
+        var tables = new TreeMap<String, ResultTable>(counterTables);
+        tables.putAll(rowTables);
+        RowResultTable transitions = rowTables.get(ReproductionTable.SOURCE_NAME);
+        try {
+            for (var entry : tables.entrySet()) {
+                writeTable(entry.getKey(), entry.getValue(), lastTick);
+            }
+            if (transitions != null
+                    && transitions.listColumns().equals(ReproductionTable.SOURCE_COLUMNS)
+                    && !tables.containsKey(ReproductionTable.NAME)) {
+                writeTable(ReproductionTable.NAME, new ReproductionTable(getDatabase(), transitions), lastTick);
+            }
+        } catch (SQLException exception) {
+            throw ScratchDatabase.convertException(exception);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (database != null) {
+            database.close();
+        }
+    }
+
+    private void writeTable(String name, ResultTable table, int lastTick) throws IOException, SQLException {
+        try (var csvFile = new PendingFile(outputDirectory.resolve(name + ".csv"))) {
+            table.writeCsv(csvFile.getPartialPath(), lastTick);
+            if (formats.contains(OutputFormat.PARQUET)) {
+                Path parquetFile = outputDirectory.resolve(name + ".parquet");
+                getDatabase().convertToParquet(csvFile.getPartialPath(), table.listColumns(), parquetFile);
+            }
+            if (formats.contains(OutputFormat.CSV)) {
+                csvFile.commit();
+            }
+        }
+    }
+
+    /** Opens the database on first use, so that a model without tables does not load DuckDB's native library. */
+    private ScratchDatabase getDatabase() throws IOException {
+        if (database == null) {
+            database = new ScratchDatabase(outputDirectory);
+        }
+        return database;
+    }
+
+    private static long[] alignDeltas(long[] deltas, List<Counter> source, List<Counter> target) {
+        if (source.equals(target)) {
+            return deltas;
+        }
+        List<String> sourceNames = source.stream().map(Counter::name).toList();
+        return target.stream()
+                .mapToInt(counter -> sourceNames.indexOf(counter.name()))
+                .mapToLong(index -> index < 0 ? 0 : deltas[index])
+                .toArray();
+    }
+
+    private static <T> void checkColumns(String tableName, List<T> inParent, List<T> inFork) {
+        if (!inParent.equals(inFork)) {
+            throw new InvalidInputException("Table '" + tableName + "' has the columns " + inFork + ", but " + inParent
+                    + " in the parent run. Give the fork's table another name.");
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package io.tickgraph.engine.results;
+
+import io.tickgraph.api.Field;
+import io.tickgraph.engine.results.TableColumn.SqlType;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.PriorityQueue;
+
+/** Writes the id and the state fields of every vertex, ascending by id. */
+public final class StateFile {
+    private StateFile() {}
+
+    /** Merges {@code views} into {@code file}: as Parquet if its extension is {@code .parquet}, otherwise as CSV. */
+    public static void write(Path file, List<Field> fields, List<? extends StateView> views) throws IOException {
+        var columns = new ArrayList<>(List.of(TableColumn.ofLong("id")));
+        fields.forEach(field -> columns.add(new TableColumn(field.name(), getSqlType(field))));
+        boolean isParquet = file.toString().toLowerCase(Locale.ROOT).endsWith(".parquet");
+        try (var csvFile = new PendingFile(isParquet ? Path.of(file + ".csv") : file)) {
+            try (var csv = new CsvWriter(csvFile.getPartialPath(), TableColumn.listNames(columns))) {
+                writeRows(csv, fields, views);
+            }
+            if (!isParquet) {
+                csvFile.commit();
+                return;
+            }
+            try (var database = new ScratchDatabase(file.resolveSibling(""))) {
+                database.convertToParquet(csvFile.getPartialPath(), columns, file);
+            } catch (SQLException exception) {
+                throw ScratchDatabase.convertException(exception);
+            }
+        }
+    }
+
+    private static void writeRows(CsvWriter csv, List<Field> fields, List<? extends StateView> views)
+            throws IOException {
+        record Position(StateView view, int index, long vertexId) {}
+        List<List<String>> encodedLabels = fields.stream()
+                .map(field -> field.labels().stream().map(CsvWriter::encodeText).toList())
+                .toList();
+        var queue = new PriorityQueue<>(Comparator.comparingLong(Position::vertexId));
+        views.stream()
+                .filter(view -> view.getVertexCount() > 0)
+                .forEach(view -> queue.add(new Position(view, 0, view.getVertexId(0))));
+        long previousId = -1;
+        while (!queue.isEmpty()) {
+            Position position = queue.remove();
+            StateView view = position.view();
+            long limitId = queue.isEmpty() ? Long.MAX_VALUE : queue.element().vertexId();
+            for (int index = position.index(); index < view.getVertexCount(); index++) {
+                long id = view.getVertexId(index);
+                if (id > limitId) {
+                    queue.add(new Position(view, index, id));
+                    break;
+                }
+                if (id <= previousId) {
+                    throw new IOException("Cannot export the state: vertex id " + id + " is repeated or out of order");
+                }
+                previousId = id;
+                csv.writeLong(id);
+                for (Field field : fields) {
+                    writeField(csv, field, encodedLabels.get(field.index()), view.getFieldBits(index, field.index()));
+                }
+                csv.endRow();
+            }
+        }
+    }
+
+    private static void writeField(CsvWriter csv, Field field, List<String> encodedLabels, long bits) {
+        if (!encodedLabels.isEmpty()) {
+            csv.writeEncoded(encodedLabels.get((int) bits));
+            return;
+        }
+        switch (field.type()) {
+            case INT8 -> csv.writeLong((byte) bits);
+            case INT16 -> csv.writeLong((short) bits);
+            case INT32 -> csv.writeLong((bits << Integer.SIZE) >> Integer.SIZE);
+            case UINT8, UINT16, UINT32, INT64 -> csv.writeLong(bits);
+            case UINT64 -> csv.writeEncoded(Long.toUnsignedString(bits));
+            case DOUBLE -> csv.writeEncoded(Double.toString(Double.longBitsToDouble(bits)));
+        }
+    }
+
+    private static SqlType getSqlType(Field field) {
+        return switch (field.type()) {
+            case UINT8, UINT16 -> field.labels().isEmpty() ? SqlType.INTEGER : SqlType.VARCHAR;
+            case INT8, INT16, INT32 -> SqlType.INTEGER;
+            case UINT32, INT64 -> SqlType.BIGINT;
+            case UINT64 -> SqlType.UBIGINT;
+            case DOUBLE -> SqlType.DOUBLE;
+        };
+    }
+}
