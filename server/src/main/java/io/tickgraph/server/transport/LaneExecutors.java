@@ -1,0 +1,86 @@
+package io.tickgraph.server.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tickgraph.protocol.Environment.Lane;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+
+/** The threads behind the {@link Lane}s. They start on demand. */
+final class LaneExecutors implements AutoCloseable {
+    private static final int LOG_THREAD_COUNT = 8;
+    private static final int DISK_THREAD_COUNT = 12;
+    /** A third of a compute thread's CPU share. No lower, because recoveries read their logs on this lane. */
+    private static final int DISK_NICE_INCREMENT = 5;
+
+    private static final long IDLE_THREAD_TIMEOUT_SECONDS = 60;
+
+    private final ExecutorService computePool;
+    private final ExecutorService logPool = createElasticPool(LOG_THREAD_COUNT, createThreadFactory("log-"));
+    private final ExecutorService diskPool;
+    private final Queue<Runnable> computeTasks = new ArrayDeque<>();
+    private final Queue<Runnable> idleTasks = new ArrayDeque<>();
+
+    LaneExecutors(int computeThreadCount) {
+        computePool = Executors.newFixedThreadPool(computeThreadCount, createThreadFactory("compute-"));
+        ThreadFactory diskThreads = createThreadFactory("disk-");
+        diskPool = createElasticPool(
+                Math.max(DISK_THREAD_COUNT, computeThreadCount),
+                worker -> diskThreads.newThread(() -> {
+                    ThreadPriorities.lowerPriority(DISK_NICE_INCREMENT);
+                    worker.run();
+                }));
+    }
+
+    /** Creates a pool of at most {@code threadCount} threads, which end when idle. */
+    static ExecutorService createElasticPool(int threadCount, ThreadFactory factory) {
+        var pool = new ThreadPoolExecutor(
+                threadCount, threadCount, IDLE_THREAD_TIMEOUT_SECONDS, SECONDS, new LinkedBlockingQueue<>(), factory);
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+
+    void executeTask(Lane lane, Runnable task) {
+        switch (lane) {
+            case COMPUTE -> executeComputeTask(computeTasks, task);
+            case IDLE_COMPUTE -> executeComputeTask(idleTasks, task);
+            case LOG -> logPool.execute(task);
+            case DISK -> diskPool.execute(task);
+        }
+    }
+
+    /** Discards the queued tasks and waits briefly for the running ones, which may still write to the disk. */
+    @Override
+    public void close() {
+        List<ExecutorService> pools = List.of(computePool, logPool, diskPool);
+        pools.forEach(ExecutorService::shutdownNow);
+        try {
+            for (ExecutorService pool : pools) {
+                pool.awaitTermination(1, SECONDS);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void executeComputeTask(Queue<Runnable> queue, Runnable task) {
+        synchronized (this) {
+            queue.add(task);
+        }
+        computePool.execute(() -> removeMostUrgentTask().run());
+    }
+
+    private synchronized Runnable removeMostUrgentTask() {
+        return computeTasks.isEmpty() ? idleTasks.remove() : computeTasks.remove();
+    }
+
+    private static ThreadFactory createThreadFactory(String namePrefix) {
+        return Thread.ofPlatform().daemon().name(namePrefix, 0).factory();
+    }
+}

@@ -1,0 +1,87 @@
+package io.tickgraph.server.transport;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The one thread that runs a node's sockets, timers and state machine. An uncaught exception halts the process. */
+final class NodeLoop implements Executor, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeLoop.class);
+    private static final long CLOSE_TIMEOUT_SECONDS = 2;
+
+    private final EventLoop eventLoop = new MultiThreadIoEventLoopGroup(
+                    1,
+                    new DefaultThreadFactory("event-loop"),
+                    Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
+            .next();
+    private final Consumer<String> terminator;
+    private volatile boolean stopped;
+
+    NodeLoop(Consumer<String> terminator) {
+        this.terminator = terminator;
+    }
+
+    EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    /** Runs {@code callback} later on the loop, unless it has stopped by then. Callable from any thread. */
+    @Override
+    public void execute(Runnable callback) {
+        try {
+            eventLoop.execute(() -> runGuarded(callback));
+        } catch (RejectedExecutionException exception) {
+            halt("The event loop has terminated", exception);
+        }
+    }
+
+    void schedule(long delayNanos, Runnable callback) {
+        if (!stopped) {
+            var _ = eventLoop.schedule(() -> runGuarded(callback), delayNanos, NANOSECONDS);
+        }
+    }
+
+    /** Runs {@code callback} now; the caller is on the loop. */
+    void runGuarded(Runnable callback) {
+        try {
+            if (!stopped) {
+                callback.run();
+            }
+        } catch (RuntimeException | Error failure) {
+            halt("Uncaught exception on the event loop", failure);
+        }
+    }
+
+    void halt(String reason, @Nullable Throwable cause) {
+        if (stopped) {
+            return;
+        }
+        stopped = true;
+        try {
+            LOGGER.error("Halting the process: {}", reason, cause);
+        } finally {
+            terminator.accept(reason);
+        }
+    }
+
+    @Override
+    public void close() {
+        stopped = true;
+        var terminated = eventLoop.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, SECONDS);
+        if (!eventLoop.inEventLoop()) {
+            terminated.awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, SECONDS);
+        }
+    }
+}

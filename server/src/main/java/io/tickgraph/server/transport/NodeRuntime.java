@@ -1,0 +1,136 @@
+package io.tickgraph.server.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.Message;
+import io.tickgraph.protocol.Node;
+import io.tickgraph.server.security.ClusterCredentials;
+import io.tickgraph.server.security.Tls;
+import io.tickgraph.storage.RecordCodec;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * The production {@link Environment}. The node runs on the thread that polls its sockets, so a message is read, decoded,
+ * handled and answered without a thread switch. That thread keeps the JVM alive until {@link #close}.
+ */
+public final class NodeRuntime implements Environment, Executor, AutoCloseable {
+    /** {@code EX_SOFTWARE} of {@code sysexits.h}. */
+    private static final int HALT_EXIT_STATUS = 70;
+
+    private final NodeLoop loop;
+    private final LaneExecutors lanes;
+    private final Sockets sockets;
+    private final Transport transport;
+
+    /**
+     * The settings of one process.
+     *
+     * @param host the host under which other processes reach this one; unless it is loopback, connections use TLS
+     * @param bindHost the local interface to listen on, usually {@code host}
+     * @param port the port to listen on, or 0 for any free one
+     */
+    public record Options(
+            String host, String bindHost, int port, ClusterCredentials credentials, int computeThreadCount) {
+        public Options {
+            if ((host + ":65535").getBytes(UTF_8).length > Handshake.MAX_ADDRESS_BYTES || port < 0 || port > 65_535) {
+                throw new InvalidInputException("Invalid transport address: host=" + host + ", port=" + port);
+            }
+            if (computeThreadCount < 1) {
+                throw new InvalidInputException("computeThreadCount=" + computeThreadCount + " must be at least 1");
+            }
+        }
+    }
+
+    /** Binds the listening socket. {@code codec} covers every message that the node sends or receives. */
+    public NodeRuntime(Options options, RecordCodec<Message> codec) throws IOException {
+        this(options, codec, Tls::isRequiredFor, _ -> Runtime.getRuntime().halt(HALT_EXIT_STATUS));
+    }
+
+    NodeRuntime(Options options, RecordCodec<Message> codec, Predicate<String> requiresTls, Consumer<String> terminator)
+            throws IOException {
+        loop = new NodeLoop(terminator);
+        lanes = new LaneExecutors(options.computeThreadCount());
+        sockets = new Sockets(loop.getEventLoop(), options.credentials(), requiresTls);
+        try {
+            transport = new Transport(loop, options, codec, sockets);
+        } catch (IOException | RuntimeException failure) {
+            loop.close();
+            throw failure;
+        }
+    }
+
+    /** Returns the {@code host:port} that peers see as the sender of this process's messages. */
+    public String getAddress() {
+        return transport.getAddress();
+    }
+
+    /** Calls {@link Node#start} on the event loop, then delivers messages to {@code node}. */
+    public void start(Node node) {
+        loop.execute(() -> {
+            transport.start(node);
+            node.start();
+        });
+    }
+
+    /** Runs {@code callback} on the event loop. Callable from any thread; ignored after {@link #close}. */
+    @Override
+    public void execute(Runnable callback) {
+        loop.execute(callback);
+    }
+
+    @Override
+    public long getNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long getEpochMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable callback) {
+        loop.schedule(delayNanos, callback);
+    }
+
+    @Override
+    public void send(String address, Message message) {
+        transport.sendMessage(address, message);
+    }
+
+    @Override
+    public long getQueuedBytes(String address) {
+        return transport.getPeer(address).resolveAlias().getQueuedBytes();
+    }
+
+    @Override
+    public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+        lanes.executeTask(lane, () -> {
+            try {
+                T result = task.call();
+                loop.execute(() -> onSuccess.accept(result));
+            } catch (Exception | Error failure) {
+                loop.execute(() -> onFailure.accept(failure));
+            }
+        });
+    }
+
+    @Override
+    public void halt(String reason) {
+        loop.halt(reason, null);
+    }
+
+    /** Stops the node and closes its connections. Queued messages and tasks are dropped, as in a crash. */
+    @Override
+    public void close() {
+        loop.close();
+        sockets.close();
+        lanes.close();
+    }
+}

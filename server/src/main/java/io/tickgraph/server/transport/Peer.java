@@ -1,0 +1,172 @@
+package io.tickgraph.server.transport;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tickgraph.protocol.Message.Priority;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queue and the connections to one address.
+ *
+ * <p>Both directions share one connection, so that TCP acknowledgements travel with data. Two processes often connect
+ * to each other at once. The one with the lower address then selects the first authenticated connection and announces
+ * it with a select frame; the other sends nothing before that frame, and closes its other connections after it.
+ */
+final class Peer {
+    private static final long MIN_CONNECT_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+    private static final long MAX_QUEUED_BYTES =
+            Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 4);
+    private static final long MAX_STALLED_BYTES = 4 << 20;
+    private static final long STALL_NANOS = SECONDS.toNanos(2);
+    private static final int MAX_WRITE_BYTES = 256 << 10;
+    /** Copying this much less urgent data delays the next peer by about as much as a second system call would. */
+    private static final int MAX_COALESCED_BYTES = 48 << 10;
+
+    private final Transport transport;
+    private final String address;
+    private final boolean selectsConnection;
+    private final SendQueue queue = new SendQueue();
+    private final Set<Connection> connections = new LinkedHashSet<>();
+    /** Other spellings of the address, such as a host name for an IP address, valid until the next disconnect. */
+    private final List<Peer> aliases = new ArrayList<>();
+
+    private @Nullable Peer redirection;
+    private @Nullable Connection selected;
+    private boolean connectPending;
+    private long connectAtNanos = System.nanoTime();
+    private long progressNanos;
+
+    Peer(Transport transport, String address) {
+        this.transport = transport;
+        this.address = address;
+        selectsConnection = transport.getAddress().compareTo(address) < 0;
+    }
+
+    String getAddress() {
+        return address;
+    }
+
+    /** Returns the peer under the address that the process itself announces, as far as it is known. */
+    Peer resolveAlias() {
+        return redirection == null ? this : redirection;
+    }
+
+    long getQueuedBytes() {
+        return queue.getQueuedBytes();
+    }
+
+    /** Returns whether a message of {@code priority}, of any size, is queued rather than dropped. */
+    boolean hasCapacity(Priority priority) {
+        long queuedBytes = queue.getQueuedBytes(priority);
+        return queuedBytes < MAX_STALLED_BYTES
+                || (queuedBytes < MAX_QUEUED_BYTES && System.nanoTime() - progressNanos < STALL_NANOS);
+    }
+
+    void enqueueMessage(Priority priority, List<ByteBuffer> segments) {
+        if (queue.getQueuedBytes() == 0) {
+            progressNanos = System.nanoTime();
+        }
+        queue.addMessage(priority, segments);
+        if (selected != null) {
+            transport.requestFlush(this);
+        } else if (connections.isEmpty() && !connectPending) {
+            connectPending = true;
+            transport.getLoop().schedule(connectAtNanos - System.nanoTime(), () -> transport.connectPeer(this));
+        }
+    }
+
+    /** Ends a pending connect after name resolution, and returns whether a connection is still needed. */
+    boolean finishPendingConnect() {
+        connectPending = false;
+        connectAtNanos = System.nanoTime() + MIN_CONNECT_INTERVAL_NANOS;
+        return connections.isEmpty();
+    }
+
+    boolean canWrite() {
+        return selected != null && selected.isWritable() && queue.getQueuedBytes() > 0;
+    }
+
+    /** Writes the frames of the most urgent priority, and the others too if they are few. */
+    void writeUrgentFrames() {
+        long urgentBytes = queue.getQueuedBytes(Priority.TICK);
+        if (urgentBytes > 0) {
+            writeFrames(
+                    queue.getQueuedBytes() - urgentBytes <= MAX_COALESCED_BYTES ? queue.getQueuedBytes() : urgentBytes);
+        }
+    }
+
+    void writeFrames(long maxBytes) {
+        if (selected != null && canWrite()) {
+            progressNanos = System.nanoTime();
+            selected.writeFrames(queue, (int) Math.min(maxBytes, MAX_WRITE_BYTES));
+        }
+    }
+
+    void addConnection(Connection connection) {
+        connections.add(connection);
+    }
+
+    /** Makes this an alias of {@code actual}, whose address the process behind {@code connection} has announced. */
+    void redirectTo(Peer actual, Connection connection) {
+        connections.remove(connection);
+        redirection = actual;
+        actual.aliases.add(this);
+        queue.transferMessages(actual.queue);
+        transport.requestFlush(actual);
+    }
+
+    void handleAuthenticated(Connection connection) {
+        if (!selectsConnection) {
+            return;
+        }
+        if (selected == null) {
+            selected = connection;
+            connection.writeSelect();
+            transport.requestFlush(this);
+        } else if (connection.isOutbound()) {
+            connection.close();
+        } else {
+            // If the peer has lost the selected connection, this write resets it and the new one takes over.
+            selected.writeSelect();
+        }
+    }
+
+    void handleSelect(Connection connection) {
+        if (selectsConnection || connection.equals(selected)) {
+            return;
+        }
+        if (selected != null) {
+            reportDisconnect();
+        }
+        selected = connection;
+        connections.remove(connection);
+        connections.forEach(Connection::close);
+        connections.clear();
+        connections.add(connection);
+        transport.requestFlush(this);
+    }
+
+    void handleClosed(Connection connection) {
+        if (connections.remove(connection) && (connection.equals(selected) || connections.isEmpty())) {
+            selected = null;
+            reportDisconnect();
+            connections.stream().filter(Connection::isAuthenticated).findFirst().ifPresent(this::handleAuthenticated);
+        }
+    }
+
+    /** Drops the queue, whose first messages may be partly written, and notifies the node. */
+    void reportDisconnect() {
+        queue.clear();
+        redirection = null;
+        transport.deliverDisconnect(address);
+        while (!aliases.isEmpty()) {
+            aliases.removeLast().reportDisconnect();
+        }
+    }
+}

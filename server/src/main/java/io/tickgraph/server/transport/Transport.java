@@ -1,0 +1,178 @@
+package io.tickgraph.server.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.Channel;
+import io.tickgraph.protocol.Message;
+import io.tickgraph.protocol.Node;
+import io.tickgraph.server.security.ClusterCredentials;
+import io.tickgraph.storage.RecordCodec;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.Set;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Routes a node's messages over connections that are opened on demand. Runs on the node's event loop. */
+final class Transport {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Transport.class);
+    private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 4096;
+    private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(5);
+
+    private final NodeLoop loop;
+    private final RecordCodec<Message> codec;
+    private final ClusterCredentials credentials;
+    private final Sockets sockets;
+    private final Channel listener;
+    private final String address;
+    private final Map<String, Peer> peers = new HashMap<>();
+    private final Set<Peer> unflushedPeers = new LinkedHashSet<>();
+    private final SequencedSet<Connection> unauthenticated = new LinkedHashSet<>();
+    private @Nullable Node node;
+    private boolean flushScheduled;
+    private boolean continuationScheduled;
+    private long warnAtNanos = System.nanoTime();
+
+    /** Binds the listening socket, which accepts connections after {@link #start}. */
+    Transport(NodeLoop loop, NodeRuntime.Options options, RecordCodec<Message> codec, Sockets sockets)
+            throws IOException {
+        this.loop = loop;
+        this.codec = codec;
+        this.sockets = sockets;
+        credentials = options.credentials();
+        listener = sockets.bindListener(options, this::acceptConnection);
+        address = options.host() + ":" + ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    void start(Node receiver) {
+        node = receiver;
+        listener.config().setAutoRead(true);
+    }
+
+    String getAddress() {
+        return address;
+    }
+
+    NodeLoop getLoop() {
+        return loop;
+    }
+
+    Peer getPeer(String peerAddress) {
+        return peers.computeIfAbsent(peerAddress, key -> new Peer(this, key));
+    }
+
+    Handshake createHandshake(boolean initiator) {
+        return new Handshake(credentials, address, initiator);
+    }
+
+    void sendMessage(String peerAddress, Message message) {
+        Peer peer = getPeer(peerAddress).resolveAlias();
+        if (peer.getAddress().equals(address)) {
+            loop.execute(() -> getNode().handleMessage(address, message));
+        } else if (peer.hasCapacity(message.getPriority())) {
+            peer.enqueueMessage(message.getPriority(), codec.encodeSegments(message));
+        } else {
+            logWarning(peerAddress, "dropping messages, because queuedBytes=" + peer.getQueuedBytes());
+        }
+    }
+
+    void deliverMessage(String senderAddress, ByteBuffer[] segments) {
+        Message message = codec.decodeSegments(segments);
+        loop.runGuarded(() -> getNode().handleMessage(senderAddress, message));
+    }
+
+    void deliverDisconnect(String peerAddress) {
+        loop.execute(() -> getNode().handleDisconnect(peerAddress));
+    }
+
+    void connectPeer(Peer peer) {
+        var _ = sockets.resolveAddress(peer.getAddress())
+                .whenComplete((resolved, failure) -> loop.execute(() -> {
+                    if (!peer.finishPendingConnect()) {
+                        return;
+                    }
+                    if (failure != null) {
+                        logWarning(peer.getAddress(), String.valueOf(failure.getCause()));
+                        peer.reportDisconnect();
+                        return;
+                    }
+                    boolean opened = sockets.openConnection(resolved, channel -> {
+                        var connection = new Connection(this, channel, peer);
+                        peer.addConnection(connection);
+                        return connection;
+                    });
+                    if (!opened) {
+                        logWarning(peer.getAddress(), "cannot create a socket; check the limit on open files");
+                        peer.reportDisconnect();
+                    }
+                }));
+    }
+
+    /** Flushes after the events that are already pending, so that their messages share system calls. */
+    void requestFlush(Peer peer) {
+        unflushedPeers.add(peer);
+        if (!flushScheduled) {
+            flushScheduled = true;
+            loop.execute(this::flushPeers);
+        }
+    }
+
+    void removeUnauthenticated(Connection connection) {
+        unauthenticated.remove(connection);
+    }
+
+    /** Logs a connection's failure, unless it is a reset or timeout, which the node sees as a disconnect. */
+    void reportFailure(String remoteAddress, Throwable cause) {
+        if (cause instanceof Error) {
+            loop.halt("The connection to address=" + remoteAddress + " failed", cause);
+        } else if (!(cause instanceof IOException) || cause instanceof SSLHandshakeException) {
+            logWarning(remoteAddress, cause.toString());
+        }
+    }
+
+    private void logWarning(String remoteAddress, String reason) {
+        if (System.nanoTime() - warnAtNanos >= 0) {
+            warnAtNanos = System.nanoTime() + WARNING_INTERVAL_NANOS;
+            LOGGER.warn("Connection with address={}: {}", remoteAddress, reason);
+        }
+    }
+
+    private void flushPeers() {
+        flushScheduled = true;
+        List<Peer> flushed = List.copyOf(unflushedPeers);
+        flushed.forEach(Peer::writeUrgentFrames);
+        flushed.forEach(peer -> peer.writeFrames(peer.getQueuedBytes()));
+        unflushedPeers.removeIf(peer -> !peer.canWrite());
+        flushScheduled = false;
+        if (!unflushedPeers.isEmpty() && !continuationScheduled) {
+            // Unlike a task, a timer runs only after the loop has polled its sockets, so writes cannot starve reads.
+            continuationScheduled = true;
+            loop.schedule(0, () -> {
+                continuationScheduled = false;
+                flushPeers();
+            });
+        }
+    }
+
+    private Connection acceptConnection(Channel channel) {
+        if (unauthenticated.size() >= MAX_UNAUTHENTICATED_CONNECTIONS) {
+            unauthenticated.removeFirst().close();
+        }
+        var connection = new Connection(this, channel, null);
+        unauthenticated.add(connection);
+        return connection;
+    }
+
+    private Node getNode() {
+        return Objects.requireNonNull(node, "A message was sent before NodeRuntime.start");
+    }
+}
