@@ -78,6 +78,13 @@ public final class BlobCatalog implements BlobLocations {
                 .toList();
     }
 
+    /** Returns whether each blob has its full count of copies on live workers that are not drained. */
+    public boolean isFullyReplicated(List<BlobRef> blobs) {
+        index.refreshLiveness();
+        return blobs.stream()
+                .allMatch(blob -> index.countMachines(blob, Holder::isActiveWorker) >= index.getTargetMachineCount());
+    }
+
     @Override
     public void replicate(List<BlobRef> blobs, Consumer<Boolean> callback) {
         replicator.startJob(blobs, _ -> true, callback);

@@ -119,11 +119,11 @@ final class BlobCollector {
     private List<HeldCopy> findDispensableCopies(BlobRef blob, boolean input) {
         if (index.getCopies(blob).size() <= BlobIndex.REPLICA_COUNT
                 || lastReferencedNanos.containsKey(blob)
-                || index.countMachines(blob, Holder::isLiveWorker) < BlobIndex.REPLICA_COUNT) {
+                || index.countMachines(blob, Holder::isActiveWorker) < BlobIndex.REPLICA_COUNT) {
             return List.of();
         }
         List<HeldCopy> workerCopies = index.getCopies(blob).stream()
-                .filter(held -> held.holder().isLiveWorker())
+                .filter(held -> held.holder().isActiveWorker())
                 .toList();
         List<String> requiringMachines = workerCopies.stream()
                 .filter(held -> held.copy().required())

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The inventories that a catalog has received, joined with the liveness of their holders. */
@@ -30,6 +31,7 @@ final class BlobIndex {
     private List<NodeIdentity> coordinatorIdentities = List.of();
     private List<Holder> workers = List.of();
     private List<Holder> coordinators = List.of();
+    private Set<String> drainedNames = Set.of();
     private long machineCount;
     private long machineCountSinceNanos;
     private long livenessVersion;
@@ -104,7 +106,13 @@ final class BlobIndex {
     void refreshLiveness() {
         List<NodeIdentity> currentWorkers = liveNodes.getWorkers();
         List<NodeIdentity> currentCoordinators = liveNodes.getCoordinators();
-        if (currentWorkers.equals(workerIdentities) && currentCoordinators.equals(coordinatorIdentities)) {
+        Set<String> currentDrained = currentWorkers.stream()
+                .map(NodeIdentity::name)
+                .filter(liveNodes::isDrained)
+                .collect(Collectors.toSet());
+        if (currentWorkers.equals(workerIdentities)
+                && currentDrained.equals(drainedNames)
+                && currentCoordinators.equals(coordinatorIdentities)) {
             return;
         }
         long nowNanos = environment.getNanos();
@@ -116,7 +124,10 @@ final class BlobIndex {
         }
         workerIdentities = List.copyOf(currentWorkers);
         coordinatorIdentities = List.copyOf(currentCoordinators);
-        workers = markLive(workerIdentities, true);
+        drainedNames = currentDrained;
+        workers = markLive(workerIdentities, true).stream()
+                .filter(Holder::isActiveWorker)
+                .toList();
         coordinators = markLive(coordinatorIdentities, false);
         long currentMachineCount =
                 workers.stream().map(Holder::getMachine).distinct().count();
@@ -166,6 +177,7 @@ final class BlobIndex {
         for (Holder holder : result) {
             holder.live = true;
             holder.worker = worker;
+            holder.drained = drainedNames.contains(holder.identity.name());
         }
         return result;
     }

@@ -46,7 +46,7 @@ final class BlobPlacement {
         Map<NodeIdentity, Integer> copyCountsByWorker = new HashMap<>();
         for (BlobRef blob : group.knownBlobs()) {
             for (HeldCopy held : index.getCopies(blob)) {
-                if (held.holder().isLiveWorker()) {
+                if (held.holder().isActiveWorker()) {
                     copyCountsByWorker.merge(held.holder().identity, 1, Integer::sum);
                     recordCopy(held.holder());
                 }

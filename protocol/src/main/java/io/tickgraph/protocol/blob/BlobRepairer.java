@@ -61,7 +61,7 @@ final class BlobRepairer {
             }
             if (index.countMachines(blob, holder -> !holder.worker && (holder.live || isInGracePeriod(holder, blob)))
                             > 0
-                    || index.countMachines(blob, Holder::isLiveWorker) == 0) {
+                    || index.countMachines(blob, Holder::isActiveWorker) == 0) {
                 continue;
             }
             long addedBytes = requestedBytes + blob.sizeBytes();
@@ -79,7 +79,7 @@ final class BlobRepairer {
 
     private boolean needsRepair(BlobRef blob, Set<String> reportingNames) {
         int targetCount = index.getTargetMachineCount();
-        int liveCount = index.countMachines(blob, Holder::isLiveWorker);
+        int liveCount = index.countMachines(blob, Holder::isActiveWorker);
         if (liveCount >= targetCount
                 || blobsInRepair.contains(blob)
                 || index.countMachines(blob, holder -> holder.live) == 0) {

@@ -19,6 +19,7 @@ final class Holder {
     long lastLiveNanos;
     boolean live;
     boolean worker;
+    boolean drained;
 
     Holder(NodeIdentity identity, long nowNanos) {
         this.identity = identity;
@@ -29,8 +30,9 @@ final class Holder {
         return identity.machine();
     }
 
-    boolean isLiveWorker() {
-        return live && worker;
+    /** Returns whether this process's copies count as replicas. A drained worker is only a source. */
+    boolean isActiveWorker() {
+        return live && worker && !drained;
     }
 
     boolean isUnderDiskPressure() {

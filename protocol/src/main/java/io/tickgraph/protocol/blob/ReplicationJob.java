@@ -130,7 +130,7 @@ final class ReplicationJob {
 
     private void advanceItem(Item item, long nowNanos, long maxDurationNanos) {
         BlobRef blob = item.blob();
-        boolean onWorker = index.countMachines(blob, Holder::isLiveWorker) > 0;
+        boolean onWorker = index.countMachines(blob, Holder::isActiveWorker) > 0;
         // The few coordinators limit an upload, so they send a large blob once and its first worker forwards it.
         int targetCount =
                 onWorker || blob.sizeBytes() <= BlobMessage.Chunk.SIZE_BYTES ? index.getTargetMachineCount() : 1;
@@ -158,7 +158,7 @@ final class ReplicationJob {
 
     /** Prefers the existing copies that are least likely to be trimmed, then asks the placement. */
     private Optional<Holder> selectWorker(Item item, Set<String> excludedMachines) {
-        Predicate<Holder> eligible = worker -> worker.isLiveWorker()
+        Predicate<Holder> eligible = worker -> worker.isActiveWorker()
                 && !excludedMachines.contains(worker.getMachine())
                 && item.findRequest(worker.identity).isEmpty();
         return index.getCopies(item.blob()).stream()

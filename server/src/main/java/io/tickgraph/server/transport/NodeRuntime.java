@@ -1,6 +1,7 @@
 package io.tickgraph.server.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.protocol.Environment;
@@ -87,6 +88,15 @@ public final class NodeRuntime implements Environment, Executor, AutoCloseable {
     @Override
     public long getNanos() {
         return System.nanoTime();
+    }
+
+    @Override
+    public void pauseTask(long durationNanos) {
+        try {
+            NANOSECONDS.sleep(durationNanos);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     @Override
