@@ -1,6 +1,7 @@
 package io.tickgraph.cli;
 
 import io.tickgraph.cli.graph.GenerateCommand;
+import io.tickgraph.cli.graph.ImportCommand;
 import io.tickgraph.cli.graph.InfoCommand;
 import picocli.CommandLine.Command;
 
@@ -8,5 +9,5 @@ import picocli.CommandLine.Command;
 @Command(
         name = "graph",
         description = "Create, inspect and manage graphs.",
-        subcommands = {GenerateCommand.class, InfoCommand.class})
+        subcommands = {GenerateCommand.class, ImportCommand.class, InfoCommand.class})
 final class GraphCommand {}

@@ -1,0 +1,59 @@
+package io.tickgraph.graph.importer;
+
+import io.tickgraph.graph.Attribute;
+import io.tickgraph.graph.table.Row;
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Assigns provisional codes to the labels of a categorical attribute. Thread-safe. */
+final class CategoryDictionary {
+    private static final int MAX_CATEGORY_COUNT = 1_000_000;
+    private static final int MAX_LABEL_LENGTH = 1000;
+
+    private final String attributeName;
+    private final String omissionAdvice;
+    private final Map<String, Integer> codes = new ConcurrentHashMap<>();
+    private final List<String> labels = new ArrayList<>();
+
+    /** {@code omissionAdvice} tells the user how to import without this attribute. */
+    CategoryDictionary(String attributeName, String omissionAdvice) {
+        this.attributeName = attributeName;
+        this.omissionAdvice = omissionAdvice;
+    }
+
+    /** Validates a label from {@code row} and returns its provisional code. */
+    int encodeField(Row row, String label) {
+        Integer code = codes.get(label);
+        if (code != null) {
+            return code;
+        }
+        if (label.indexOf('\uFFFD') >= 0) {
+            throw row.createError(
+                    attributeName + " " + Row.quoteText(label) + " is not valid UTF-8. Save the file as UTF-8.");
+        }
+        if (label.length() > MAX_LABEL_LENGTH || codes.size() >= MAX_CATEGORY_COUNT) {
+            throw row.createError("%s exceeds the limit of %s distinct labels of at most %s characters. %s"
+                    .formatted(Row.quoteText(attributeName), MAX_CATEGORY_COUNT, MAX_LABEL_LENGTH, omissionAdvice));
+        }
+        return encodeLabel(label);
+    }
+
+    synchronized int encodeLabel(String label) {
+        return codes.computeIfAbsent(label, _ -> {
+            labels.add(Normalizer.normalize(label, Normalizer.Form.NFC));
+            return labels.size() - 1;
+        });
+    }
+
+    synchronized Attribute buildAttribute() {
+        return Attribute.ofCategories(attributeName, labels);
+    }
+
+    /** Returns, for each provisional code, the code in {@link #buildAttribute}, which does not depend on row order. */
+    synchronized int[] computeFinalCodes() {
+        return labels.stream().mapToInt(buildAttribute()::findCategory).toArray();
+    }
+}

@@ -1,0 +1,85 @@
+package io.tickgraph.graph.importer;
+
+import io.tickgraph.graph.Attribute;
+import io.tickgraph.graph.GraphSchema;
+import io.tickgraph.graph.spill.RecordStore;
+import io.tickgraph.graph.table.Numbers;
+import io.tickgraph.graph.table.Row;
+
+/** Collects the edges that a format reader produces. An edge's values are its weight and its layer, if present. */
+final class EdgeCollector {
+    private final ImportContext context;
+    private final boolean directed;
+    private final boolean hasWeights;
+    private final boolean hasLayers;
+    private final RecordStore store;
+    private final CategoryDictionary layers =
+            new CategoryDictionary(GraphSchema.LAYER, "Set --layer-column to another column or to none.");
+
+    /** Omits the weights or layers if the options disable them. */
+    EdgeCollector(ImportContext context, boolean directed, boolean hasWeights, boolean hasLayers) {
+        this.context = context;
+        this.directed = directed;
+        this.hasWeights = hasWeights && !ImportOptions.NO_COLUMN.equals(context.options().weightColumn);
+        this.hasLayers = hasLayers && !ImportOptions.NO_COLUMN.equals(context.options().layerColumn);
+        store = new RecordStore(context.spillDirectory(), 1 + (this.hasWeights ? 1 : 0) + (this.hasLayers ? 1 : 0));
+    }
+
+    boolean isDirected() {
+        return directed;
+    }
+
+    long countEdges() {
+        return store.countRecords();
+    }
+
+    /** Returns a buffer for one thread, which must be flushed. */
+    RecordSink createSink() {
+        return new RecordSink(context.vertexIndex(), store);
+    }
+
+    /** Parses the weight in {@code column}; returns 1 if {@code column} is -1 or weights are omitted. */
+    double parseWeight(Row row, int column) {
+        if (!hasWeights || column < 0) {
+            return 1;
+        }
+        String field = row.getField(column);
+        double weight = Numbers.parseNumber(context.options().normalizeNumber(field));
+        if (!Double.isFinite(weight) || weight < 0) {
+            throw row.createFieldError(
+                    column,
+                    "the weight",
+                    "is not a finite number of at least 0. "
+                            + (field.contains(",")
+                                    ? "For a decimal comma, set --decimal-comma. Thousands separators are not supported."
+                                    : "To import without weights, set --weight-column none."));
+        }
+        return weight;
+    }
+
+    /** Adds the edge of {@code row}. {@code weight} and {@code layer} are ignored if the graph has none. */
+    void addEdge(RecordSink sink, Row row, long sourceId, long targetId, double weight, String layer) {
+        sink.startEdge(sourceId, targetId);
+        if (hasWeights) {
+            double scaledWeight = Math.abs(weight * context.options().weightScale); // Replaces -0.0 with 0.0.
+            if (!Double.isFinite(scaledWeight)) {
+                throw row.createError("the weight " + weight + " multiplied by --weight-scale is not finite.");
+            }
+            sink.addValue(Double.doubleToLongBits(scaledWeight));
+        }
+        if (hasLayers) {
+            sink.addValue(layers.encodeField(row, layer));
+        }
+    }
+
+    AttributeRecords finishRecords() {
+        var records = new AttributeRecords(store);
+        if (hasWeights) {
+            records.addNumericAttribute(Attribute.ofFloat(GraphSchema.WEIGHT));
+        }
+        if (hasLayers) {
+            records.addCategoricalAttribute(layers);
+        }
+        return records;
+    }
+}

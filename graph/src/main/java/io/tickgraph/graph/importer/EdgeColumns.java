@@ -1,0 +1,95 @@
+package io.tickgraph.graph.importer;
+
+import static io.tickgraph.graph.InputChecks.checkInput;
+
+import io.tickgraph.graph.table.Row;
+import io.tickgraph.graph.table.Table;
+import io.tickgraph.graph.table.TextTable;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The column indexes of an edge list. {@code weight} and {@code layer} are -1 if absent. */
+record EdgeColumns(int source, int target, int weight, int layer) {
+    /** Resolves the columns from the options, the header and the conventions of {@code format}, in that order. */
+    static EdgeColumns resolveColumns(Table table, ImportFormat format, ImportContext context) {
+        ImportOptions options = context.options();
+        checkInput(
+                table.getColumnCount() >= 2,
+                "%s: an edge list needs a source and a target column. %s Set --delimiter, or --skip-lines if a title precedes the table.",
+                describeFirstRow(table),
+                ColumnRole.describeColumns(table));
+        int source = ColumnRole.SOURCE.findColumn(table, options.sourceColumn);
+        int target = ColumnRole.TARGET.findColumn(table, options.targetColumn);
+        int weight = ColumnRole.WEIGHT.findColumn(table, options.weightColumn);
+        int layer = ColumnRole.LAYER.findColumn(table, options.layerColumn);
+        if (format == ImportFormat.GRAPHALYTICS
+                && options.weightColumn == null
+                && layer < 0
+                && table.getColumnCount() == 3) {
+            weight = 2;
+        }
+        Deque<Integer> unused =
+                new ArrayDeque<>(new EdgeColumns(source, target, weight, layer).findUnusedColumns(table));
+        int unresolvedCount = (source < 0 ? 1 : 0) + (target < 0 ? 1 : 0);
+        boolean startsWithIds = format == ImportFormat.SNAP || format == ImportFormat.GRAPHALYTICS;
+        checkInput(
+                unresolvedCount == 0
+                        || unused.size() == unresolvedCount
+                        || (startsWithIds && unused.size() > unresolvedCount),
+                "%s: cannot tell which columns hold the ids. %s Set --source-column and --target-column, and --weight-column for weights. "
+                        + "For rows of the form \"time i j\", set --format sociopatterns; for a title above the table, --skip-lines.",
+                describeFirstRow(table),
+                ColumnRole.describeColumns(table));
+        source = source < 0 ? unused.removeFirst() : source;
+        target = target < 0 ? unused.removeFirst() : target;
+        var columns = new EdgeColumns(source, target, weight, layer);
+        checkInput(
+                columns.streamUsedColumns().distinct().count()
+                        == columns.streamUsedColumns().count(),
+                "%s: --source-column, --target-column, --weight-column and --layer-column must be different columns. %s",
+                table.getFile(),
+                ColumnRole.describeColumns(table));
+        ImportContext.checkIdType(table, source);
+        ImportContext.checkIdType(table, target);
+        context.notes()
+                .add("The source is column " + describeColumn(table, source) + " and the target is column "
+                        + describeColumn(table, target) + ".");
+        if (!unused.isEmpty()) {
+            context.notes()
+                    .add("Ignored edge columns: "
+                            + unused.stream()
+                                    .map(column -> describeColumn(table, column))
+                                    .collect(Collectors.joining(", "))
+                            + ". To use one, set --weight-column or --layer-column.");
+        }
+        return columns;
+    }
+
+    private static String describeFirstRow(Table table) {
+        return table instanceof TextTable text
+                ? table.getFile() + ", line "
+                        + (text.getLayout().firstDataLine()
+                                - (table.getColumnNames().isEmpty() ? 0 : 1))
+                : table.getFile().toString();
+    }
+
+    private static String describeColumn(Table table, int column) {
+        return table.getColumnNames().isEmpty()
+                ? Integer.toString(column + 1)
+                : Row.quoteText(table.getColumnNames().get(column));
+    }
+
+    private IntStream streamUsedColumns() {
+        return IntStream.of(source, target, weight, layer).filter(column -> column >= 0);
+    }
+
+    private List<Integer> findUnusedColumns(Table table) {
+        return IntStream.range(0, table.getColumnCount())
+                .filter(column -> streamUsedColumns().noneMatch(used -> used == column))
+                .boxed()
+                .toList();
+    }
+}

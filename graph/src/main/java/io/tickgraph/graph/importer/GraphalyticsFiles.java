@@ -1,0 +1,70 @@
+package io.tickgraph.graph.importer;
+
+import static io.tickgraph.graph.InputChecks.checkInput;
+
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.graph.table.InputFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+
+/** The files beside a Graphalytics edge file NAME.e: the vertex list NAME.v and the description NAME.properties. */
+final class GraphalyticsFiles {
+    private GraphalyticsFiles() {}
+
+    static EdgeCollector readEdges(List<Path> files, ImportContext context) throws IOException {
+        Path file = files.getFirst();
+        boolean directed = context.options().isDirected(readDirected(file).orElse(false));
+        EdgeCollector collector = EdgeListReader.readEdges(files, ImportFormat.GRAPHALYTICS, directed, context);
+        String rowCount = Long.toString(collector.countEdges());
+        String declaredCount = readProperty(file, "meta.edges").orElse(rowCount);
+        checkInput(
+                declaredCount.equals(rowCount),
+                "%s has %s rows, but its .properties file declares meta.edges = %s. Check that the file is complete.",
+                file,
+                rowCount,
+                declaredCount);
+        return collector;
+    }
+
+    static Optional<Path> findVertexFile(Path edgeFile) {
+        return findSibling(edgeFile, ".v").or(() -> findSibling(edgeFile, ".v.gz"));
+    }
+
+    static Optional<Boolean> readDirected(Path edgeFile) throws IOException {
+        Optional<String> value = readProperty(edgeFile, "directed");
+        checkInput(
+                value.orElse("true").matches("(?i)true|false"),
+                "The .properties file of %s has directed = %s, expected true or false.",
+                edgeFile,
+                value.orElse(""));
+        return value.map(Boolean::parseBoolean);
+    }
+
+    private static Optional<String> readProperty(Path edgeFile, String keySuffix) throws IOException {
+        Optional<Path> file = findSibling(edgeFile, ".properties");
+        var properties = new Properties();
+        if (file.isPresent()) {
+            try (InputStream input = Files.newInputStream(file.get())) {
+                properties.load(input);
+            } catch (IllegalArgumentException exception) {
+                throw new InvalidInputException(file.get() + ": " + exception.getMessage(), exception);
+            }
+        }
+        return properties.stringPropertyNames().stream()
+                .filter(key -> key.endsWith("." + keySuffix))
+                .sorted()
+                .findFirst()
+                .map(properties::getProperty)
+                .map(String::strip);
+    }
+
+    private static Optional<Path> findSibling(Path edgeFile, String extension) {
+        String baseName = InputFiles.getFileName(edgeFile).replaceFirst("(?i)\\.e(\\.\\d+)?(\\.gz)?$", "");
+        return Optional.of(edgeFile.resolveSibling(baseName + extension)).filter(Files::isRegularFile);
+    }
+}

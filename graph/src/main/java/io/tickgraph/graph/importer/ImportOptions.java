@@ -1,0 +1,58 @@
+package io.tickgraph.graph.importer;
+
+import io.tickgraph.graph.table.Delimiter;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The options of {@code graph import}. A null value is inferred from the input. A column is a header name or a position
+ * counted from 1.
+ */
+public final class ImportOptions {
+    /** The value of {@link #weightColumn} or {@link #layerColumn} that omits the attribute. */
+    public static final String NO_COLUMN = "none";
+
+    public final List<Path> edgePaths;
+    public final Path outputDirectory;
+    public List<Path> peoplePaths = List.of();
+    public @Nullable ImportFormat format;
+    public @Nullable Boolean directed;
+    public @Nullable Delimiter delimiter;
+    public int skippedLineCount;
+    public @Nullable String sourceColumn;
+    public @Nullable String targetColumn;
+    public @Nullable String weightColumn;
+    public @Nullable String layerColumn;
+    public double weightScale = 1;
+    public boolean usesDecimalComma;
+    public @Nullable String idColumn;
+
+    /** The columns of the people table to import; empty for all. */
+    public List<String> attributeColumns = List.of();
+
+    /** The columns of the people table that are categorical even if they hold numbers. */
+    public List<String> categoricalColumns = List.of();
+
+    /** Replaces absent values of numeric attributes; if null, an absent value is an error. */
+    public @Nullable Long missingValue;
+
+    public @Nullable String partitionColumn;
+    public @Nullable Integer shardCount;
+    public @Nullable Path temporaryDirectory;
+
+    public ImportOptions(List<Path> edgePaths, Path outputDirectory) {
+        this.edgePaths = List.copyOf(edgePaths);
+        this.outputDirectory = outputDirectory;
+    }
+
+    /** Returns {@code text} with a decimal point. Under {@link #usesDecimalComma}, a point makes it non-numeric. */
+    String normalizeNumber(String text) {
+        return usesDecimalComma ? text.replace('.', '_').replace(',', '.') : text;
+    }
+
+    /** Returns the direction that the user chose, or {@code formatDefault}. */
+    boolean isDirected(boolean formatDefault) {
+        return directed == null ? formatDefault : directed;
+    }
+}

@@ -1,0 +1,127 @@
+package io.tickgraph.graph.importer;
+
+import io.tickgraph.graph.Attribute;
+import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.ShardStatistics;
+import io.tickgraph.graph.table.Row;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * The result of an import.
+ *
+ * @param vertexImbalance the vertex count of the largest shard, divided by the mean
+ * @param edgeImbalance the degree sum of the largest shard, divided by the mean
+ * @param notes the decisions that the importer made and the irregularities that it found
+ */
+public record ImportReport(
+        ImportFormat format,
+        GraphManifest manifest,
+        long isolatedVertexCount,
+        long selfLoopCount,
+        double vertexImbalance,
+        double edgeImbalance,
+        List<String> notes) {
+    private static final int MAX_LISTED_CATEGORY_COUNT = 12;
+
+    static ImportReport createReport(
+            ImportFormat format,
+            GraphManifest manifest,
+            ParsedGraph graph,
+            int[] shardByVertex,
+            Set<String> readerNotes) {
+        long[] degreeSums = new long[manifest.shardCount()];
+        for (int vertex = 0; vertex < shardByVertex.length; vertex++) {
+            degreeSums[shardByVertex[vertex]] += graph.degrees()[vertex];
+        }
+        List<String> notes = new ArrayList<>(readerNotes);
+        Stream.concat(graph.schema().vertexAttributes().stream(), graph.schema().edgeAttributes().stream())
+                .forEach(attribute -> describeSimilarLabels(attribute).ifPresent(notes::add));
+        return new ImportReport(
+                format,
+                manifest,
+                Arrays.stream(graph.degrees()).filter(degree -> degree == 0).count(),
+                graph.selfLoopCount(),
+                computeImbalance(manifest.shards().stream().mapToLong(ShardStatistics::vertexCount)),
+                computeImbalance(Arrays.stream(degreeSums)),
+                notes);
+    }
+
+    private static double computeImbalance(LongStream sizes) {
+        var statistics = sizes.summaryStatistics();
+        return statistics.getSum() == 0 ? 1 : statistics.getMax() / statistics.getAverage();
+    }
+
+    private static Optional<String> describeSimilarLabels(Attribute attribute) {
+        Map<String, String> labelsByKey = new HashMap<>();
+        for (String label : attribute.categories()) {
+            String key = java.text.Normalizer.normalize(
+                            label.endsWith(".") ? label : label + ".", java.text.Normalizer.Form.NFKC)
+                    .toLowerCase(Locale.ROOT);
+            String similarLabel = labelsByKey.put(key, label);
+            if (similarLabel != null) {
+                return Optional.of(attribute.name() + " has the similar labels " + Row.quoteText(similarLabel) + " and "
+                        + Row.quoteText(label) + ". They are different categories.");
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Returns the report as lines of text. */
+    public String formatText() {
+        String summary = String.format(
+                Locale.ROOT,
+                """
+                Format:             %s, %s
+                Vertices:           %d (%d without edges)
+                Edges:              %d (%d self-loops)
+                Maximum degree:     %d
+                Person attributes:  %s
+                Edge attributes:    %s
+                Shards:             %d (largest: %.2f times the mean in vertices, %.2f in edges)
+                Cut fraction:       %.2f%%
+                """,
+                format.getOptionValue(),
+                manifest.schema().directed() ? "directed" : "undirected",
+                manifest.vertexCount(),
+                isolatedVertexCount,
+                manifest.edgeCount(),
+                selfLoopCount,
+                manifest.maxDegree(),
+                describeAttributes(manifest.schema().vertexAttributes()),
+                describeAttributes(manifest.schema().edgeAttributes()),
+                manifest.shardCount(),
+                vertexImbalance,
+                edgeImbalance,
+                100 * manifest.cutFraction());
+        return summary + notes.stream().map(note -> "Note: " + note + "\n").collect(Collectors.joining());
+    }
+
+    private static String describeAttributes(List<Attribute> attributes) {
+        return attributes.isEmpty()
+                ? "none"
+                : attributes.stream().map(ImportReport::describeAttribute).collect(Collectors.joining(", "));
+    }
+
+    private static String describeAttribute(Attribute attribute) {
+        List<String> categories = attribute.categories();
+        String type = switch (attribute.type()) {
+            case INTEGER -> "integer";
+            case FLOAT -> "float";
+            case CATEGORICAL ->
+                categories.size() > MAX_LISTED_CATEGORY_COUNT
+                        ? categories.size() + " categories"
+                        : ColumnRole.quoteNames(categories);
+        };
+        return attribute.name().replaceAll("\\p{Cc}", "?") + " (" + type + ")";
+    }
+}

@@ -1,0 +1,250 @@
+package io.tickgraph.graph.importer;
+
+import static io.tickgraph.graph.InputChecks.checkInput;
+
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.graph.spill.RecordStore;
+import io.tickgraph.graph.table.InputFiles;
+import io.tickgraph.graph.table.LineReader;
+import io.tickgraph.graph.table.Row;
+import io.tickgraph.graph.table.Table;
+import io.tickgraph.graph.table.TableScanner;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/** Reads a people table: one row per vertex, with its id and its attributes. */
+final class PeopleReader {
+    private final ImportContext context;
+    private final ImportOptions options;
+    private final List<Table> tables = new ArrayList<>();
+
+    /** The normalized column names of the first part. All column indexes refer to this list. */
+    private final List<String> columnNames;
+
+    private final int idColumn;
+
+    /** Ascending by name, so that the graph does not depend on the order of the columns. */
+    private final int[] attributeColumns;
+
+    private final List<PersonColumn> attributes;
+    private final RecordStore store;
+
+    /** Reads the headers and checks the options against them. */
+    PeopleReader(List<Path> files, ImportFormat format, ImportContext context) throws IOException {
+        this.context = context;
+        options = context.options();
+        for (Path file : files) {
+            boolean hasJsonLine = !InputFiles.isParquet(file)
+                    && LineReader.readFirstLine(file).startsWith("{");
+            Table table = context.openTable(
+                    file, null, hasJsonLine ? 1 : 0, names -> ColumnRole.ID.occursIn(names, options.idColumn));
+            if (table.getColumnCount() > 0) {
+                tables.add(table);
+            }
+        }
+        checkInput(!tables.isEmpty(), "%s is empty: it has neither a header nor a person.", files.getFirst());
+        Table first = tables.getFirst();
+        columnNames = readColumnNames(
+                first, format == ImportFormat.SOCIOPATTERNS ? SocioPatternsReader.METADATA_COLUMNS : List.of());
+        int namedIdColumn = ColumnRole.ID.findColumn(first, options.idColumn);
+        checkInput(
+                namedIdColumn >= 0 || first.getColumnNames().isEmpty() || first.getColumnCount() == 1,
+                "%s: cannot tell which column holds the id. Set --id-column. %s",
+                first.getFile(),
+                ColumnRole.describeColumns(first));
+        idColumn = Math.max(0, namedIdColumn);
+        List<Integer> selected = resolveColumns(options.attributeColumns, "--attributes");
+        List<Integer> categorical = resolveColumns(options.categoricalColumns, "--categorical");
+        int partitionColumn = findPartitionColumn();
+        checkInput(
+                partitionColumn != idColumn,
+                "--partition-by names the id column of %s, expected an attribute.",
+                first.getFile());
+        attributeColumns = IntStream.range(0, columnNames.size())
+                .filter(column -> column != idColumn)
+                .filter(column -> column == partitionColumn
+                        || (selected.isEmpty() ? !isRowNumberColumn(column) : selected.contains(column)))
+                .boxed()
+                .sorted(Comparator.comparing(columnNames::get))
+                .mapToInt(Integer::intValue)
+                .toArray();
+        attributes = Arrays.stream(attributeColumns)
+                .mapToObj(column -> new PersonColumn(columnNames.get(column), categorical.contains(column), options))
+                .toList();
+        store = new RecordStore(context.spillDirectory(), 1 + attributes.size());
+    }
+
+    /** R and pandas write row numbers in a first column without a name. */
+    private boolean isRowNumberColumn(int column) {
+        return column == 0 && tables.getFirst().getColumnNames().indexOf("") == 0;
+    }
+
+    private static List<String> readColumnNames(Table table, List<String> defaultNames) {
+        List<String> header = table.getColumnNames().isEmpty() ? defaultNames : table.getColumnNames();
+        Set<String> names = new LinkedHashSet<>();
+        for (int column = 0; column < table.getColumnCount(); column++) {
+            String name = column < header.size() && !header.get(column).isEmpty()
+                    ? header.get(column)
+                    : "column_" + (column + 1);
+            checkInput(
+                    name.indexOf('\uFFFD') < 0,
+                    "%s: the column name %s is not valid UTF-8. Save the file as UTF-8.",
+                    table.getFile(),
+                    Row.quoteText(name));
+            checkInput(
+                    names.add(Normalizer.normalize(name.toLowerCase(Locale.ROOT), Normalizer.Form.NFC)),
+                    "%s: several columns are named %s.",
+                    table.getFile(),
+                    Row.quoteText(name));
+        }
+        return List.copyOf(names);
+    }
+
+    private List<Integer> resolveColumns(List<String> selections, String optionName) {
+        return selections.stream()
+                .map(selection -> ColumnRole.resolveColumn(tables.getFirst(), columnNames, selection, optionName))
+                .toList();
+    }
+
+    private int findPartitionColumn() {
+        return options.partitionColumn == null
+                ? -1
+                : resolveColumns(List.of(options.partitionColumn), "--partition-by")
+                        .getFirst();
+    }
+
+    /** Returns the attribute name of the {@code --partition-by} column, which must be set. */
+    String getPartitionAttributeName() {
+        return columnNames.get(findPartitionColumn());
+    }
+
+    /** Returns the index in {@code table} of each column of the first part. */
+    private int[] mapColumns(Table table) {
+        List<String> names = readColumnNames(table, columnNames);
+        checkInput(
+                new HashSet<>(names).equals(new HashSet<>(columnNames)),
+                "%s has other columns than the first part, %s. %s",
+                table.getFile(),
+                tables.getFirst().getFile(),
+                ColumnRole.describeColumns(table));
+        int[] columns = columnNames.stream().mapToInt(names::indexOf).toArray();
+        ImportContext.checkIdType(table, columns[idColumn]);
+        return columns;
+    }
+
+    void readPeople() throws IOException {
+        List<int[]> columnsByPart = tables.stream().map(this::mapColumns).toList();
+        TableScanner.scanRows(tables, part -> row -> {
+            int[] columns = columnsByPart.get(part);
+            row.parseId(columns[idColumn], "the id");
+            for (int attribute = 0; attribute < attributeColumns.length; attribute++) {
+                attributes.get(attribute).inspectField(row, columns[attributeColumns[attribute]]);
+            }
+        });
+        attributes.forEach(PersonColumn::inferType);
+        TableScanner.scanRows(tables, part -> {
+            int[] columns = columnsByPart.get(part);
+            var sink = new RecordSink(context.vertexIndex(), store);
+            return sink.createHandler(row -> {
+                sink.startPerson(row.parseId(columns[idColumn], "the id"));
+                for (int attribute = 0; attribute < attributeColumns.length; attribute++) {
+                    sink.addValue(attributes.get(attribute).encodeField(row, columns[attributeColumns[attribute]]));
+                }
+            });
+        });
+        checkInput(
+                store.countRecords() > 0,
+                "%s has a header but no people.",
+                tables.getFirst().getFile());
+    }
+
+    /** Checks that no id has two rows, and adds a record of missing values for each vertex that has none. */
+    AttributeRecords finishRecords(VertexIndex.Numbering numbering) throws IOException {
+        var listedIndexes = new BitSet();
+        var duplicateId = new AtomicLong(-1);
+        store.readSegments(words -> {
+            synchronized (listedIndexes) {
+                for (int offset = 0; offset < words.length; offset += store.getWidth()) {
+                    int index = (int) words[offset];
+                    if (listedIndexes.get(index)) {
+                        duplicateId.accumulateAndGet(numbering.getId(index), Math::max);
+                    }
+                    listedIndexes.set(index);
+                }
+            }
+        });
+        if (duplicateId.get() >= 0) {
+            throw createDuplicateError(duplicateId.get());
+        }
+        listedIndexes.flip(0, numbering.ids().length);
+        if (!listedIndexes.isEmpty()) {
+            addUnlistedPeople(listedIndexes, numbering);
+        }
+        var records = new AttributeRecords(store);
+        attributes.forEach(attribute -> attribute.declareAttribute(records));
+        return records;
+    }
+
+    /** Scans the table again, because records do not store line numbers. */
+    private InvalidInputException createDuplicateError(long id) throws IOException {
+        var rows = new TreeSet<>(Comparator.comparing(Row::positionPrefix).thenComparingLong(Row::position));
+        TableScanner.scanRows(tables, part -> {
+            int column = mapColumns(tables.get(part))[idColumn];
+            return row -> {
+                if (row.parseId(column, "the id") == id) {
+                    synchronized (rows) {
+                        rows.add(row);
+                        if (rows.size() > 2) {
+                            rows.removeLast();
+                        }
+                    }
+                }
+            };
+        });
+        return rows.last()
+                .createError("duplicate id " + id + ", first listed in "
+                        + rows.first().positionPrefix() + rows.first().position() + ".");
+    }
+
+    private void addUnlistedPeople(BitSet indexes, VertexIndex.Numbering numbering) throws IOException {
+        String description = "%s has no row for %s of the ids in the edges, such as %s."
+                .formatted(
+                        InputFiles.getFileName(tables.getFirst().getFile()),
+                        indexes.cardinality(),
+                        indexes.stream().mapToLong(numbering::getId).min().orElseThrow());
+        for (PersonColumn attribute : attributes) {
+            checkInput(
+                    attribute.acceptsMissingValue(),
+                    "%s Add the rows, or set --missing-value to the number that replaces their %s.",
+                    description,
+                    Row.quoteText(attribute.getName()));
+        }
+        context.notes().add(description + " Their attributes are missing values.");
+        long[] values =
+                attributes.stream().mapToLong(PersonColumn::encodeMissingValue).toArray();
+        var words = new LongArrayList();
+        for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+            if (words.size() >= RecordSink.SEGMENT_WORD_COUNT) {
+                store.addSegment(words);
+                words.clear();
+            }
+            words.add(index);
+            words.addElements(words.size(), values);
+        }
+        store.addSegment(words);
+    }
+}

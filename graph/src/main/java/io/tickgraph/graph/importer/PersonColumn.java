@@ -1,0 +1,158 @@
+package io.tickgraph.graph.importer;
+
+import io.tickgraph.graph.Attribute;
+import io.tickgraph.graph.AttributeType;
+import io.tickgraph.graph.table.Numbers;
+import io.tickgraph.graph.table.Row;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+
+/** One attribute of the people table. A first pass over the rows infers its type, and a second encodes its values. */
+final class PersonColumn {
+    private static final Set<String> MISSING_MARKERS =
+            Set.of("", "NA", "N/A", "n/a", "#N/A", "NaN", "nan", "NULL", "null");
+    private static final Pattern LOCALIZED_NUMBER =
+            Pattern.compile("[+-]?\\d[\\d.]*+[,\\u00a0\\u202f][\\d.,\\u00a0\\u202f]++|[+-]?\\d++\\.\\d++");
+    private static final double MAX_EXACT_INTEGER = 0x1p53;
+
+    private enum Kind {
+        MISSING,
+        INTEGER,
+        FLOAT,
+        /** Digits that a number would not preserve: with a leading zero, or beyond 64 bits. */
+        CODE,
+        /** A number with separators that the options do not explain, such as 1,234. */
+        LOCALIZED,
+        TEXT
+    }
+
+    /** An occurrence of a kind of value, for error messages. */
+    private record Example(Row row, int column) {}
+
+    private final String name;
+    private final boolean isDeclaredCategorical;
+    private final ImportOptions options;
+    private final Map<Kind, Example> examples = new ConcurrentHashMap<>();
+    private final CategoryDictionary dictionary;
+    private AttributeType type = AttributeType.CATEGORICAL;
+
+    PersonColumn(String name, boolean isDeclaredCategorical, ImportOptions options) {
+        this.name = name;
+        this.isDeclaredCategorical = isDeclaredCategorical;
+        this.options = options;
+        dictionary = new CategoryDictionary(name, "List the columns to import with --attributes.");
+    }
+
+    /** Records the kind of one value. Thread-safe. */
+    void inspectField(Row row, int column) {
+        Kind kind = classifyField(row.getField(column));
+        Example known = examples.get(kind);
+        if (known == null || row.position() < known.row().position()) {
+            examples.merge(
+                    kind,
+                    new Example(row, column),
+                    (left, right) -> left.row().position() <= right.row().position() ? left : right);
+        }
+    }
+
+    private Kind classifyField(String field) {
+        if (Numbers.isDigits(field)) {
+            boolean exceedsLong =
+                    field.length() > 19 || (field.length() == 19 && field.compareTo(Long.toString(Long.MAX_VALUE)) > 0);
+            return exceedsLong || (field.length() > 1 && field.charAt(0) == '0') ? Kind.CODE : Kind.INTEGER;
+        }
+        if (MISSING_MARKERS.contains(field)) {
+            return Kind.MISSING;
+        }
+        double number = Numbers.parseNumber(options.normalizeNumber(field));
+        if (!Double.isFinite(number)) {
+            return LOCALIZED_NUMBER.matcher(field).matches() ? Kind.LOCALIZED : Kind.TEXT;
+        }
+        if (isSignedInteger(field)) {
+            return Math.abs(number) < 0x1p63 ? Kind.INTEGER : Kind.CODE;
+        }
+        return number == Math.rint(number) && Math.abs(number) < MAX_EXACT_INTEGER ? Kind.INTEGER : Kind.FLOAT;
+    }
+
+    private static boolean isSignedInteger(String field) {
+        return (field.startsWith("-") || field.startsWith("+")) && Numbers.isDigits(field.substring(1));
+    }
+
+    /** Decides the type after the first pass. A column that mixes numbers and text is ambiguous. */
+    void inferType() {
+        if (isDeclaredCategorical) {
+            return;
+        }
+        String advice = "To import the column as labels, set --categorical " + name + ".";
+        rejectKind(
+                Kind.LOCALIZED,
+                "is ambiguous. Set --decimal-comma if and only if the decimal separator is a comma, and remove thousands separators. "
+                        + advice);
+        boolean hasFloats = examples.containsKey(Kind.FLOAT);
+        if (hasFloats || (examples.containsKey(Kind.INTEGER) && !examples.containsKey(Kind.CODE))) {
+            rejectKind(Kind.TEXT, "is not a number, but other values of the column are. " + advice);
+            rejectKind(
+                    Kind.CODE,
+                    "has a leading zero or exceeds 64 bits, but other values of the column are fractions. " + advice);
+            if (options.missingValue == null) {
+                rejectKind(
+                        Kind.MISSING,
+                        "is a missing value. Set --missing-value to the number that replaces it. " + advice);
+            }
+            type = hasFloats ? AttributeType.FLOAT : AttributeType.INTEGER;
+        }
+    }
+
+    private void rejectKind(Kind kind, String cause) {
+        Example example = examples.get(kind);
+        if (example != null) {
+            throw example.row().createFieldError(example.column(), name, cause);
+        }
+    }
+
+    /** Returns the raw value of a field; a category has its provisional code. Thread-safe. */
+    long encodeField(Row row, int column) {
+        String field = row.getField(column);
+        if (type == AttributeType.CATEGORICAL) {
+            return dictionary.encodeField(row, field);
+        }
+        if (type == AttributeType.INTEGER && (Numbers.isDigits(field) || isSignedInteger(field))) {
+            return Long.parseLong(field);
+        }
+        if (MISSING_MARKERS.contains(field)) {
+            return encodeMissingValue();
+        }
+        double number = Numbers.parseNumber(options.normalizeNumber(field));
+        return type == AttributeType.INTEGER ? (long) number : Double.doubleToLongBits(number);
+    }
+
+    boolean acceptsMissingValue() {
+        return type == AttributeType.CATEGORICAL || options.missingValue != null;
+    }
+
+    long encodeMissingValue() {
+        return switch (type) {
+            case CATEGORICAL -> dictionary.encodeLabel("");
+            case INTEGER -> Objects.requireNonNull(options.missingValue);
+            case FLOAT ->
+                Double.doubleToLongBits(
+                        Objects.requireNonNull(options.missingValue).doubleValue());
+        };
+    }
+
+    String getName() {
+        return name;
+    }
+
+    void declareAttribute(AttributeRecords records) {
+        if (type == AttributeType.CATEGORICAL) {
+            records.addCategoricalAttribute(dictionary);
+        } else {
+            records.addNumericAttribute(new Attribute(name, type, List.of()));
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package io.tickgraph.graph.importer;
+
+import static io.tickgraph.graph.InputChecks.checkInput;
+
+import io.tickgraph.graph.spill.RecordStore;
+import io.tickgraph.graph.table.Numbers;
+import io.tickgraph.graph.table.Row;
+import io.tickgraph.graph.table.Table;
+import io.tickgraph.graph.table.TableScanner;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Reads SocioPatterns rows {@code time i j [class_i class_j]} and sums them into one edge per pair of people. */
+final class SocioPatternsReader {
+    /** The column names of a SocioPatterns metadata file, which has no header. */
+    static final List<String> METADATA_COLUMNS = List.of("id", "class", "gender");
+
+    private static final int SECONDS_PER_ROW = 20;
+
+    private record Pair(long lowerId, long higherId) {}
+
+    private record Contact(Row row, long rowCount) {}
+
+    private final ImportContext context;
+    private final Map<Pair, Contact> contacts = new ConcurrentHashMap<>();
+    private final Map<Long, Integer> classCodes = new ConcurrentHashMap<>();
+    private final CategoryDictionary classes = new CategoryDictionary("class", "Remove the class columns.");
+
+    SocioPatternsReader(ImportContext context) {
+        this.context = context;
+    }
+
+    EdgeCollector readEdges(List<Path> files) throws IOException {
+        ImportOptions options = context.options();
+        checkInput(
+                !options.isDirected(false),
+                "%s: SocioPatterns contacts are undirected. Omit --directed.",
+                files.getFirst());
+        List<Table> tables = new ArrayList<>();
+        for (Path file : files) {
+            Table table = context.openTable(
+                    file,
+                    options.delimiter,
+                    options.skippedLineCount,
+                    names -> ColumnRole.SOURCE.occursIn(names, options.sourceColumn));
+            checkInput(
+                    table.getColumnCount() >= 3,
+                    "%s: expected the SocioPatterns columns \"time i j\". %s",
+                    file,
+                    ColumnRole.describeColumns(table));
+            tables.add(table);
+        }
+        TableScanner.scanRows(tables, part -> createHandler(tables.get(part)));
+        var collector = new EdgeCollector(context, false, true, false);
+        RecordSink sink = collector.createSink();
+        contacts.forEach((pair, contact) -> collector.addEdge(
+                sink,
+                contact.row(),
+                pair.lowerId(),
+                pair.higherId(),
+                (double) contact.rowCount() * SECONDS_PER_ROW,
+                ""));
+        sink.flushRecords();
+        context.notes()
+                .add(
+                        "Summed "
+                                + contacts.values().stream()
+                                        .mapToLong(Contact::rowCount)
+                                        .sum() + " rows of " + SECONDS_PER_ROW
+                                + " s into one edge per pair. The weight is the duration in seconds, multiplied by --weight-scale.");
+        contacts.clear();
+        return collector;
+    }
+
+    /** Returns the people with the class that the contact rows give them, if the rows have class columns. */
+    AttributeRecords collectPeople() {
+        var people = new AttributeRecords(new RecordStore(context.spillDirectory(), classCodes.isEmpty() ? 1 : 2));
+        if (!classCodes.isEmpty()) {
+            checkInput(
+                    classCodes.size() == context.vertexIndex().getVertexCount(),
+                    "Only some SocioPatterns files have class columns. Give the classes with --people.");
+            var sink = new RecordSink(context.vertexIndex(), people.getStore());
+            classCodes.forEach((id, code) -> {
+                sink.startPerson(id);
+                sink.addValue(code);
+            });
+            sink.flushRecords();
+            people.addCategoricalAttribute(classes);
+        }
+        return people;
+    }
+
+    private TableScanner.RowHandler createHandler(Table table) {
+        int sourceColumn = findIdColumn(table, ColumnRole.SOURCE, context.options().sourceColumn, 1);
+        int targetColumn = findIdColumn(table, ColumnRole.TARGET, context.options().targetColumn, 2);
+        checkInput(
+                sourceColumn != targetColumn,
+                "%s: --source-column and --target-column must be different columns.",
+                table.getFile());
+        boolean startsWithTime = sourceColumn == 1 && targetColumn == 2;
+        boolean readsClasses = startsWithTime
+                && table.getColumnCount() == 5
+                && context.options().peoplePaths.isEmpty();
+        return row -> {
+            if (startsWithTime && !Numbers.isNumber(row.getField(0))) {
+                throw row.createFieldError(0, "the time", "is not a number.");
+            }
+            long sourceId = row.parseId(sourceColumn, "the id");
+            long targetId = row.parseId(targetColumn, "the id");
+            contacts.merge(
+                    new Pair(Math.min(sourceId, targetId), Math.max(sourceId, targetId)),
+                    new Contact(row, 1),
+                    (contact, _) -> new Contact(contact.row(), contact.rowCount() + 1));
+            if (readsClasses) {
+                recordClass(row, sourceId, 3);
+                recordClass(row, targetId, 4);
+            }
+        };
+    }
+
+    private static int findIdColumn(Table table, ColumnRole role, @Nullable String selection, int defaultColumn) {
+        int column = role.findColumn(table, selection);
+        return column < 0 ? defaultColumn : column;
+    }
+
+    private void recordClass(Row row, long id, int column) {
+        int code = classes.encodeField(row, row.getField(column));
+        if (classCodes.computeIfAbsent(id, _ -> code) != code) {
+            throw row.createFieldError(
+                    column,
+                    "the class",
+                    "differs from the class of person " + id + " in another row. Give the classes with --people.");
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package io.tickgraph.graph.partition;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
+/** Divides the nodes of a level into consecutive blocks whose edges can be sorted in memory. */
+final class BlockLayout {
+    static final int MAX_BLOCK_NODE_COUNT = 1 << 16;
+
+    private static final int MIN_BLOCK_DEGREE_SUM = 1 << 16;
+    private static final int MAX_BLOCK_DEGREE_SUM = 1 << 21;
+    private static final int MIN_BLOCK_COUNT = 256;
+    private static final int LOOKUP_TABLE_BITS = 16;
+
+    /** Blocks start at multiples of {@code 2^shift}, so that the lookup table stays in the processor's cache. */
+    private final int shift;
+
+    private final int[] lookupTable;
+    private final int[] firstNodes;
+
+    BlockLayout(long[] degreeSums) {
+        long targetDegreeSum = Math.clamp(
+                Arrays.stream(degreeSums).sum() / MIN_BLOCK_COUNT, MIN_BLOCK_DEGREE_SUM, MAX_BLOCK_DEGREE_SUM);
+        shift = Math.max(0, Integer.SIZE - Integer.numberOfLeadingZeros(degreeSums.length) - LOOKUP_TABLE_BITS);
+        lookupTable = new int[(degreeSums.length >> shift) + 1];
+        IntArrayList boundaries = IntArrayList.of(0);
+        long blockDegreeSum = 0;
+        for (int node = 0; node < degreeSums.length; node++) {
+            boolean isFull = blockDegreeSum >= targetDegreeSum || node - boundaries.topInt() == MAX_BLOCK_NODE_COUNT;
+            if (isFull && Integer.numberOfTrailingZeros(node) >= shift) {
+                boundaries.add(node);
+                blockDegreeSum = 0;
+            }
+            lookupTable[node >> shift] = boundaries.size() - 1;
+            blockDegreeSum += degreeSums[node];
+        }
+        boundaries.add(degreeSums.length);
+        firstNodes = boundaries.toIntArray();
+    }
+
+    int getBlockCount() {
+        return firstNodes.length - 1;
+    }
+
+    int findBlock(int node) {
+        return lookupTable[node >> shift];
+    }
+
+    /** Returns the node count if {@code block} is the block count. */
+    int getFirstNode(int block) {
+        return firstNodes[block];
+    }
+}

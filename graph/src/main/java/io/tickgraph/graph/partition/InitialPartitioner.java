@@ -1,0 +1,94 @@
+package io.tickgraph.graph.partition;
+
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/** Greedy graph growing: fills one shard after another, starting each from the largest unassigned node. */
+final class InitialPartitioner {
+    private static final int UNASSIGNED = -1;
+
+    private final LevelGraph graph;
+    private final Capacity capacity;
+    private final int[] shards;
+
+    /** The nodes by descending load. Those outside {@code largestIndex..smallestIndex} are assigned. */
+    private final int[] sortedNodes;
+
+    private int largestIndex;
+    private int smallestIndex;
+
+    private InitialPartitioner(LevelGraph graph, Capacity capacity) {
+        this.graph = graph;
+        this.capacity = capacity;
+        shards = new int[graph.getNodeCount()];
+        Arrays.fill(shards, UNASSIGNED);
+        sortedNodes = IntStream.range(0, shards.length).toArray();
+        IntArrays.stableSort(sortedNodes, (left, right) -> Double.compare(getLoad(right), getLoad(left)));
+        smallestIndex = shards.length - 1;
+    }
+
+    /** Returns the shard of each node. */
+    static int[] assignShards(LevelGraph graph, int shardCount, Capacity capacity) {
+        var partitioner = new InitialPartitioner(graph, capacity);
+        double remainingLoad = IntStream.range(0, graph.getNodeCount())
+                .mapToDouble(partitioner::getLoad)
+                .sum();
+        for (int shard = 0; shard < shardCount - 1; shard++) {
+            remainingLoad -= partitioner.growShard(shard, remainingLoad / (shardCount - shard));
+        }
+        int[] shards = partitioner.shards;
+        Arrays.setAll(shards, node -> shards[node] == UNASSIGNED ? shardCount - 1 : shards[node]);
+        return shards;
+    }
+
+    /** Adds nodes while that brings the shard closer to {@code targetLoad}, and returns its load. */
+    private double growShard(int shard, double targetLoad) {
+        var frontier = new NodeQueue();
+        var connections = new Int2LongOpenHashMap();
+        var neighbors = new NeighborList();
+        double load = 0;
+        for (int node = selectNode(frontier, Double.POSITIVE_INFINITY);
+                node >= 0;
+                node = selectNode(frontier, 2 * (targetLoad - load))) {
+            shards[node] = shard;
+            load += getLoad(node);
+            graph.readNeighbors(node, neighbors);
+            for (int index = 0; index < neighbors.getSize(); index++) {
+                int neighbor = neighbors.getKey(index);
+                if (shards[neighbor] == UNASSIGNED) {
+                    long connection =
+                            connections.addTo(neighbor, neighbors.getWeight(index)) + neighbors.getWeight(index);
+                    frontier.addNode(
+                            neighbor, -connection / (double) graph.getLoads().degreeSums()[neighbor]);
+                }
+            }
+        }
+        return load;
+    }
+
+    /** Returns a node below {@code maxLoad}: the best connected, else the largest, else the smallest, else -1. */
+    private int selectNode(NodeQueue frontier, double maxLoad) {
+        while (maxLoad > 0 && !frontier.isEmpty()) {
+            int node = frontier.removeNode();
+            if (shards[node] == UNASSIGNED && getLoad(node) < maxLoad) {
+                return node;
+            }
+        }
+        while (largestIndex <= smallestIndex && shards[sortedNodes[largestIndex]] != UNASSIGNED) {
+            largestIndex++;
+        }
+        while (largestIndex <= smallestIndex && shards[sortedNodes[smallestIndex]] != UNASSIGNED) {
+            smallestIndex--;
+        }
+        if (largestIndex > smallestIndex || getLoad(sortedNodes[smallestIndex]) >= maxLoad) {
+            return -1;
+        }
+        return sortedNodes[getLoad(sortedNodes[largestIndex]) < maxLoad ? largestIndex : smallestIndex];
+    }
+
+    private double getLoad(int node) {
+        return capacity.computeRelativeLoad(graph.getLoads(), node);
+    }
+}

@@ -1,0 +1,166 @@
+package io.tickgraph.graph.partition;
+
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** Moves nodes out of shards that exceed their capacity, starting with those that add the fewest cut edges per load. */
+final class Rebalancer {
+    private static final int MAX_PASS_COUNT = 8;
+
+    /** Bounds the search in a shard whose excess no other shard can take. */
+    private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 10_000;
+
+    /** Exceeds the rounding error of {@link Capacity#computeExcess}. */
+    private static final double MIN_EXCESS_REDUCTION = 1e-12;
+
+    private final LevelGraph graph;
+    private final Loads nodeLoads;
+    private final int[] shards;
+    private final Loads shardLoads;
+    private final Capacity capacity;
+    private final NeighborList neighbors = new NeighborList();
+
+    /** Prepares to modify {@code shards} in place. */
+    Rebalancer(LevelGraph graph, int[] shards, int shardCount, Capacity capacity) {
+        this.graph = graph;
+        this.shards = shards;
+        this.capacity = capacity;
+        nodeLoads = graph.getLoads();
+        shardLoads = nodeLoads.sumByLabel(shards, shardCount);
+    }
+
+    /** Every move reduces the total excess. It may exchange an excess of edges for a smaller one of vertices. */
+    void rebalanceShards() {
+        boolean hasMoved = true;
+        for (int pass = 0; pass < MAX_PASS_COUNT && hasMoved; pass++) {
+            hasMoved = false;
+            IntArrayList[] members = collectOverloadedMembers();
+            for (int shard = 0; shard < members.length; shard++) {
+                hasMoved |= reduceLoad(shard, members[shard]);
+            }
+        }
+    }
+
+    private IntArrayList[] collectOverloadedMembers() {
+        var members = new IntArrayList[shardLoads.getSize()];
+        var overloadedShards = new BitSet();
+        for (int shard = 0; shard < members.length; shard++) {
+            members[shard] = new IntArrayList();
+            overloadedShards.set(shard, computeExcess(shard) > 0);
+        }
+        for (int node = 0; node < shards.length; node++) {
+            if (overloadedShards.get(shards[node])) {
+                members[shards[node]].add(node);
+            }
+        }
+        return members;
+    }
+
+    private boolean reduceLoad(int shard, IntArrayList members) {
+        // Only the loads that exceed their limit count toward the benefit of a move.
+        double vertexBenefit =
+                capacity.admitsLoad(shardLoads.vertexCounts()[shard], 0) ? 0 : 1 / capacity.meanVertexCount();
+        double degreeBenefit =
+                capacity.admitsLoad(0, shardLoads.degreeSums()[shard]) ? 0 : 1 / capacity.meanDegreeSum();
+        java.util.function.IntToDoubleFunction benefit =
+                node -> vertexBenefit * nodeLoads.vertexCounts()[node]
+                        + degreeBenefit * nodeLoads.degreeSums()[node];
+        int[] candidates = members.intStream()
+                .filter(node -> benefit.applyAsDouble(node) > 0)
+                .toArray();
+        long[] initialIncreases = Arrays.stream(candidates)
+                .parallel()
+                .mapToLong(this::estimateCutIncrease)
+                .toArray();
+        var cutIncreases = new Int2LongOpenHashMap(candidates, initialIncreases);
+        var queue = new NodeQueue();
+        for (int index = 0; index < candidates.length; index++) {
+            queue.addNode(candidates[index], initialIncreases[index] / benefit.applyAsDouble(candidates[index]));
+        }
+        boolean hasMoved = false;
+        int failureCount = 0;
+        while (computeExcess(shard) > 0 && !queue.isEmpty() && failureCount < MAX_CONSECUTIVE_FAILURE_COUNT) {
+            int node = queue.removeNode();
+            if (!cutIncreases.containsKey(node)) {
+                continue;
+            }
+            cutIncreases.remove(node);
+            int target = chooseTarget(node);
+            if (target < 0) {
+                failureCount++;
+                continue;
+            }
+            shardLoads.moveNode(nodeLoads, shards, node, target);
+            hasMoved = true;
+            failureCount = 0;
+            graph.readNeighbors(node, neighbors);
+            for (int index = 0; index < neighbors.getSize(); index++) {
+                int neighbor = neighbors.getKey(index);
+                if (cutIncreases.containsKey(neighbor)) { // Assumes that the neighbor would move to the same target.
+                    cutIncreases.addTo(neighbor, -2L * neighbors.getWeight(index));
+                    queue.addNode(neighbor, cutIncreases.get(neighbor) / benefit.applyAsDouble(neighbor));
+                }
+            }
+        }
+        return hasMoved;
+    }
+
+    private long estimateCutIncrease(int node) {
+        var connections = new NeighborList();
+        int target = findAdjacentTarget(node, connections);
+        return (long) connections.findWeight(shards[node]) - connections.findWeight(target);
+    }
+
+    /** Returns the best connected shard that can take {@code node}, or -1. Leaves its edges per shard in the list. */
+    private int findAdjacentTarget(int node, NeighborList connections) {
+        graph.readNeighbors(node, connections);
+        connections.groupByLabel(shards);
+        int target = -1;
+        int targetWeight = 0;
+        for (int index = 0; index < connections.getSize(); index++) {
+            if (connections.getWeight(index) > targetWeight && reducesExcess(node, connections.getKey(index))) {
+                target = connections.getKey(index);
+                targetWeight = connections.getWeight(index);
+            }
+        }
+        return target;
+    }
+
+    /** Returns an adjacent shard, else the least loaded shard, that can take {@code node}; or -1. */
+    private int chooseTarget(int node) {
+        int target = findAdjacentTarget(node, neighbors);
+        if (target >= 0) {
+            return target;
+        }
+        double targetLoad = Double.POSITIVE_INFINITY;
+        for (int shard = 0; shard < shardLoads.getSize(); shard++) {
+            double load = capacity.computeRelativeLoad(shardLoads, shard);
+            if (load < targetLoad && reducesExcess(node, shard)) {
+                target = shard;
+                targetLoad = load;
+            }
+        }
+        return target;
+    }
+
+    private boolean reducesExcess(int node, int target) {
+        return target != shards[node]
+                && computeExcessChange(shards[node], node, -1) + computeExcessChange(target, node, 1)
+                        < -MIN_EXCESS_REDUCTION;
+    }
+
+    /** Returns the effect of adding ({@code sign} 1) or removing ({@code sign} -1) the load of {@code node}. */
+    private double computeExcessChange(int shard, int node, long sign) {
+        return capacity.computeExcess(
+                        shardLoads.vertexCounts()[shard] + sign * nodeLoads.vertexCounts()[node],
+                        shardLoads.degreeSums()[shard] + sign * nodeLoads.degreeSums()[node])
+                - computeExcess(shard);
+    }
+
+    private double computeExcess(int shard) {
+        return capacity.computeExcess(
+                shardLoads.vertexCounts()[shard], shardLoads.degreeSums()[shard]);
+    }
+}

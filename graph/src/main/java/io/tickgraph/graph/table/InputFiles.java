@@ -1,0 +1,104 @@
+package io.tickgraph.graph.table;
+
+import io.tickgraph.api.InvalidInputException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import java.util.stream.Stream;
+
+/** Resolves the paths that a user gives to the part files of one table. */
+public final class InputFiles {
+    private InputFiles() {}
+
+    /**
+     * Expands each path: a file, a directory of parts, a glob pattern for the file name, or the common prefix of
+     * {@code NAME.0}, {@code NAME.1} and so on.
+     */
+    public static List<Path> findParts(List<Path> paths) throws IOException {
+        List<Path> parts = new ArrayList<>();
+        Set<Path> realPaths = new HashSet<>();
+        for (Path path : paths) {
+            List<Path> matches = expandPath(path);
+            if (matches.isEmpty()) {
+                throw new InvalidInputException(
+                        path + (Files.isDirectory(path) ? " contains no data file." : " does not exist."));
+            }
+            for (Path match : matches) {
+                if (!Files.isRegularFile(match) || !Files.isReadable(match)) {
+                    throw new InvalidInputException(
+                            match + " is not a readable regular file. Pipes and nested directories are not supported.");
+                }
+                if (!realPaths.add(match.toRealPath())) {
+                    throw new InvalidInputException(match + " is given more than once.");
+                }
+                parts.add(match);
+            }
+        }
+        return parts;
+    }
+
+    private static List<Path> expandPath(Path path) throws IOException {
+        if (Files.isDirectory(path)) {
+            // Spark and Hadoop write _SUCCESS and .crc files beside the parts.
+            return listFiles(path, name -> !name.startsWith(".") && !name.startsWith("_"));
+        }
+        if (Files.exists(path)) {
+            return List.of(path);
+        }
+        Path directory = Objects.requireNonNullElse(path.getParent(), Path.of(""));
+        if (!Files.isDirectory(directory)) {
+            return List.of();
+        }
+        String pattern = getFileName(path);
+        List<Path> numberedParts = listFiles(
+                directory,
+                Pattern.compile(Pattern.quote(pattern) + "\\.\\d+(\\.gz)?").asMatchPredicate());
+        if (!numberedParts.isEmpty()) {
+            return numberedParts;
+        }
+        try {
+            PathMatcher matcher = path.getFileSystem().getPathMatcher("glob:" + pattern);
+            return listFiles(directory, name -> !name.startsWith(".") && matcher.matches(Path.of(name)));
+        } catch (PatternSyntaxException exception) {
+            return List.of();
+        }
+    }
+
+    private static List<Path> listFiles(Path directory, Predicate<String> nameFilter) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file -> nameFilter.test(getFileName(file)))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    public static String getFileName(Path file) {
+        return String.valueOf(file.getFileName());
+    }
+
+    public static boolean isParquet(Path file) throws IOException {
+        return startsWith(file, "PAR1".getBytes(StandardCharsets.US_ASCII));
+    }
+
+    static boolean isGzip(Path file) throws IOException {
+        return startsWith(file, new byte[] {0x1f, (byte) 0x8b});
+    }
+
+    private static boolean startsWith(Path file, byte[] magicBytes) throws IOException {
+        try (InputStream input = Files.newInputStream(file)) {
+            return Arrays.equals(input.readNBytes(magicBytes.length), magicBytes);
+        }
+    }
+}

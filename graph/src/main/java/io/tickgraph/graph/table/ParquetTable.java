@@ -1,0 +1,147 @@
+package io.tickgraph.graph.table;
+
+import io.tickgraph.api.InvalidInputException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.function.Consumer;
+import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
+
+/** A Parquet file, read with DuckDB. Values are converted to text, so they pass the same checks as CSV fields. */
+public final class ParquetTable implements Table {
+    private static final int BATCH_ROW_COUNT = 1 << 18;
+
+    private final Path file;
+    private final List<String> columnNames = new ArrayList<>();
+    private final List<String> selectExpressions = new ArrayList<>();
+    private final BitSet singlePrecisionColumns = new BitSet();
+    private final long rowCount;
+
+    public ParquetTable(Path file) {
+        this.file = file;
+        try (Connection connection = openConnection();
+                PreparedStatement describe = prepareQuery(connection, "SELECT * FROM %s LIMIT 0");
+                ResultSet empty = describe.executeQuery()) {
+            var metadata = empty.getMetaData();
+            for (int position = 1; position <= metadata.getColumnCount(); position++) {
+                columnNames.add(metadata.getColumnName(position).strip());
+                selectExpressions.add("CAST(#" + position + " AS VARCHAR)");
+                singlePrecisionColumns.set(
+                        position - 1, metadata.getColumnTypeName(position).equals("FLOAT"));
+            }
+            try (PreparedStatement count = prepareQuery(connection, "SELECT count(*) FROM %s");
+                    ResultSet result = count.executeQuery()) {
+                result.next();
+                rowCount = result.getLong(1);
+            }
+        } catch (SQLException exception) {
+            throw createError(exception);
+        }
+    }
+
+    /** Returns whether {@code column} holds 32-bit floating-point values, which round integers above 2^24. */
+    public boolean isSinglePrecision(int column) {
+        return singlePrecisionColumns.get(column);
+    }
+
+    @Override
+    public Path getFile() {
+        return file;
+    }
+
+    @Override
+    public List<String> getColumnNames() {
+        return columnNames;
+    }
+
+    @Override
+    public int getColumnCount() {
+        return columnNames.size();
+    }
+
+    @Override
+    public BatchReader openReader() {
+        DuckDBConnection database = openConnection();
+        return new BatchReader() {
+            private long nextRowIndex;
+
+            @Override
+            public @Nullable Batch readBatch() {
+                long firstRowIndex = nextRowIndex;
+                nextRowIndex += BATCH_ROW_COUNT;
+                return firstRowIndex >= rowCount ? null : consumer -> readRows(database, firstRowIndex, consumer);
+            }
+
+            @Override
+            public void close() throws IOException {
+                try {
+                    database.close();
+                } catch (SQLException exception) {
+                    throw new IOException("Cannot close " + file, exception);
+                }
+            }
+        };
+    }
+
+    private void readRows(DuckDBConnection database, long firstRowIndex, Consumer<Row> consumer) {
+        String query = "SELECT " + String.join(", ", selectExpressions) + " FROM %s WHERE file_row_number >= "
+                + firstRowIndex + " AND file_row_number < " + (firstRowIndex + BATCH_ROW_COUNT);
+        String positionPrefix = file + ", row ";
+        long rowNumber = firstRowIndex;
+        try (Connection connection = database.duplicate();
+                PreparedStatement statement = prepareQuery(connection, query);
+                ResultSet result = statement.executeQuery()) {
+            while (result.next()) {
+                String[] fields = new String[columnNames.size()];
+                for (int column = 0; column < fields.length; column++) {
+                    fields[column] = Objects.requireNonNullElse(result.getString(column + 1), "")
+                            .strip();
+                }
+                consumer.accept(new Row(positionPrefix, ++rowNumber, fields));
+            }
+        } catch (SQLException exception) {
+            throw createError(exception);
+        }
+        if (rowNumber != Math.min(rowCount, firstRowIndex + BATCH_ROW_COUNT)) {
+            throw new InvalidInputException(positionPrefix + rowNumber + ": the rows do not match the file's row count "
+                    + rowCount + ". The file is corrupt, or has a column with the reserved name file_row_number.");
+        }
+    }
+
+    /** Prepares {@code query} with this file in place of its {@code %s}. */
+    private PreparedStatement prepareQuery(Connection connection, String query) throws SQLException {
+        PreparedStatement statement =
+                connection.prepareStatement(query.replace("%s", "read_parquet(?, hive_partitioning = false)"));
+        // DuckDB expands glob patterns; a character class matches each metacharacter literally.
+        statement.setString(1, file.toAbsolutePath().toString().replaceAll("[*?\\[]", "[$0]"));
+        return statement;
+    }
+
+    private static DuckDBConnection openConnection() {
+        var properties = new Properties();
+        properties.setProperty("threads", "1"); // Each query runs on the thread that parses its batch.
+        properties.setProperty("autoinstall_known_extensions", "false");
+        try {
+            return DriverManager.getConnection("jdbc:duckdb:", properties).unwrap(DuckDBConnection.class);
+        } catch (SQLException exception) {
+            throw new IllegalStateException("Cannot start DuckDB to read Parquet", exception);
+        }
+    }
+
+    private InvalidInputException createError(SQLException cause) {
+        return new InvalidInputException(
+                file + " is not a readable Parquet file: "
+                        + String.valueOf(cause.getMessage()).lines().findFirst().orElse(""),
+                cause);
+    }
+}

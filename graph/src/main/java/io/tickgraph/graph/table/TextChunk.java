@@ -1,0 +1,49 @@
+package io.tickgraph.graph.table;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * Consecutive records of a text file. A record is a line, or several lines joined by a quoted field.
+ *
+ * @param boundaries three entries per record: start offset, end offset, and line number minus {@code firstLineNumber}
+ */
+record TextChunk(String linePrefix, byte[] bytes, IntArrayList boundaries, long firstLineNumber) {
+    int getRecordCount() {
+        return boundaries.size() / 3;
+    }
+
+    long getLineNumber(int recordIndex) {
+        return firstLineNumber + boundaries.getInt(3 * recordIndex + 2);
+    }
+
+    String getText(int recordIndex) {
+        int start = boundaries.getInt(3 * recordIndex);
+        return new String(bytes, start, boundaries.getInt(3 * recordIndex + 1) - start, StandardCharsets.UTF_8);
+    }
+
+    boolean isComment(int recordIndex) {
+        int start = boundaries.getInt(3 * recordIndex);
+        return startsComment(bytes, start, boundaries.getInt(3 * recordIndex + 1));
+    }
+
+    /** Returns whether the record in {@code start..end} begins with {@code #} or {@code %}. */
+    static boolean startsComment(byte[] bytes, int start, int end) {
+        int offset = start;
+        while (offset < end && bytes[offset] == ' ') {
+            offset++;
+        }
+        return offset < end && (bytes[offset] == '#' || bytes[offset] == '%');
+    }
+
+    Row parseRow(int recordIndex, Delimiter delimiter) {
+        try {
+            return new Row(linePrefix, getLineNumber(recordIndex), delimiter.splitFields(getText(recordIndex)));
+        } catch (CsvParseException exception) {
+            throw new Row(linePrefix, getLineNumber(recordIndex), new String[0])
+                    .createError("invalid quoting in " + Row.quoteText(getText(recordIndex))
+                            + ". A quote inside a quoted field must be doubled.");
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package io.tickgraph.graph.table;
+
+import io.tickgraph.api.InvalidInputException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the record boundaries of a plain or gzipped UTF-8 file, so that other threads can parse its chunks. */
+final class TextChunkReader implements Closeable {
+    private static final int CHUNK_BYTES = 1 << 20;
+    private static final int MAX_RECORD_BYTES = 1 << 27;
+    private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
+
+    private final Path file;
+    private final Delimiter delimiter;
+    private final InputStream input;
+    private byte[] remainder = new byte[0];
+    private long lineNumber = 1;
+
+    /** With {@link Delimiter#WHITESPACE}, every line is a record; otherwise a quoted field may contain line breaks. */
+    TextChunkReader(Path file, Delimiter delimiter) throws IOException {
+        this.file = file;
+        this.delimiter = delimiter;
+        boolean isCompressed = InputFiles.isGzip(file);
+        InputStream stream = Files.newInputStream(file);
+        try {
+            input = isCompressed ? new GZIPInputStream(stream, 1 << 16) : stream;
+        } catch (IOException exception) {
+            stream.close();
+            throw createGzipError(exception);
+        }
+    }
+
+    /** Returns the next chunk, which has at least one record, or null at the end of the file. */
+    @Nullable
+    TextChunk readChunk() throws IOException {
+        while (true) {
+            if (remainder.length >= MAX_RECORD_BYTES) {
+                throw Row.createError(
+                        file,
+                        lineNumber,
+                        "the row exceeds " + (MAX_RECORD_BYTES >> 20) + " MiB. Check for a quote that is not closed.");
+            }
+            byte[] bytes = Arrays.copyOf(remainder, Math.max(CHUNK_BYTES, 2 * remainder.length));
+            int length = remainder.length;
+            try {
+                length += input.readNBytes(bytes, length, bytes.length - length);
+            } catch (ZipException | EOFException exception) {
+                throw createGzipError(exception);
+            }
+            TextChunk chunk = splitRecords(bytes, length);
+            if (chunk.getRecordCount() > 0) {
+                return chunk;
+            }
+            if (length < bytes.length) {
+                return null;
+            }
+        }
+    }
+
+    private TextChunk splitRecords(byte[] bytes, int length) {
+        boolean isLastChunk = length < bytes.length;
+        var boundaries = new IntArrayList(length / 8);
+        long firstLineNumber = lineNumber;
+        int start = lineNumber == 1 ? skipByteOrderMark(bytes, length) : 0;
+        while (start < length) {
+            int end = findLineEndOrQuote(bytes, start, length);
+            int lineCount = 1;
+            if (end < length && bytes[end] == '"') {
+                end = findQuotedRecordEnd(bytes, start, length);
+                if (end > length && isLastChunk) {
+                    throw Row.createError(file, lineNumber, "a quote is not closed before the end of the file.");
+                }
+                lineCount += countLineBreaks(bytes, start, Math.min(end, length - 1));
+            }
+            // A carriage return in the last byte may be followed by a line feed in the next chunk.
+            if (end >= length - 1 && !isLastChunk) {
+                break;
+            }
+            boundaries.add(start);
+            boundaries.add(end);
+            boundaries.add((int) (lineNumber - firstLineNumber));
+            lineNumber += lineCount;
+            start = end + (end + 1 < length && bytes[end] == '\r' && bytes[end + 1] == '\n' ? 2 : 1);
+        }
+        remainder = Arrays.copyOfRange(bytes, Math.min(start, length), length);
+        return new TextChunk(Row.formatLinePrefix(file), bytes, boundaries, firstLineNumber);
+    }
+
+    private int skipByteOrderMark(byte[] bytes, int length) {
+        for (int offset = 0; offset < Math.min(length, 8); offset++) {
+            if (bytes[offset] == 0) {
+                throw Row.createError(
+                        file, 1, "the file is binary or UTF-16. Expected UTF-8 text, gzipped UTF-8 text or Parquet.");
+            }
+        }
+        int markLength = BYTE_ORDER_MARK.length;
+        return Arrays.equals(bytes, 0, markLength, BYTE_ORDER_MARK, 0, markLength) ? markLength : 0;
+    }
+
+    private static int findLineEndOrQuote(byte[] bytes, int start, int length) {
+        for (int offset = start; offset < length; offset++) {
+            byte value = bytes[offset];
+            if (value <= '"' && (value == '\n' || value == '\r' || value == '"')) {
+                return offset;
+            }
+        }
+        return length;
+    }
+
+    /** Returns the end of a record that contains quotes, or {@code length + 1} if a quoted field is not closed. */
+    private int findQuotedRecordEnd(byte[] bytes, int start, int length) {
+        boolean ignoresQuotes = delimiter == Delimiter.WHITESPACE || TextChunk.startsComment(bytes, start, length);
+        boolean isQuoted = false;
+        boolean canOpenQuote = true;
+        for (int offset = start; offset < length; offset++) {
+            byte value = bytes[offset];
+            if (isQuoted) {
+                isQuoted = value != '"'; // canOpenQuote is still true, so a doubled quote reopens the field.
+            } else if (value == '\n' || value == '\r') {
+                return offset;
+            } else if (value == '"') {
+                isQuoted = canOpenQuote && !ignoresQuotes;
+            } else {
+                canOpenQuote = value == delimiter.getCharacter() || (canOpenQuote && value >= 0 && value <= ' ');
+            }
+        }
+        return isQuoted ? length + 1 : length;
+    }
+
+    private static int countLineBreaks(byte[] bytes, int start, int end) {
+        int count = 0;
+        for (int offset = start; offset < end; offset++) {
+            if (bytes[offset] == '\n' || (bytes[offset] == '\r' && bytes[offset + 1] != '\n')) {
+                count++;
+            }
+        }
+        return count;
+    }
+
+    private InvalidInputException createGzipError(IOException cause) {
+        return new InvalidInputException(file + ": the gzip data is truncated or corrupt (" + cause + ").", cause);
+    }
+
+    @Override
+    public void close() throws IOException {
+        input.close();
+    }
+}
