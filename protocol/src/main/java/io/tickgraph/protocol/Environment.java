@@ -21,6 +21,14 @@ public interface Environment {
 
     void schedule(long delayNanos, Runnable callback);
 
+    /** Runs {@code callback} repeatedly, {@code intervalNanos} after its previous run. */
+    default void scheduleRepeatedly(long intervalNanos, Runnable callback) {
+        schedule(intervalNanos, () -> {
+            callback.run();
+            scheduleRepeatedly(intervalNanos, callback);
+        });
+    }
+
     /**
      * Sends {@code message} to the process that listens at {@code address} ({@code host:port}), which may be this one.
      * The message may be lost, delayed or duplicated, but never altered.

@@ -76,4 +76,14 @@ public final class CheckpointFile {
         reader.state().transferTo(OutputStream.nullOutputStream());
         return reader.header().position();
     }
+
+    /** Verifies every block of a file, and that it has the {@code expected} position, which is returned. */
+    public static LogPosition verify(DiskFile file, long runKey, int shard, LogPosition expected) throws IOException {
+        LogPosition actual = verify(file, runKey, shard);
+        if (!actual.equals(expected)) {
+            throw new IOException(
+                    "The checkpoint for shard=" + shard + " has position " + actual + ", expected " + expected);
+        }
+        return actual;
+    }
 }

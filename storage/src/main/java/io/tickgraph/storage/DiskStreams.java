@@ -2,14 +2,45 @@ package io.tickgraph.storage;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
-/** Unbuffered stream views of a {@link DiskFile}. Closing a view leaves the file open. */
+/** Unbuffered stream views of files. Closing a view leaves the file open. */
 public final class DiskStreams {
     private DiskStreams() {}
 
+    private interface RangeReader {
+        void read(long offset, ByteBuffer target) throws IOException;
+    }
+
+    public static OutputStream openOutput(DiskFile file) {
+        return new OutputStream() {
+            @Override
+            public void write(int value) throws IOException {
+                write(new byte[] {(byte) value}, 0, 1);
+            }
+
+            @Override
+            public void write(byte[] source, int offset, int length) throws IOException {
+                file.append(ByteBuffer.wrap(source, offset, length));
+            }
+        };
+    }
+
     public static InputStream openInput(DiskFile file) throws IOException {
-        long sizeBytes = file.getSizeBytes();
+        return createInput(file::read, file.getSizeBytes());
+    }
+
+    public static InputStream openInput(MappedFile file) {
+        MemorySegment segment = file.getSegment();
+        return createInput(
+                (offset, target) ->
+                        MemorySegment.copy(segment, offset, MemorySegment.ofBuffer(target), 0, target.remaining()),
+                segment.byteSize());
+    }
+
+    private static InputStream createInput(RangeReader file, long sizeBytes) {
         return new InputStream() {
             private long position;
 

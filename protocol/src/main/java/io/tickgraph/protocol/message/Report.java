@@ -27,6 +27,7 @@ public sealed interface Report extends Message {
      *
      * @param previousHash the hash of the position from which the tick was executed
      * @param logBytes the size of the log record
+     * @param workUnits a machine-independent measure of the tick's work
      */
     record ShardReport(
             int shard,
@@ -36,7 +37,8 @@ public sealed interface Report extends Message {
             Flow sent,
             Flow consumed,
             int logBytes,
-            int outputBytes) {}
+            int outputBytes,
+            long workUnits) {}
 
     /** The signals that a shard sent or consumed in one tick, and the sum of the hashes of their batches. */
     record Flow(long signalCount, long batchHash) {}
@@ -81,7 +83,7 @@ public sealed interface Report extends Message {
      *
      * @param loadedTick the tick of the checkpoint from which it started
      * @param busyNanos its execution time since the previous status
-     * @param workUnits a machine-independent measure of the work done in that time
+     * @param workUnits the work done in that time
      */
     record ExecutorStatus(int loadedTick, int tick, long busyNanos, long workUnits) {}
 

@@ -1,6 +1,8 @@
 package io.tickgraph.protocol.state;
 
+import io.tickgraph.storage.BlobRef;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -8,7 +10,7 @@ import java.util.Optional;
  * The state of the commit log. Immutable.
  *
  * @param sequence the number of commands applied
- * @param deletionSequence the sequence of the last deletion of a graph or run
+ * @param deletionSequence the sequence of the last deletion, pause, resumption or drain
  * @param nextRunId every lower id belongs to a run that exists or was deleted
  * @param runs ascending by id, including internal runs
  */
@@ -42,6 +44,33 @@ public record ClusterState(
 
     public List<RunRecord> getLiveRuns() {
         return runs.stream().filter(run -> run.lifecycle().isLive()).toList();
+    }
+
+    /** Returns the referenced blobs that cannot be recomputed: graphs and model jars. */
+    public List<List<BlobRef>> getInputBlobGroups() {
+        var groups = new LinkedHashSet<List<BlobRef>>();
+        graphs.forEach(graph -> groups.add(graph.shards()));
+        for (RunRecord run : runs) {
+            for (RunSpec spec = run.getSpec();
+                    spec != null;
+                    spec = spec.origin().map(RunSpec.Origin::spec).orElse(null)) {
+                spec.modelJar().ifPresent(jar -> groups.add(List.of(jar)));
+            }
+        }
+        return List.copyOf(groups);
+    }
+
+    /** Returns the referenced blobs that can be recomputed: snapshots and output parts. */
+    public List<List<BlobRef>> getDerivedBlobGroups() {
+        var groups = new ArrayList<List<BlobRef>>();
+        for (RunRecord run : runs) {
+            run.archive().snapshots().forEach(snapshot -> groups.add(snapshot.shards()));
+            groups.add(run.archive().outputParts().stream()
+                    .map(Archive.OutputPart::blob)
+                    .toList());
+        }
+        groups.removeIf(List::isEmpty);
+        return groups;
     }
 
     /** Replaces the run with the same id, or appends a new one. */
@@ -79,7 +108,7 @@ public record ClusterState(
         return new ClusterState(sequence, deletionSequence, nextRunId, graphs, runs, value);
     }
 
-    ClusterState markDeletion() {
+    ClusterState advanceFence() {
         return new ClusterState(sequence, sequence, nextRunId, graphs, runs, drainedWorkerNames);
     }
 

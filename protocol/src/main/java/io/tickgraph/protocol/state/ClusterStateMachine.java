@@ -32,16 +32,17 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                 state.deletionSequence() > guarded.readSequence() ? state : applyCommand(state, guarded.command());
             case Command.RegisterGraph(GraphRecord graph) -> registerGraph(state, graph);
             case Command.DeleteGraph(String graphId) ->
-                deleteGraph(state, graphId).markDeletion();
+                deleteGraph(state, graphId).advanceFence();
             case Command.SubmitRun submit -> submitRun(state, submit);
             case Command.SetPaused(long runId, boolean isPaused) ->
-                changeRun(state, runId, run -> run.withLifecycle(run.lifecycle().withUserPause(isPaused)));
+                changeRun(state, runId, run -> run.withLifecycle(run.lifecycle().withUserPause(isPaused)))
+                        .advanceFence();
             case Command.CancelRun(long runId) -> changeRun(state, runId, ClusterStateMachine::cancelRun);
-            case Command.DeleteRun(long runId) -> state.removeRun(runId).markDeletion();
+            case Command.DeleteRun(long runId) -> state.removeRun(runId).advanceFence();
             case Command.Recompute recompute -> Recomputations.start(state, recompute.purpose(), recompute.tick());
             case Command.DropSnapshot(long runId, int tick) ->
                 changeRun(state, runId, run -> run.withArchive(run.archive().removeSnapshot(tick)));
-            case Command.SetDrained drain -> setDrained(state, drain);
+            case Command.SetDrained drain -> setDrained(state, drain).advanceFence();
             case Command.AdmitRun admit -> changeRun(state, admit.runId(), run -> admitRun(run, admit));
             case Command.AssignRun assign -> changeRun(state, assign.runId(), run -> assignRun(run, assign));
             case Command.UpdateRun update ->

@@ -13,8 +13,8 @@ public sealed interface Command {
     record RegisterGraph(GraphRecord graph) implements Command {}
 
     /**
-     * Applies {@code command}, which refers to new blobs, unless a graph or run was deleted after {@code readSequence}.
-     * The proposer reads that sequence before it replicates the blobs, since a deletion may have collected them.
+     * Applies {@code command} unless a deletion, pause, resumption or drain was applied after {@code readSequence}. A
+     * deletion may have collected the blobs that the command refers to, and a delayed command must not undo a later one.
      */
     record UnlessDeletedSince(long readSequence, Command command) implements Command {}
 

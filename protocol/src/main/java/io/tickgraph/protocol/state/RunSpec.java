@@ -70,16 +70,16 @@ public record RunSpec(
 
     /** Returns the log size at which a shard is due for a checkpoint, however fast its replay is. */
     public long getLogLimitBytes(int shard) {
-        return Math.clamp(4 * stateBytes[shard], 1L << 20, 256L << 20);
+        return Math.clamp(4 * stateBytes[shard], 1L << 20, Math.max(64L << 20, stateBytes[shard] / 4));
     }
 
-    /** Returns the disk that a replica needs beside its topology: two checkpoints and the log between them. */
+    /** Returns the disk that a replica needs beside its topology: a checkpoint, its log, and a share of the next. */
     public long getReplicaDiskBytes(int shard) {
-        return 2 * stateBytes[shard] + getLogLimitBytes(shard);
+        return stateBytes[shard] * 5 / 4 + getLogLimitBytes(shard);
     }
 
     /** Returns the spec, this one or an ancestor's, under which {@code tick} is executed. */
-    RunSpec getSpecAt(int tick) {
+    public RunSpec getSpecAt(int tick) {
         return origin.filter(parent -> tick <= parent.tick())
                 .map(parent -> parent.spec().getSpecAt(tick))
                 .orElse(this);

@@ -1,4 +1,4 @@
-package io.tickgraph.protocol.coordinator;
+package io.tickgraph.protocol.directory;
 
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.WorkerCapacity;

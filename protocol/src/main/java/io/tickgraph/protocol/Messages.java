@@ -1,0 +1,18 @@
+package io.tickgraph.protocol;
+
+import io.tickgraph.protocol.blob.BlobMessage;
+import io.tickgraph.protocol.message.ClusterMessage;
+import io.tickgraph.protocol.message.Order;
+import io.tickgraph.protocol.message.PeerMessage;
+import io.tickgraph.protocol.message.Report;
+import io.tickgraph.storage.RecordCodec;
+import java.util.List;
+
+/** The wire encoding of all messages. */
+public final class Messages {
+    public static final RecordCodec<Message> CODEC = RecordCodec.createForFamilies(
+            Message.class,
+            List.of(ClusterMessage.class, Order.class, Report.class, PeerMessage.class, BlobMessage.class));
+
+    private Messages() {}
+}

@@ -1,0 +1,115 @@
+package io.tickgraph.protocol;
+
+import io.tickgraph.storage.MappedFile;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The environment of a component that ends before its process does. After {@link #close}, the component's effects and
+ * callbacks are dropped, so its handlers need no checks of their own.
+ */
+public final class TaskScope implements Environment {
+    private final Environment parent;
+    private volatile boolean isClosed;
+    private int pendingCount;
+    private @Nullable Runnable onDrained;
+
+    public TaskScope(Environment parent) {
+        this.parent = parent;
+    }
+
+    /** Starts work that later calls exactly one of the two callbacks. */
+    @FunctionalInterface
+    public interface Operation<T> {
+        void start(Consumer<T> onSuccess, Consumer<Throwable> onFailure);
+    }
+
+    /** May be called from a task, which should then end early. */
+    public boolean isClosed() {
+        return isClosed;
+    }
+
+    /** Closes the scope; {@code callback} runs once no task or operation is pending. */
+    public void close(Runnable callback) {
+        isClosed = true;
+        if (pendingCount == 0) {
+            parent.schedule(0, callback);
+        } else {
+            onDrained = callback;
+        }
+    }
+
+    /** Runs {@code operation} within the scope. A mapping that arrives after the scope is closed is unmapped. */
+    public <T> void await(Operation<T> operation, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+        if (!isClosed) {
+            pendingCount++;
+            operation.start(result -> complete(onSuccess, result), failure -> complete(onFailure, failure));
+        }
+    }
+
+    /** Returns a callback that runs {@code callback} unless the scope is closed by then. */
+    public Runnable guard(Runnable callback) {
+        return () -> {
+            if (!isClosed) {
+                callback.run();
+            }
+        };
+    }
+
+    private <T> void complete(Consumer<T> callback, T value) {
+        pendingCount--;
+        if (!isClosed) {
+            callback.accept(value);
+            return;
+        }
+        if (value instanceof MappedFile mapping) {
+            mapping.close();
+        }
+        if (pendingCount == 0 && onDrained != null) {
+            onDrained.run();
+        }
+    }
+
+    @Override
+    public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+        await((success, failure) -> parent.submit(lane, task, success, failure), onSuccess, onFailure);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable callback) {
+        parent.schedule(delayNanos, guard(callback));
+    }
+
+    @Override
+    public void send(String address, Message message) {
+        if (!isClosed) {
+            parent.send(address, message);
+        }
+    }
+
+    @Override
+    public long getNanos() {
+        return parent.getNanos();
+    }
+
+    @Override
+    public void pauseTask(long durationNanos) {
+        parent.pauseTask(durationNanos);
+    }
+
+    @Override
+    public long getEpochMillis() {
+        return parent.getEpochMillis();
+    }
+
+    @Override
+    public long getQueuedBytes(String address) {
+        return parent.getQueuedBytes(address);
+    }
+
+    @Override
+    public void halt(String reason) {
+        parent.halt(reason);
+    }
+}

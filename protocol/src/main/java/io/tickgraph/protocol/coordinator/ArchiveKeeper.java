@@ -1,0 +1,101 @@
+package io.tickgraph.protocol.coordinator;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.protocol.blob.BlobCatalog;
+import io.tickgraph.protocol.run.RunServices;
+import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.protocol.state.Submission;
+import io.tickgraph.storage.BlobRef;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** The leader's care for blobs: it tells the catalog which are referenced, and replaces derived ones that are lost. */
+final class ArchiveKeeper {
+    /** A blob without a live holder for this long is taken as lost. */
+    private static final long LOSS_TIMEOUT_NANOS = 45 * SECOND_NANOS;
+
+    private final RunServices services;
+    private final BlobCatalog catalog;
+    private Map<BlobRef, Long> missingSinceNanos = Map.of();
+    private boolean isReading;
+
+    ArchiveKeeper(RunServices services, BlobCatalog catalog) {
+        this.services = services;
+        this.catalog = catalog;
+    }
+
+    void maintain(boolean isLeader) {
+        if (!isLeader) {
+            missingSinceNanos = Map.of();
+        } else if (!isReading) {
+            isReading = true;
+            services.commitLog().readLinearizable(state -> {
+                isReading = false;
+                state.ifPresent(this::maintainBlobs);
+            });
+        }
+    }
+
+    private void maintainBlobs(ClusterState state) {
+        List<List<BlobRef>> derived = state.getDerivedBlobGroups();
+        catalog.maintain(state.sequence(), state.getInputBlobGroups(), derived);
+        long nowNanos = services.environment().getNanos();
+        Map<BlobRef, Long> previous = services.directory().getWorkers().isEmpty() ? Map.of() : missingSinceNanos;
+        missingSinceNanos = derived.stream()
+                .flatMap(List::stream)
+                .filter(blob -> catalog.getHolderNames(blob).isEmpty())
+                .distinct()
+                .collect(Collectors.toMap(Function.identity(), blob -> previous.getOrDefault(blob, nowNanos)));
+        state.runs()
+                .forEach(run -> findRepair(state, run)
+                        .ifPresent(command -> services.commitLog().propose(command, _ -> {})));
+    }
+
+    private Optional<Command> findRepair(ClusterState state, RunRecord run) {
+        Optional<Archive.Snapshot> lostSnapshot = run.archive().snapshots().stream()
+                .filter(snapshot -> snapshot.shards().stream().anyMatch(this::isLost))
+                .findFirst();
+        if (lostSnapshot.isPresent()) {
+            return Optional.of(
+                    new Command.DropSnapshot(run.id(), lostSnapshot.get().getTick()));
+        }
+        List<Archive.OutputPart> lostParts = run.archive().outputParts().stream()
+                .filter(part -> isLost(part.blob()))
+                .toList();
+        boolean isUnsealed = run.lifecycle().isRetired() && run.getOutputTick() < run.getCommittedTick();
+        if ((lostParts.isEmpty() && !isUnsealed)
+                || run.isInternal()
+                || run.lifecycle().phase() == RunState.FAILED
+                || !state.getRecomputations(run.id()).isEmpty()) {
+            return Optional.empty();
+        }
+        int firstTick = lostParts.isEmpty()
+                ? run.getOutputTick() + 1
+                : lostParts.getFirst().firstTick();
+        int lastTick = lostParts.isEmpty()
+                ? run.getCommittedTick()
+                : lostParts.getLast().lastTick();
+        // One recomputation executes under one scenario, so in a fork it ends at the next fork point.
+        RunSpec spec = run.getSpec().getSpecAt(lastTick);
+        while (spec.origin().isPresent() && spec.origin().get().tick() >= firstTick) {
+            lastTick = spec.origin().get().tick();
+            spec = spec.origin().get().spec();
+        }
+        return Optional.of(new Command.Recompute(
+                new Submission.Recomputation(run.id(), Submission.Goal.OUTPUTS, firstTick), lastTick));
+    }
+
+    private boolean isLost(BlobRef blob) {
+        Long sinceNanos = missingSinceNanos.get(blob);
+        return sinceNanos != null && services.environment().getNanos() - sinceNanos > LOSS_TIMEOUT_NANOS;
+    }
+}

@@ -1,0 +1,35 @@
+package io.tickgraph.protocol.coordinator;
+
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.blob.BlobCatalog;
+import io.tickgraph.protocol.blob.BlobNode;
+import io.tickgraph.protocol.directory.WorkerView;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Command;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** What a coordinator offers to the HTTP API. Called on the event loop, where the callbacks also run. */
+public interface ClusterService {
+    /** Gets the current state, or an empty value if this coordinator cannot confirm that a state is current. */
+    void readState(Consumer<Optional<ClusterState>> callback);
+
+    /** Gets a state that includes {@code command}, or an empty value if the outcome is unknown. */
+    void propose(Command command, Consumer<Optional<ClusterState>> callback);
+
+    Optional<String> getLeaderName();
+
+    /** Returns the live coordinators. */
+    List<NodeIdentity> getCoordinators();
+
+    /** Returns every worker from which this process has received a heartbeat, sorted by name. */
+    List<WorkerView> getWorkers();
+
+    BlobNode getBlobNode();
+
+    BlobCatalog getBlobCatalog();
+
+    /** Asks a shard's primary executor to invert a bit of its state. Workers ignore it unless they allow injection. */
+    void injectBitFlip(long runId, int shard, long bitIndex);
+}

@@ -1,0 +1,261 @@
+package io.tickgraph.protocol.coordinator;
+
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.engine.Engine;
+import io.tickgraph.protocol.CommitLog;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.Message;
+import io.tickgraph.protocol.Node;
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.WorkerCapacity;
+import io.tickgraph.protocol.blob.BlobCatalog;
+import io.tickgraph.protocol.blob.BlobMessage;
+import io.tickgraph.protocol.blob.BlobNode;
+import io.tickgraph.protocol.directory.NodeDirectory;
+import io.tickgraph.protocol.directory.WorkerView;
+import io.tickgraph.protocol.message.ClusterMessage;
+import io.tickgraph.protocol.message.Order;
+import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.message.RunEpoch;
+import io.tickgraph.protocol.run.RunCoordinator;
+import io.tickgraph.protocol.run.RunServices;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.storage.Disk;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A coordinator process: it tracks the other processes, hosts run coordinators, and does the leader's duties. */
+public final class Coordinator implements Node, ClusterService {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
+    private static final long HEARTBEAT_INTERVAL_NANOS = 100 * MILLISECOND_NANOS;
+
+    private final Environment environment;
+    private final CoordinatorSettings settings;
+    private final RollbackGuard log;
+    private final NodeDirectory directory;
+    private final BlobNode blobs;
+    private final BlobCatalog catalog;
+    private final RunServices services;
+    private final RunScheduler scheduler;
+    private final Set<String> peerAddresses;
+    private final Map<Long, RunCoordinator> runs = new TreeMap<>();
+    private long lastHeartbeatNanos;
+
+    /** Since when this process has run without a pause, during which it would have missed heartbeats. */
+    private long awakeSinceNanos;
+
+    private List<Long> scheduledRunIds = List.of();
+
+    public Coordinator(
+            Environment environment,
+            Disk disk,
+            Engine engine,
+            CommitLog<ClusterState, Command> commitLog,
+            CoordinatorSettings settings) {
+        this.environment = environment;
+        this.settings = settings;
+        log = new RollbackGuard(environment, commitLog);
+        directory = new NodeDirectory(environment, settings.identity());
+        blobs = new BlobNode(environment, disk, settings.identity(), settings.coordinatorAddresses());
+        catalog = new BlobCatalog(environment, settings.identity(), directory);
+        services = new RunServices(environment, engine, directory, catalog, log);
+        scheduler = new RunScheduler(services);
+        peerAddresses = new TreeSet<>(settings.coordinatorAddresses());
+        peerAddresses.remove(settings.identity().address());
+    }
+
+    @Override
+    public void start() {
+        lastHeartbeatNanos = environment.getNanos();
+        awakeSinceNanos = lastHeartbeatNanos;
+        sendHeartbeats();
+        blobs.start(() -> {});
+        catalog.start();
+        log.setListener(this::handleState);
+        environment.scheduleRepeatedly(HEARTBEAT_INTERVAL_NANOS, () -> {
+            sendHeartbeats();
+            scheduleRuns();
+        });
+        var archiveKeeper = new ArchiveKeeper(services, catalog);
+        environment.scheduleRepeatedly(SECOND_NANOS, () -> archiveKeeper.maintain(isActingLeader()));
+        handleState();
+    }
+
+    @Override
+    public void handleMessage(String senderAddress, Message message) {
+        switch (message) {
+            case Report report -> {
+                RunCoordinator run = runs.get(report.sender().run().runId());
+                if (run != null) {
+                    run.handleReport(report);
+                }
+            }
+            case BlobMessage blobMessage -> {
+                blobs.handleMessage(senderAddress, blobMessage);
+                catalog.handleMessage(senderAddress, blobMessage);
+            }
+            case ClusterMessage.WorkerHeartbeat heartbeat -> handleWorkerHeartbeat(heartbeat);
+            case ClusterMessage.CoordinatorHeartbeat heartbeat -> {
+                peerAddresses.add(heartbeat.coordinator().address());
+                directory.handleHeartbeat(heartbeat);
+                log.observeCoordinator(heartbeat.sequence());
+            }
+            default -> LOGGER.debug("Ignoring a message for a worker from {}", senderAddress);
+        }
+    }
+
+    @Override
+    public void handleDisconnect(String address) {
+        directory.handleDisconnect(address);
+        runs.values().forEach(run -> run.handleDisconnect(address));
+    }
+
+    private void handleWorkerHeartbeat(ClusterMessage.WorkerHeartbeat heartbeat) {
+        directory.handleHeartbeat(heartbeat);
+        log.observeWorker(heartbeat.witnessedSequence());
+        if (heartbeat.capacity().runs().isEmpty() || !isActingLeader()) {
+            return;
+        }
+        ClusterState state = log.getLocalState();
+        // A stale state is safe here: a run never becomes live again, and its id is never reused.
+        List<Long> obsoleteRunIds = heartbeat.capacity().runs().stream()
+                .map(WorkerCapacity.RunUsage::runId)
+                .filter(runId -> runId < state.nextRunId()
+                        && state.findRun(runId)
+                                .map(run -> run.lifecycle().isRetired())
+                                .orElse(true))
+                .toList();
+        environment.send(
+                heartbeat.worker().address(),
+                new ClusterMessage.HeartbeatReply(
+                        state.sequence(),
+                        obsoleteRunIds,
+                        directory.countBusyWorkers(heartbeat.worker().machine())));
+    }
+
+    private void handleState() {
+        ClusterState state = log.getLocalState();
+        directory.setDrainedWorkerNames(state.drainedWorkerNames());
+        List<RunRecord> liveRuns = state.getLiveRuns();
+        var previous = new TreeMap<>(runs);
+        runs.clear();
+        for (RunRecord run : liveRuns) {
+            if (run.ownership().coordinator().equals(Optional.of(settings.identity()))) {
+                RunCoordinator coordinator = previous.get(run.id());
+                if (coordinator != null
+                        && coordinator.getEpoch() == run.ownership().epoch()) {
+                    previous.remove(run.id());
+                    coordinator.handleState(state, run);
+                } else {
+                    LOGGER.info(
+                            "Coordinating runId={} in epoch={} after committed tick={}",
+                            run.id(),
+                            run.ownership().epoch(),
+                            run.getCommittedTick());
+                    coordinator = new RunCoordinator(services, state, run);
+                    coordinator.start();
+                }
+                runs.put(run.id(), coordinator);
+            }
+        }
+        previous.values().forEach(RunCoordinator::stop);
+        // A submission, admission or retirement is acted on at once; everything else waits for the timer.
+        List<Long> runIds = Stream.concat(
+                        Stream.of(state.nextRunId()), liveRuns.stream().map(RunRecord::id))
+                .toList();
+        if (!runIds.equals(scheduledRunIds)) {
+            scheduledRunIds = runIds;
+            scheduleRuns();
+        }
+    }
+
+    private void scheduleRuns() {
+        if (isActingLeader()) {
+            scheduler.schedule(log.getLocalState());
+        }
+    }
+
+    private void sendHeartbeats() {
+        if (hasBeenPaused()) {
+            awakeSinceNanos = environment.getNanos();
+        }
+        lastHeartbeatNanos = environment.getNanos();
+        var heartbeat = new ClusterMessage.CoordinatorHeartbeat(
+                settings.identity(),
+                log.getLocalState().sequence(),
+                directory.getWorkers().size());
+        directory.handleHeartbeat(heartbeat);
+        peerAddresses.forEach(address -> environment.send(address, heartbeat));
+    }
+
+    private boolean hasBeenPaused() {
+        return environment.getNanos() - lastHeartbeatNanos > NodeDirectory.COORDINATOR_TIMEOUT_NANOS / 2;
+    }
+
+    private boolean isActingLeader() {
+        return log.isReady()
+                && !hasBeenPaused()
+                && environment.getNanos() - awakeSinceNanos > 3 * HEARTBEAT_INTERVAL_NANOS
+                && log.getLeaderName().equals(Optional.of(settings.identity().name()));
+    }
+
+    @Override
+    public void readState(Consumer<Optional<ClusterState>> callback) {
+        log.readLinearizable(callback);
+    }
+
+    @Override
+    public void propose(Command command, Consumer<Optional<ClusterState>> callback) {
+        log.propose(command, callback);
+    }
+
+    @Override
+    public Optional<String> getLeaderName() {
+        return log.getLeaderName();
+    }
+
+    @Override
+    public List<NodeIdentity> getCoordinators() {
+        return directory.getCoordinators();
+    }
+
+    @Override
+    public List<WorkerView> getWorkers() {
+        return directory.getWorkerViews();
+    }
+
+    @Override
+    public BlobNode getBlobNode() {
+        return blobs;
+    }
+
+    @Override
+    public BlobCatalog getBlobCatalog() {
+        return catalog;
+    }
+
+    @Override
+    public void injectBitFlip(long runId, int shard, long bitIndex) {
+        log.getLocalState()
+                .findRun(runId)
+                .filter(run -> shard >= 0 && shard < run.activity().shards().size())
+                .ifPresent(run -> directory
+                        .findWorker(run.activity().shards().get(shard).worker())
+                        .ifPresent(worker -> environment.send(
+                                worker.identity().address(),
+                                new Order.FlipBit(
+                                        new RunEpoch(runId, run.ownership().epoch()), shard, bitIndex))));
+    }
+}

@@ -1,0 +1,142 @@
+package io.tickgraph.protocol.directory;
+
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.LiveNodes;
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.WorkerCapacity;
+import io.tickgraph.protocol.message.ClusterMessage;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** A coordinator's soft state about the other processes, built from their heartbeats. */
+public final class NodeDirectory implements LiveNodes {
+    public static final long COORDINATOR_TIMEOUT_NANOS = 700 * MILLISECOND_NANOS;
+
+    private static final long WORKER_TIMEOUT_NANOS = 2 * SECOND_NANOS;
+
+    private final Environment environment;
+    private final NodeIdentity self;
+    private final Map<String, Heard<ClusterMessage.WorkerHeartbeat>> workers = new TreeMap<>();
+    private final Map<String, Heard<ClusterMessage.CoordinatorHeartbeat>> coordinators = new TreeMap<>();
+    private final Map<String, Set<String>> workerNamesByMachine = new HashMap<>();
+    private final Set<String> disconnectedAddresses = new HashSet<>();
+    private List<String> drainedWorkerNames = List.of();
+
+    private record Heard<T>(T heartbeat, long nanos) {}
+
+    public NodeDirectory(Environment environment, NodeIdentity self) {
+        this.environment = environment;
+        this.self = self;
+    }
+
+    public void handleHeartbeat(ClusterMessage.WorkerHeartbeat heartbeat) {
+        NodeIdentity worker = heartbeat.worker();
+        workers.put(worker.name(), new Heard<>(heartbeat, environment.getNanos()));
+        workerNamesByMachine
+                .computeIfAbsent(worker.machine(), _ -> new TreeSet<>())
+                .add(worker.name());
+        disconnectedAddresses.remove(worker.address());
+    }
+
+    public void handleHeartbeat(ClusterMessage.CoordinatorHeartbeat heartbeat) {
+        coordinators.put(heartbeat.coordinator().name(), new Heard<>(heartbeat, environment.getNanos()));
+        disconnectedAddresses.remove(heartbeat.coordinator().address());
+    }
+
+    public void handleDisconnect(String address) {
+        disconnectedAddresses.add(address);
+    }
+
+    public void setDrainedWorkerNames(List<String> names) {
+        drainedWorkerNames = names;
+    }
+
+    public Optional<WorkerView> findWorker(String name) {
+        return Optional.ofNullable(workers.get(name)).map(this::createView);
+    }
+
+    /** Returns every worker that was ever heard, sorted by name. */
+    public List<WorkerView> getWorkerViews() {
+        return workers.values().stream().map(this::createView).toList();
+    }
+
+    /** Returns the live workers that may be given work. */
+    public List<WorkerView> getUsableWorkers() {
+        return getWorkerViews().stream()
+                .filter(worker ->
+                        worker.isLive() && !isDrained(worker.identity().name()))
+                .toList();
+    }
+
+    /** Returns the memory that runs other than {@code runId} use on the live workers of {@code machine}. */
+    public long getMemoryBytesOfOtherRuns(String machine, long runId) {
+        return getCapacitiesOn(machine)
+                .mapToLong(capacity -> capacity.getMemoryBytesOfOtherRuns(runId))
+                .sum();
+    }
+
+    /** Returns the number of live workers of {@code machine} that hold a run. */
+    public int countBusyWorkers(String machine) {
+        return (int) getCapacitiesOn(machine)
+                .filter(capacity -> !capacity.runs().isEmpty())
+                .count();
+    }
+
+    private Stream<WorkerCapacity> getCapacitiesOn(String machine) {
+        return workerNamesByMachine.getOrDefault(machine, Set.of()).stream()
+                .flatMap(name -> findWorker(name).stream())
+                .filter(worker -> worker.isLive() && worker.identity().machine().equals(machine))
+                .map(WorkerView::capacity);
+    }
+
+    /** Returns the last heartbeat of each live coordinator. */
+    public List<ClusterMessage.CoordinatorHeartbeat> getCoordinatorHeartbeats() {
+        return coordinators.values().stream()
+                .filter(heard -> heard.heartbeat().coordinator().equals(self)
+                        || isLive(heard.heartbeat().coordinator(), heard.nanos(), COORDINATOR_TIMEOUT_NANOS))
+                .map(Heard::heartbeat)
+                .toList();
+    }
+
+    @Override
+    public List<NodeIdentity> getWorkers() {
+        return getWorkerViews().stream()
+                .filter(WorkerView::isLive)
+                .map(WorkerView::identity)
+                .toList();
+    }
+
+    @Override
+    public List<NodeIdentity> getCoordinators() {
+        return getCoordinatorHeartbeats().stream()
+                .map(ClusterMessage.CoordinatorHeartbeat::coordinator)
+                .toList();
+    }
+
+    @Override
+    public boolean isDrained(String workerName) {
+        return drainedWorkerNames.contains(workerName);
+    }
+
+    private WorkerView createView(Heard<ClusterMessage.WorkerHeartbeat> heard) {
+        NodeIdentity worker = heard.heartbeat().worker();
+        return new WorkerView(
+                worker,
+                isLive(worker, heard.nanos(), WORKER_TIMEOUT_NANOS),
+                heard.heartbeat().capacity());
+    }
+
+    private boolean isLive(NodeIdentity node, long heardNanos, long timeoutNanos) {
+        return environment.getNanos() - heardNanos < timeoutNanos && !disconnectedAddresses.contains(node.address());
+    }
+}

@@ -1,0 +1,97 @@
+package io.tickgraph.protocol.run;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.protocol.message.Role;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Has idle replicas replay sampled intervals, which exposes a nondeterministic model or a faulty machine. */
+final class Auditor {
+    private static final long MIN_REST_NANOS = 3 * SECOND_NANOS;
+
+    /** The rest after an audit is this many times its duration. */
+    private static final int REST_RATIO = 10;
+
+    private static final long TIMEOUT_NANOS = 20 * SECOND_NANOS;
+
+    private final Planning planning;
+    private @Nullable Member auditor;
+    private int targetTick;
+    private int nextShard;
+    private long nextAuditNanos;
+    private long lastDurationNanos;
+    private boolean hasStartedFinalAudit;
+
+    Auditor(Planning planning) {
+        this.planning = planning;
+        nextAuditNanos = planning.ledger().getNanos() + SECOND_NANOS;
+    }
+
+    /** Returns whether the run, whose final tick is committed, has had its last audit. */
+    boolean isFinished() {
+        return hasStartedFinalAudit && auditor == null;
+    }
+
+    void advance() {
+        long nowNanos = planning.ledger().getNanos();
+        Member current = auditor;
+        if (current != null) {
+            lastDurationNanos = nowNanos - current.roleSinceNanos;
+            if (current.role != Role.AUDITOR
+                    || !current.link.isAvailable
+                    || !current.link.members.contains(current)
+                    || current.getExecutorTick() >= targetTick
+                    || lastDurationNanos > TIMEOUT_NANOS) {
+                if (current.role == Role.AUDITOR) {
+                    planning.assignments().setRole(current, Role.STORAGE);
+                }
+                auditor = null;
+                nextAuditNanos = nowNanos + Math.max(MIN_REST_NANOS, REST_RATIO * lastDurationNanos);
+            }
+        } else if (planning.window().getCommitted().tick()
+                == planning.ledger().spec.finalTick()) {
+            // Even the shortest run is audited once. A run whose audits are slow has had one.
+            if (!hasStartedFinalAudit && lastDurationNanos < SECOND_NANOS) {
+                planning.assignments().shards.stream()
+                        .map(this::findCandidate)
+                        .filter(Objects::nonNull)
+                        .max(Comparator.comparingInt(
+                                member -> planning.getRequiredTick(member.shard) - member.getCheckpointTick()))
+                        .ifPresent(this::startAudit);
+            }
+            hasStartedFinalAudit = true;
+        } else if (nowNanos - nextAuditNanos >= 0) {
+            auditNextShard();
+        }
+    }
+
+    private void auditNextShard() {
+        List<Assignments.Shard> shards = planning.assignments().shards;
+        for (int count = 0; count < shards.size() && auditor == null; count++) {
+            Member candidate = findCandidate(shards.get(nextShard));
+            nextShard = (nextShard + 1) % shards.size();
+            if (candidate != null) {
+                startAudit(candidate);
+            }
+        }
+    }
+
+    private @Nullable Member findCandidate(Assignments.Shard shard) {
+        return shard.findMember(member -> member.role == Role.STORAGE
+                && member.getCheckpointTick() < planning.getRequiredTick(shard.index)
+                && member.getExecutorTick() < -1
+                && member.link.isHealthy()
+                && member.isInSync(planning.window())
+                && shard.findMember(other -> other.role == Role.STANDBY && other.link.isAvailable) == null
+                && planning.capacity().hasSpareMemory(member.link, shard.index));
+    }
+
+    private void startAudit(Member member) {
+        auditor = member;
+        targetTick = planning.getRequiredTick(member.shard);
+        planning.assignments().setRole(member, Role.AUDITOR);
+    }
+}

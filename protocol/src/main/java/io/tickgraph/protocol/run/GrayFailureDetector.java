@@ -1,0 +1,92 @@
+package io.tickgraph.protocol.run;
+
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.protocol.message.Report;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Finds workers that answer polls but cannot do their work: those with a bad disk, and those cut off from peers. */
+final class GrayFailureDetector {
+    private static final long MAX_LOG_BACKLOG_NANOS = 2 * SECOND_NANOS;
+    private static final int MAX_BACKLOG_RATIO = 5;
+
+    /** A complaint counts only if both workers have been available for longer than it can be old. */
+    private static final long COMPLAINT_AGE_NANOS = 800 * MILLISECOND_NANOS;
+
+    private final RunLedger ledger;
+    private final WorkerLinks links;
+    private long lastQuietNanos;
+
+    GrayFailureDetector(RunLedger ledger, WorkerLinks links) {
+        this.ledger = ledger;
+        this.links = links;
+        lastQuietNanos = ledger.getNanos();
+    }
+
+    void checkWorkers(boolean isStalled) {
+        List<WorkerLink> available =
+                links.getAll().stream().filter(link -> link.isAvailable).toList();
+        if (isStalled) {
+            links.getAll().forEach(link -> {
+                link.isolation.shorten();
+                link.diskPenalty.shorten();
+            });
+        }
+        checkDisks(available);
+        checkConnectivity(available);
+    }
+
+    private void checkDisks(List<WorkerLink> available) {
+        long nowNanos = ledger.getNanos();
+        long[] backlogs = available.stream()
+                .mapToLong(link -> getStatus(link).logBacklogNanos())
+                .sorted()
+                .toArray();
+        for (WorkerLink link : available) {
+            // The backlog of a worker that has just resumed is as old as its pause.
+            long backlogNanos = Math.min(getStatus(link).logBacklogNanos(), nowNanos - link.availabilityChangeNanos);
+            if (!link.getStorageError().isEmpty()
+                    || backlogNanos
+                            > Math.max(MAX_LOG_BACKLOG_NANOS, MAX_BACKLOG_RATIO * backlogs[backlogs.length / 2])) {
+                link.diskPenalty.start(nowNanos);
+            }
+            link.hasBadDisk = link.diskPenalty.isActive(nowNanos);
+        }
+    }
+
+    /** Isolates the worker at the most broken links; the others can then reach each other. */
+    private void checkConnectivity(List<WorkerLink> available) {
+        long nowNanos = ledger.getNanos();
+        var brokenLinkCounts = new LinkedHashMap<WorkerLink, Integer>();
+        for (WorkerLink link : available) {
+            for (String address : getStatus(link).unreachableAddresses()) {
+                for (WorkerLink peer : available) {
+                    if (peer.getAddress().equals(address)
+                            && !peer.equals(link)
+                            && nowNanos - link.availabilityChangeNanos > COMPLAINT_AGE_NANOS
+                            && nowNanos - peer.availabilityChangeNanos > COMPLAINT_AGE_NANOS) {
+                        brokenLinkCounts.merge(peer, 1, Integer::sum);
+                        brokenLinkCounts.merge(link, 1, Integer::sum);
+                    }
+                }
+            }
+        }
+        if (brokenLinkCounts.isEmpty()) {
+            lastQuietNanos = nowNanos;
+        } else if (nowNanos - lastQuietNanos > links.getTimeoutNanos()) {
+            WorkerLink worst = Collections.max(brokenLinkCounts.entrySet(), Map.Entry.comparingByValue())
+                    .getKey();
+            worst.isolation.start(nowNanos);
+            links.setAvailable(worst, false, "it cannot exchange messages with other workers");
+        }
+    }
+
+    private static Report.Status getStatus(WorkerLink link) {
+        return Objects.requireNonNull(link.status);
+    }
+}

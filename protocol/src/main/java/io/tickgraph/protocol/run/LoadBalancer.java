@@ -1,0 +1,118 @@
+package io.tickgraph.protocol.run;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.protocol.message.Role;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Starts migrations away from avoided workers, and from those that hold up the barrier. */
+final class LoadBalancer {
+    static final long INTERVAL_NANOS = SECOND_NANOS;
+
+    /** A worker within this factor of the mean tick time keeps its shards, unless another is nearly idle. */
+    private static final double TOLERATED_IMBALANCE = 1.06;
+
+    private static final double IDLE_RATIO = 0.8;
+
+    private final Planning planning;
+    private final CostModel costs;
+    private int lastCompletedTick = -1;
+
+    private record Move(int shard, WorkerLink target, double score) {}
+
+    LoadBalancer(Planning planning) {
+        this.planning = planning;
+        costs = planning.costs();
+    }
+
+    void startMigrations() {
+        List<WorkerLink> available = planning.links().getAll().stream()
+                .filter(link -> link.isAvailable)
+                .toList();
+        List<WorkerLink> healthy =
+                available.stream().filter(WorkerLink::isHealthy).toList();
+        for (WorkerLink link : available) {
+            if (link.isAvoided()) {
+                getMovableShards(link)
+                        .forEach(shard -> findTarget(shard, healthy, Double.POSITIVE_INFINITY)
+                                .ifPresent(this::startMove));
+            }
+        }
+        int completedTick = planning.window().getCompleted().tick();
+        if (completedTick > lastCompletedTick
+                && completedTick < planning.ledger().spec.finalTick()) {
+            lastCompletedTick = completedTick;
+            costs.ageMeasurements();
+            balance(healthy, healthy.stream().filter(link -> link.isInPool).toList());
+        }
+    }
+
+    private void balance(List<WorkerLink> workers, List<WorkerLink> targets) {
+        double meanTime =
+                targets.stream().mapToDouble(costs::estimateTime).average().orElse(0);
+        long pendingCount = workers.stream()
+                .flatMap(link -> link.members.stream())
+                .filter(member -> member.isSuccessor)
+                .count();
+        long remainingCount = Math.max(4, planning.assignments().shards.size() / 16) - pendingCount;
+        var sources = new ArrayList<>(workers);
+        while (remainingCount > 0 && !sources.isEmpty()) {
+            WorkerLink source = Collections.max(sources, Comparator.comparingDouble(costs::estimateTime));
+            double sourceTime = costs.estimateTime(source);
+            double timeLimit = sourceTime > TOLERATED_IMBALANCE * meanTime ? sourceTime : IDLE_RATIO * sourceTime;
+            List<WorkerLink> faster = targets.stream()
+                    .filter(link -> costs.estimateTime(link) < timeLimit)
+                    .toList();
+            if (faster.isEmpty()) {
+                return;
+            }
+            Optional<Move> best = getMovableShards(source).stream()
+                    // Moving a sleeping shard gains nothing.
+                    .filter(shard -> costs.estimateTimeWithout(source, shard) < 0.997 * sourceTime)
+                    .flatMap(shard -> findTarget(shard, faster, timeLimit).stream())
+                    .min(Comparator.comparingDouble(
+                            move -> Math.max(move.score(), costs.estimateTimeWithout(source, move.shard()))));
+            if (best.isPresent()) {
+                startMove(best.get());
+                remainingCount--;
+            } else {
+                sources.remove(source);
+            }
+        }
+    }
+
+    private List<Integer> getMovableShards(WorkerLink link) {
+        return link.members.stream()
+                .filter(member -> member.role == Role.PRIMARY && costs.isFuturePrimary(member))
+                .map(member -> member.shard)
+                .toList();
+    }
+
+    private Optional<Move> findTarget(int shardIndex, List<WorkerLink> targets, double timeLimit) {
+        Assignments.Shard shard = planning.assignments().shards.get(shardIndex);
+        return targets.stream()
+                .map(target -> {
+                    // A move must gain a margin, which is larger if the replica has to be copied first.
+                    double margin = shard.findMember(member -> member.link.equals(target)) == null ? 0.6 : 0.25;
+                    double newTime = costs.estimateTimeWith(target, shardIndex);
+                    return new Move(
+                            shardIndex,
+                            target,
+                            newTime + margin * Math.min(newTime - costs.estimateTime(target), 0.1 * newTime));
+                })
+                .filter(move -> move.score() < timeLimit)
+                .sorted(Comparator.comparingDouble(Move::score))
+                .filter(move -> planning.capacity().hasSpareMemory(move.target(), shardIndex)
+                        && planning.canHostReplica(move.target(), shard))
+                .findFirst();
+    }
+
+    private void startMove(Move move) {
+        Assignments assignments = planning.assignments();
+        assignments.setSuccessor(assignments.ensureMember(assignments.shards.get(move.shard()), move.target()));
+    }
+}

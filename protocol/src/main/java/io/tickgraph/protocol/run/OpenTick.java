@@ -1,0 +1,113 @@
+package io.tickgraph.protocol.run;
+
+import io.tickgraph.engine.GlobalPlan;
+import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.state.Frontier;
+import io.tickgraph.protocol.state.TickSummary;
+import io.tickgraph.protocol.state.TickTimings;
+import java.util.ArrayList;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** A released tick, and the reports that have arrived for it. */
+final class OpenTick {
+    private static final BitSet NO_DESTINATIONS = new BitSet();
+
+    final int tick;
+    final Frontier before;
+    final Manifests manifests;
+    final BitSet pendingShards;
+
+    private final long releaseNanos;
+    private final Report.@Nullable ShardReport[] reports;
+    private TickTimings timings = new TickTimings(1, 0, 0, 0, 0, 0, 0, 0);
+
+    OpenTick(Frontier before, boolean wakesAll, long nowNanos) {
+        this.before = before;
+        tick = before.tick() + 1;
+        manifests = new Manifests(before);
+        pendingShards = manifests.findAwakeShards(wakesAll);
+        releaseNanos = nowNanos;
+        reports = new Report.ShardReport[before.shards().size()];
+    }
+
+    /** Returns false if the report does not continue the shard's history, or differs from an earlier report. */
+    boolean addReport(Report.ShardReport report) {
+        int shard = report.shard();
+        if (pendingShards.get(shard)) {
+            pendingShards.clear(shard);
+            reports[shard] = report;
+            return report.previousHash() == before.getPosition(shard).hash();
+        }
+        Report.ShardReport earlier = reports[shard];
+        return earlier != null
+                && earlier.result().position().equals(report.result().position());
+    }
+
+    void recordLastReport(Report.TickReport report, long nowNanos) {
+        long workerNanos = report.exchangeNanos() + report.computeNanos() + report.encodeNanos();
+        timings = new TickTimings(
+                1,
+                report.exchangeNanos(),
+                report.computeNanos(),
+                report.encodeNanos(),
+                Math.max(0, nowNanos - releaseNanos - workerNanos),
+                0,
+                0,
+                0);
+    }
+
+    /** Returns whether the shards consumed exactly the signals and batches that were sent in the previous tick. */
+    boolean isDeliveryExact() {
+        long signalCount = 0;
+        long batchHash = 0;
+        for (Report.ShardReport report : reports) {
+            if (report != null) {
+                signalCount += report.consumed().signalCount();
+                batchHash += report.consumed().batchHash();
+            }
+        }
+        return signalCount == before.signalsSent() && batchHash == before.sentHash();
+    }
+
+    TickWindow.CompletedTick complete(GlobalPlan plan, long nowNanos) {
+        var shards = new ArrayList<Frontier.Shard>(reports.length);
+        var contributions = new ArrayList<long[]>();
+        long digest = 0;
+        long sentHash = 0;
+        long signalsSent = 0;
+        long signalsApplied = 0;
+        long logBytes = 0;
+        long outputBytes = 0;
+        for (int shard = 0; shard < reports.length; shard++) {
+            Report.ShardReport report = reports[shard];
+            shards.add(report == null ? carryForward(before.shards().get(shard)) : report.result());
+            digest += shards.getLast().digest();
+            if (report != null) {
+                contributions.add(report.contributions());
+                sentHash += report.sent().batchHash();
+                signalsSent += report.sent().signalCount();
+                signalsApplied += report.consumed().signalCount();
+                logBytes += report.logBytes();
+                outputBytes += report.outputBytes();
+            }
+        }
+        long[] globals = plan.advance(tick, before.globals(), contributions);
+        return new TickWindow.CompletedTick(
+                before,
+                new Frontier(
+                        tick, globals, shards, sentHash, signalsSent, outputBytes > 0 ? tick : before.lastOutputTick()),
+                new TickSummary(
+                        tick, digest, plan.getCounters(globals), signalsSent, signalsApplied, contributions.size()),
+                logBytes,
+                outputBytes,
+                timings,
+                nowNanos);
+    }
+
+    private static Frontier.Shard carryForward(Frontier.Shard shard) {
+        return shard.destinations().isEmpty()
+                ? shard
+                : new Frontier.Shard(shard.position(), shard.digest(), shard.nextWakeTick(), NO_DESTINATIONS);
+    }
+}

@@ -1,0 +1,179 @@
+package io.tickgraph.protocol.run;
+
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+
+import io.tickgraph.engine.GlobalPlan;
+import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.state.Activity;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Frontier;
+import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.RunEvent;
+import io.tickgraph.protocol.state.RunRecord;
+
+/**
+ * Coordinates one epoch of one run. All of its state is soft: a successor starts from the committed frontier and from
+ * what the workers report.
+ */
+public final class RunCoordinator {
+    private static final long STEP_INTERVAL_NANOS = 10 * MILLISECOND_NANOS;
+    private static final long COMMIT_INTERVAL_NANOS = 70 * MILLISECOND_NANOS;
+    private static final long LAYOUT_INTERVAL_NANOS = 500 * MILLISECOND_NANOS;
+
+    private final RunLedger ledger;
+    private final Planning planning;
+    private final PlacementPlanner planner;
+    private final Jobs jobs;
+    private final Barrier barrier;
+    private final CommitTracker commits;
+    private final Archiver archiver;
+    private long lastCommitNanos;
+    private long nextLayoutNanos;
+    private boolean isPlanScheduled;
+
+    public RunCoordinator(RunServices services, ClusterState cluster, RunRecord run) {
+        ledger = new RunLedger(services, cluster, run);
+        GlobalPlan plan = services.engine().decodeGlobalPlan(ledger.spec.globalPlan());
+        Frontier committed = run.progress()
+                .frontier()
+                .orElseGet(() -> Frontier.createInitial(ledger.spec.getShardCount(), plan.createInitialGlobals()));
+        planning = Planning.create(ledger, committed, this::schedulePlan);
+        planner = new PlacementPlanner(planning);
+        jobs = new Jobs(planning);
+        barrier = new Barrier(planning, jobs, plan, this::mayRelease);
+        commits = new CommitTracker(planning);
+        archiver = new Archiver(planning, jobs, planner);
+        lastCommitNanos = ledger.getNanos();
+        nextLayoutNanos = lastCommitNanos;
+    }
+
+    public int getEpoch() {
+        return ledger.epoch.epoch();
+    }
+
+    public void start() {
+        planning.links().pollWorkers();
+        ledger.scope.scheduleRepeatedly(WorkerLinks.POLL_INTERVAL_NANOS, () -> {
+            planning.links().pollWorkers();
+            plan();
+        });
+        ledger.scope.scheduleRepeatedly(STEP_INTERVAL_NANOS, this::step);
+    }
+
+    public void stop() {
+        ledger.scope.close(() -> {});
+    }
+
+    /** Handles a newer state in which this epoch is still current. */
+    public void handleState(ClusterState cluster, RunRecord run) {
+        ledger.cluster = cluster;
+        ledger.run = run;
+        if (ledger.isIdle()) {
+            commits.handleApplied();
+        }
+        barrier.advance();
+    }
+
+    public void handleReport(Report report) {
+        WorkerLink link =
+                report.sender().run().equals(ledger.epoch) ? planning.links().acceptReport(report) : null;
+        if (link == null) {
+            return;
+        }
+        switch (report) {
+            case Report.DescriptorRequest _ -> {}
+            case Report.TickReport tickReport -> barrier.handleReport(link, tickReport);
+            case Report.Status status -> handleStatus(link, status);
+            case Report.JobResult result -> jobs.handleResult(result);
+            case Report.Corruption corruption ->
+                ledger.addEvent(
+                        RunEvent.Type.CORRUPTION,
+                        corruption.shard(),
+                        corruption.tick(),
+                        corruption.tick(),
+                        link.name,
+                        corruption.detail());
+        }
+    }
+
+    public void handleDisconnect(String address) {
+        planning.links().handleDisconnect(address);
+    }
+
+    private void handleStatus(WorkerLink link, Report.Status status) {
+        if (planning.links().recordStatus(link, status)) {
+            commits.recordStatus(status);
+            status.replicas().forEach(replica -> barrier.checkPosition(link, replica.shard(), replica.durable()));
+            status.fault()
+                    .ifPresent(fault -> ledger.reportFault(
+                            fault.shard(),
+                            fault.tick(),
+                            planning.describeExecutors(link, fault.shard()),
+                            fault.cause()));
+        }
+    }
+
+    private boolean mayCommit() {
+        return planner.isOperational()
+                && !isPlanScheduled
+                && !ledger.hasFault()
+                && ledger.run.lifecycle().acceptsCommits();
+    }
+
+    private boolean mayRelease() {
+        return mayCommit() && getWindowFill() < 1 && !archiver.blocksRelease();
+    }
+
+    private double getWindowFill() {
+        return planning.window().getFillFraction(planning.links().getAll().size());
+    }
+
+    private void schedulePlan() {
+        if (!isPlanScheduled) {
+            isPlanScheduled = true;
+            ledger.scope.schedule(0, this::plan);
+        }
+    }
+
+    private void plan() {
+        isPlanScheduled = false;
+        if (!ledger.hasFault() && planner.planRound()) {
+            barrier.resendReleases();
+            nextLayoutNanos = ledger.getNanos();
+        }
+        barrier.advance();
+    }
+
+    private void step() {
+        barrier.advance();
+        barrier.resendOverdueReleases();
+        jobs.resendOverdueRequests();
+        if (!ledger.isIdle()) {
+            return;
+        }
+        long nowNanos = ledger.getNanos();
+        if (planner.hasStarted() && !ledger.hasFault()) {
+            if (nowNanos - nextLayoutNanos >= 0) {
+                nextLayoutNanos = nowNanos + LAYOUT_INTERVAL_NANOS;
+                recordLayout();
+            }
+            archiver.advance();
+        }
+        boolean isCommitDue = nowNanos - lastCommitNanos >= COMMIT_INTERVAL_NANOS
+                || getWindowFill() > 0.5
+                || planning.window().getCompleted().tick() == ledger.spec.finalTick();
+        if (isCommitDue && mayCommit() && commits.addCommit()) {
+            lastCommitNanos = nowNanos;
+        }
+        ledger.proposeChanges();
+    }
+
+    private void recordLayout() {
+        Activity recorded = ledger.run.activity();
+        var layout = new RunChange.SetLayout(
+                planner.pool.getPoolNames(), planning.assignments().createLayout());
+        if (!layout.equals(new RunChange.SetLayout(recorded.workerNames(), recorded.shards()))) {
+            ledger.addChange(layout);
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package io.tickgraph.protocol.run;
+
+import io.tickgraph.engine.Engine;
+import io.tickgraph.protocol.CommitLog;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.blob.BlobLocations;
+import io.tickgraph.protocol.directory.NodeDirectory;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Command;
+
+/** What a {@link RunCoordinator} uses of the process that hosts it. */
+public record RunServices(
+        Environment environment,
+        Engine engine,
+        NodeDirectory directory,
+        BlobLocations blobs,
+        CommitLog<ClusterState, Command> commitLog) {}

@@ -1,0 +1,140 @@
+package io.tickgraph.protocol.run;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.RunEvent;
+import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.protocol.state.Stall;
+import io.tickgraph.protocol.state.Submission;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns lasting shortages into a paused run, and recomputes shards that have no replica left. */
+final class StallMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StallMonitor.class);
+
+    /** A shorter shortage stops releases and commits too, but is not shown as a pause. */
+    private static final long REPORT_DELAY_NANOS = SECOND_NANOS;
+
+    private static final long RECOMPUTE_DELAY_NANOS = 5 * SECOND_NANOS;
+    private static final long YIELD_DELAY_NANOS = 5 * SECOND_NANOS;
+    private static final int MAX_NAMED_SHARDS = 32;
+
+    private final RunLedger ledger;
+    private Optional<Stall> reported;
+    private long lastHealthyNanos;
+    private long lastReplicatedNanos;
+    private long nextCommandNanos;
+
+    StallMonitor(RunLedger ledger) {
+        this.ledger = ledger;
+        reported = ledger.run.lifecycle().stall();
+        lastHealthyNanos = ledger.getNanos();
+        lastReplicatedNanos = lastHealthyNanos;
+        nextCommandNanos = lastHealthyNanos;
+    }
+
+    long getStalledNanos() {
+        return reported.isPresent() ? ledger.getNanos() - lastHealthyNanos : 0;
+    }
+
+    /** Returns whether this paused run should free its executors for an older run or its own recomputation. */
+    boolean shouldYieldMemory() {
+        return getStalledNanos() > YIELD_DELAY_NANOS
+                && ledger.cluster.getLiveRuns().stream()
+                        .filter(other -> other.lifecycle()
+                                .stall()
+                                .filter(stall -> stall.resource() == Stall.Resource.MEMORY)
+                                .isPresent())
+                        .anyMatch(other -> other.isRecomputationOf(ledger.run.id())
+                                || (other.id() < ledger.run.id() && !ledger.run.isRecomputationOf(other.id())));
+    }
+
+    /** Records the shards that lack each resource now. */
+    void recordShortages(Map<Stall.Resource, List<Integer>> shortages) {
+        long nowNanos = ledger.getNanos();
+        if (shortages.isEmpty()) {
+            lastHealthyNanos = nowNanos;
+            report(Optional.empty());
+        } else if (nowNanos - lastHealthyNanos >= REPORT_DELAY_NANOS) {
+            String reason = shortages.entrySet().stream()
+                    .map(entry -> describeShortage(entry.getKey(), entry.getValue()))
+                    .collect(Collectors.joining(" "));
+            report(Optional.of(new Stall(shortages.keySet().iterator().next(), reason)));
+        }
+        boolean isLost = shortages.containsKey(Stall.Resource.REPLICA);
+        if (!isLost) {
+            lastReplicatedNanos = nowNanos;
+        }
+        if (nowNanos - nextCommandNanos >= 0 && ledger.isIdle()) {
+            nextCommandNanos = nowNanos + SECOND_NANOS;
+            if (nowNanos - lastReplicatedNanos > RECOMPUTE_DELAY_NANOS) {
+                propose(new Command.Recompute(
+                        new Submission.Recomputation(ledger.run.id(), Submission.Goal.RECOVERY, 0),
+                        ledger.run.getCommittedTick()));
+            } else if (shortages.isEmpty()) {
+                ledger.cluster.getRecomputations(ledger.run.id()).stream()
+                        .filter(run -> run.submission().hasGoal(Submission.Goal.RECOVERY))
+                        .forEach(run -> propose(new Command.DeleteRun(run.id())));
+            }
+        }
+    }
+
+    private void propose(Command command) {
+        ledger.services.commitLog().propose(command, _ -> {});
+    }
+
+    private void report(Optional<Stall> stall) {
+        if (stall.equals(reported)) {
+            return;
+        }
+        if (stall.isPresent() != reported.isPresent()) {
+            int tick = ledger.run.getCommittedTick();
+            String reason = stall.map(Stall::reason).orElse("");
+            LOGGER.info("runId={} is {}. {}", ledger.run.id(), stall.isPresent() ? "paused" : "resumed", reason);
+            ledger.addEvent(stall.isPresent() ? RunEvent.Type.PAUSE : RunEvent.Type.RESUME, -1, tick, tick, "", reason);
+        }
+        reported = stall;
+        ledger.addChange(new RunChange.SetStall(stall));
+    }
+
+    private String describeShortage(Stall.Resource resource, List<Integer> shards) {
+        String names = (shards.size() == 1 ? "shard " : "shards ")
+                + shards.stream().limit(MAX_NAMED_SHARDS).map(String::valueOf).collect(Collectors.joining(", "))
+                + (shards.size() > MAX_NAMED_SHARDS ? " and " + (shards.size() - MAX_NAMED_SHARDS) + " more" : "");
+        RunSpec spec = ledger.spec;
+        return switch (resource) {
+            case REPLICA ->
+                "No reachable worker has a current replica of " + names
+                        + ". The run resumes when one returns, or when the state has been recomputed.";
+            case INPUT ->
+                "No reachable process has the graph file or model jar of " + names
+                        + ". Restart one that has it, or upload it again.";
+            case MEMORY ->
+                "No worker has the memory to execute " + names + " ("
+                        + formatSize(shards, shard -> spec.memoryBytes()[shard])
+                        + "). Add a worker or end another run.";
+            case DISK ->
+                "Too few workers have a working disk with space for a replica of " + names + " ("
+                        + formatSize(
+                                shards,
+                                shard -> spec.getReplicaDiskBytes(shard)
+                                        + ledger.graph.shards().get(shard).sizeBytes())
+                        + "). Add a worker or free disk space.";
+            case MACHINE ->
+                "Too few machines have a reachable worker to execute and replicate " + names
+                        + ". Start a worker on another machine.";
+        };
+    }
+
+    private static String formatSize(List<Integer> shards, ToLongFunction<Integer> sizeBytes) {
+        return Math.ceilDiv(shards.stream().mapToLong(sizeBytes).sum(), 1L << 20) + " MiB";
+    }
+}

@@ -1,0 +1,99 @@
+package io.tickgraph.protocol.run;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.protocol.message.Role;
+import io.tickgraph.protocol.state.RunEvent;
+import io.tickgraph.protocol.state.Stall;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Manages the executors that follow a primary: successors of migrations, hot standbys and verifiers. */
+final class StandbyPlanner {
+    /** A larger state takes seconds to restore and replay, so it gets a hot standby where memory permits. */
+    private static final long MIN_HOT_STANDBY_BYTES = 256L << 20;
+
+    private static final long MIN_SUCCESSION_TIMEOUT_NANOS = 30 * SECOND_NANOS;
+
+    private final Planning planning;
+    private final RunLedger ledger;
+    private final Assignments assignments;
+
+    StandbyPlanner(Planning planning) {
+        this.planning = planning;
+        ledger = planning.ledger();
+        assignments = planning.assignments();
+    }
+
+    /** Returns the resource for lack of which a shard that needs a verifier has none. */
+    Optional<Stall.Resource> adjustStandbys(Assignments.Shard shard, Member primary) {
+        Member successor = shard.findMember(member -> member.isSuccessor && member.link.isAvailable);
+        if (successor != null) {
+            advanceSuccession(primary, successor);
+            return Optional.empty();
+        }
+        boolean needsStandby =
+                ledger.spec.verifiesAll() || ledger.spec.stateBytes()[shard.index] >= MIN_HOT_STANDBY_BYTES;
+        for (Member member : shard.members) {
+            if (member.role == Role.STANDBY && member.link.isAvailable) {
+                if (needsStandby && canFollow(member, primary)) {
+                    needsStandby = false;
+                } else {
+                    assignments.setRole(member, Role.STORAGE);
+                }
+            }
+        }
+        if (!needsStandby) {
+            return Optional.empty();
+        }
+        List<Member> followers = shard.members.stream()
+                .filter(member -> canFollow(member, primary))
+                .toList();
+        Optional<Member> standby = followers.stream()
+                .filter(member -> planning.capacity().hasSpareMemory(member.link, shard.index))
+                .min(Comparator.comparingLong(member -> member.link.members.stream()
+                        .filter(other -> other.role.hasExecutor())
+                        .count()));
+        if (standby.isEmpty() && ledger.spec.verifiesAll()) {
+            standby = planning.links().getAll().stream()
+                    .filter(link -> link.isHealthy()
+                            && !link.getMachine().equals(primary.link.getMachine())
+                            && planning.capacity().hasSpareMemory(link, shard.index)
+                            && planning.canHostReplica(link, shard))
+                    .findFirst()
+                    .map(link -> assignments.ensureMember(shard, link));
+            if (standby.isEmpty()) {
+                return Optional.of(followers.isEmpty() ? Stall.Resource.MACHINE : Stall.Resource.MEMORY);
+            }
+        }
+        standby.ifPresent(member -> assignments.setRole(member, Role.STANDBY));
+        return Optional.empty();
+    }
+
+    private static boolean canFollow(Member member, Member primary) {
+        return member.link.isAvailable
+                && member.link.getStorageError().isEmpty()
+                && !member.link.getMachine().equals(primary.link.getMachine());
+    }
+
+    private void advanceSuccession(Member primary, Member successor) {
+        int shard = primary.shard;
+        long nowNanos = ledger.getNanos();
+        long waitedNanos =
+                Math.min(nowNanos - successor.roleSinceNanos, nowNanos - successor.link.availabilityChangeNanos);
+        if (successor.link.isAvoided()
+                || successor.lacksMemory()
+                || !planning.capacity().hasMemoryForPrimary(successor.link, shard)
+                || waitedNanos > MIN_SUCCESSION_TIMEOUT_NANOS + 10 * planning.getCopyNanos(shard)) {
+            assignments.setRole(successor, Role.STORAGE);
+        } else if (successor.getExecutorTick() >= planning.getRequiredTick(shard)) {
+            // The next round demotes the former primary further, unless the shard needs a standby.
+            assignments.setRole(primary, Role.STANDBY);
+            assignments.setRole(successor, Role.PRIMARY);
+            int tick = planning.window().getCompleted().tick();
+            ledger.addEvent(
+                    RunEvent.Type.MIGRATION, shard, tick, tick, successor.link.name, "from " + primary.link.name);
+        }
+    }
+}

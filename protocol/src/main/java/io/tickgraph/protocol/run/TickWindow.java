@@ -1,0 +1,121 @@
+package io.tickgraph.protocol.run;
+
+import io.tickgraph.protocol.state.Frontier;
+import io.tickgraph.protocol.state.TickSummary;
+import io.tickgraph.protocol.state.TickTimings;
+import io.tickgraph.storage.LogPosition;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The committed frontier, and the ticks after it that have passed the barrier. */
+final class TickWindow {
+    private static final int MAX_TICKS = 8192;
+    private static final int MAX_SHARD_TICKS = 1 << 16;
+
+    /** Executors keep the records and outboxes of uncommitted ticks on the heap. */
+    private static final long MAX_LOG_BYTES_PER_WORKER = 96L << 20;
+
+    private final List<CompletedTick> ticks = new ArrayList<>();
+    private Frontier committed;
+    private Frontier required;
+    private long shardTickCount;
+    private long logBytes;
+    private long committedOutputBytes;
+
+    /**
+     * A tick that has passed the barrier.
+     *
+     * @param before the frontier from which the tick was released, with the globals after any setup rounds
+     */
+    record CompletedTick(
+            Frontier before,
+            Frontier after,
+            TickSummary summary,
+            long logBytes,
+            long outputBytes,
+            TickTimings timings,
+            long completionNanos) {}
+
+    TickWindow(Frontier committed) {
+        this.committed = committed;
+        required = committed;
+    }
+
+    Frontier getCommitted() {
+        return committed;
+    }
+
+    /** Returns the frontier of the commit in flight, or else the committed one. Recovery must be able to reach it. */
+    Frontier getRequired() {
+        return required;
+    }
+
+    Frontier getCompleted() {
+        return ticks.isEmpty() ? committed : ticks.getLast().after();
+    }
+
+    /** Returns the size of the output rows of the ticks committed in this epoch. */
+    long getCommittedOutputBytes() {
+        return committedOutputBytes;
+    }
+
+    List<CompletedTick> getTicks() {
+        return ticks;
+    }
+
+    void add(CompletedTick tick) {
+        ticks.add(tick);
+        shardTickCount += tick.summary().executedShardCount();
+        logBytes += tick.logBytes() + tick.outputBytes();
+    }
+
+    /** Returns the share of the window in use; no tick is released at 1 or more. */
+    double getFillFraction(int workerCount) {
+        double byteFraction =
+                ticks.size() < 2 ? 0 : (double) logBytes / MAX_LOG_BYTES_PER_WORKER / Math.max(1, workerCount);
+        return Math.max(
+                Math.max((double) ticks.size() / MAX_TICKS, (double) shardTickCount / MAX_SHARD_TICKS), byteFraction);
+    }
+
+    /** Marks the ticks up to {@code lastTick} as proposed, and returns them. */
+    List<CompletedTick> markProposed(int lastTick) {
+        required = getFrontierAt(lastTick);
+        return List.copyOf(ticks.subList(0, lastTick - committed.tick()));
+    }
+
+    /** Called when no commit is in flight. */
+    void setCommittedTick(int committedTick) {
+        for (CompletedTick tick : markProposed(committedTick)) {
+            shardTickCount -= tick.summary().executedShardCount();
+            logBytes -= tick.logBytes() + tick.outputBytes();
+            committedOutputBytes += tick.outputBytes();
+        }
+        ticks.subList(0, committedTick - committed.tick()).clear();
+        committed = required;
+    }
+
+    /** Returns the frontier after {@code tick}, clamped to the window. */
+    Frontier getFrontierAt(int tick) {
+        int index = Math.min(tick - committed.tick(), ticks.size()) - 1;
+        return index < 0 ? committed : ticks.get(index).after();
+    }
+
+    /** Returns whether {@code position} is the shard's committed position or a later one that it has reported. */
+    boolean contains(int shard, LogPosition position) {
+        return getFrontierAt(position.tick()).getPosition(shard).equals(position);
+    }
+
+    /** Returns the last tick up to {@code maxTick}, and at least the committed one, that needs no later position. */
+    int getLastCoveredTick(int shard, int positionTick, int maxTick) {
+        int low = committed.tick();
+        int high = maxTick;
+        for (int probe = high; low < high; probe = (low + high + 1) >> 1) {
+            if (getFrontierAt(probe).getPosition(shard).tick() <= positionTick) {
+                low = probe;
+            } else {
+                high = probe - 1;
+            }
+        }
+        return low;
+    }
+}

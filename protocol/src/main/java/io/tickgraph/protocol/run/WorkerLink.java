@@ -1,0 +1,131 @@
+package io.tickgraph.protocol.run;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.protocol.directory.WorkerView;
+import io.tickgraph.protocol.message.Report;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What a run's coordinator knows about one worker. */
+final class WorkerLink {
+    final String name;
+    final List<Member> members = new ArrayList<>();
+    WorkerView view;
+
+    /** Whether the run spreads its shards over this worker. Others are used only when those do not suffice. */
+    boolean isInPool;
+
+    boolean isDrained;
+
+    /** Whether the worker answers in time and is not isolated. */
+    boolean isAvailable;
+
+    long availabilityChangeNanos;
+    long lastHeardNanos;
+    long lastPollNanos;
+    long lastDescriptorNanos;
+    long lastPlacementNanos;
+
+    /** Whether the worker's disk has failed or is far slower than the others. */
+    boolean hasBadDisk;
+
+    final Penalty diskPenalty;
+    final Penalty memoryPenalty;
+    final Penalty isolation;
+    Report.@Nullable Status status;
+
+    /** Decaying sums over the worker's executors. */
+    double busyNanos;
+
+    double workUnits;
+
+    private final Map<Integer, Report.ReplicaStatus> replicas = new HashMap<>();
+    private final int[] lastTicks;
+
+    WorkerLink(WorkerView view, int shardCount, long nowNanos) {
+        this.view = view;
+        name = view.identity().name();
+        lastTicks = new int[shardCount];
+        diskPenalty = new Penalty(10 * SECOND_NANOS, 600 * SECOND_NANOS, nowNanos);
+        memoryPenalty = new Penalty(2 * SECOND_NANOS, 16 * SECOND_NANOS, nowNanos);
+        isolation = new Penalty(5 * SECOND_NANOS, 60 * SECOND_NANOS, nowNanos);
+        availabilityChangeNanos = nowNanos;
+        lastHeardNanos = nowNanos;
+        forgetStatus(nowNanos);
+    }
+
+    String getAddress() {
+        return view.identity().address();
+    }
+
+    String getMachine() {
+        return view.identity().machine();
+    }
+
+    /** Returns whether the worker should hold nothing if others can. */
+    boolean isAvoided() {
+        return isDrained || hasBadDisk;
+    }
+
+    boolean isHealthy() {
+        return isAvailable && !isAvoided();
+    }
+
+    String getStorageError() {
+        return status == null ? "" : status.storageError();
+    }
+
+    int getPlacementVersion() {
+        return status == null ? 0 : status.placementVersion();
+    }
+
+    Report.@Nullable ReplicaStatus findReplica(int shard) {
+        return replicas.get(shard);
+    }
+
+    Set<Integer> getReplicaShards() {
+        return replicas.keySet();
+    }
+
+    /** Returns the last tick in the worker's log of {@code shard}, or -1. */
+    int getLastTick(int shard) {
+        return lastTicks[shard];
+    }
+
+    void recordExecutedTick(int shard, int tick) {
+        lastTicks[shard] = Math.max(lastTicks[shard], tick);
+    }
+
+    void recordStatus(Report.Status newStatus) {
+        clearReplicas();
+        status = newStatus;
+        for (Report.ReplicaStatus replica : newStatus.replicas()) {
+            replicas.put(replica.shard(), replica);
+            lastTicks[replica.shard()] = replica.lastTick();
+            replica.executor().ifPresent(executor -> {
+                busyNanos += (double) executor.busyNanos();
+                workUnits += (double) executor.workUnits();
+            });
+        }
+    }
+
+    /** A new process has confirmed nothing, whatever its disk holds. */
+    void forgetStatus(long nowNanos) {
+        clearReplicas();
+        status = null;
+        lastPollNanos = nowNanos - SECOND_NANOS;
+        lastDescriptorNanos = lastPollNanos;
+        lastPlacementNanos = lastPollNanos;
+    }
+
+    private void clearReplicas() {
+        replicas.clear();
+        Arrays.fill(lastTicks, -1);
+    }
+}

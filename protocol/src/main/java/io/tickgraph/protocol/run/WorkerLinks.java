@@ -1,0 +1,185 @@
+package io.tickgraph.protocol.run;
+
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.protocol.directory.NodeDirectory;
+import io.tickgraph.protocol.directory.WorkerView;
+import io.tickgraph.protocol.message.Order;
+import io.tickgraph.protocol.message.Report;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Polls the run's workers and decides which are available. A false suspicion costs only CPU time, so the timeout is
+ * short; it grows with the silences that live workers show, so that an overloaded cluster does not cascade.
+ */
+final class WorkerLinks {
+    static final long POLL_INTERVAL_NANOS = 40 * MILLISECOND_NANOS;
+    static final long RESEND_INTERVAL_NANOS = 200 * MILLISECOND_NANOS;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(WorkerLinks.class);
+    private static final long MIN_TIMEOUT_NANOS = 200 * MILLISECOND_NANOS;
+
+    /** A longer silence is a fault, and says nothing about the delays of healthy workers. */
+    private static final long MAX_BENIGN_SILENCE_NANOS = 1500 * MILLISECOND_NANOS;
+
+    private static final double SILENCE_HALF_LIFE_NANOS = 5.0 * SECOND_NANOS;
+
+    private final RunLedger ledger;
+    private final TickWindow window;
+    private final Runnable onChange;
+    private final Map<String, WorkerLink> links = new TreeMap<>();
+    private double longestSilenceNanos = 500.0 * MILLISECOND_NANOS;
+    private long lastCheckNanos;
+    private long pollCount;
+
+    WorkerLinks(RunLedger ledger, TickWindow window, Runnable onChange) {
+        this.ledger = ledger;
+        this.window = window;
+        this.onChange = onChange;
+        lastCheckNanos = ledger.getNanos();
+    }
+
+    /** Returns the links, sorted by name. */
+    Collection<WorkerLink> getAll() {
+        return links.values();
+    }
+
+    @Nullable
+    WorkerLink find(String name) {
+        return links.get(name);
+    }
+
+    /** Starts polling the named worker, if the directory knows it. */
+    @Nullable
+    WorkerLink connect(String name) {
+        if (!links.containsKey(name)) {
+            ledger.services
+                    .directory()
+                    .findWorker(name)
+                    .ifPresent(view ->
+                            links.put(name, new WorkerLink(view, ledger.spec.getShardCount(), ledger.getNanos())));
+        }
+        return links.get(name);
+    }
+
+    long getTimeoutNanos() {
+        return Math.max(MIN_TIMEOUT_NANOS, (long) (2 * longestSilenceNanos));
+    }
+
+    /** Returns the link of the sender, unless the report comes from an earlier incarnation. */
+    @Nullable
+    WorkerLink acceptReport(Report report) {
+        WorkerLink link = links.get(report.sender().workerName());
+        if (link == null
+                || link.view.identity().incarnation() != report.sender().incarnation()) {
+            return null;
+        }
+        if (report instanceof Report.DescriptorRequest
+                && ledger.getNanos() - link.lastDescriptorNanos >= RESEND_INTERVAL_NANOS) {
+            sendDescriptor(link);
+        }
+        return link;
+    }
+
+    /** Returns false if a later status has overtaken this one. */
+    boolean recordStatus(WorkerLink link, Report.Status status) {
+        if (link.status != null && link.status.pollId() >= status.pollId()) {
+            return false;
+        }
+        long nowNanos = ledger.getNanos();
+        long silenceNanos = nowNanos - link.lastHeardNanos;
+        if (link.status != null && silenceNanos < MAX_BENIGN_SILENCE_NANOS) {
+            longestSilenceNanos = Math.max(longestSilenceNanos, (double) silenceNanos);
+        }
+        link.lastHeardNanos = nowNanos;
+        link.recordStatus(status);
+        setAvailable(link, !link.isolation.isActive(nowNanos), "it answers");
+        return true;
+    }
+
+    void handleDisconnect(String address) {
+        for (WorkerLink link : links.values()) {
+            if (link.getAddress().equals(address)) {
+                setAvailable(link, false, "its connection closed");
+            }
+        }
+    }
+
+    /** Suspects silent workers, notices restarted ones, and sends the polls that are due. */
+    void pollWorkers() {
+        long nowNanos = ledger.getNanos();
+        long elapsedNanos = nowNanos - lastCheckNanos;
+        lastCheckNanos = nowNanos;
+        longestSilenceNanos *= StrictMath.pow(0.5, elapsedNanos / SILENCE_HALF_LIFE_NANOS);
+        for (WorkerLink link : links.values()) {
+            if (elapsedNanos > 2 * POLL_INTERVAL_NANOS) {
+                // This process was paused or busy, so the silence is not the worker's.
+                link.lastHeardNanos += Math.min(elapsedNanos, nowNanos - link.lastHeardNanos);
+            }
+            refreshView(link);
+            long silenceNanos = nowNanos - link.lastHeardNanos;
+            if (silenceNanos > getTimeoutNanos()) {
+                setAvailable(link, false, "it is silent");
+            }
+            if (silenceNanos < MAX_BENIGN_SILENCE_NANOS || nowNanos - link.lastPollNanos >= RESEND_INTERVAL_NANOS) {
+                link.lastPollNanos = nowNanos;
+                send(
+                        link,
+                        new Order.Poll(
+                                ledger.epoch,
+                                ++pollCount,
+                                window.getCommitted().tick(),
+                                window.getCompleted().tick(),
+                                ledger.run.archive().sealedTick()));
+            }
+        }
+    }
+
+    void send(WorkerLink link, Order order) {
+        ledger.scope.send(link.getAddress(), order);
+    }
+
+    void setAvailable(WorkerLink link, boolean isAvailable, String cause) {
+        if (link.isAvailable != isAvailable) {
+            if (!link.members.isEmpty()) {
+                LOGGER.info(
+                        "runId={}: worker {} is {} because {}",
+                        ledger.run.id(),
+                        link.name,
+                        isAvailable ? "available" : "unavailable",
+                        cause);
+            }
+            link.isAvailable = isAvailable;
+            link.availabilityChangeNanos = ledger.getNanos();
+            onChange.run();
+        }
+    }
+
+    private void sendDescriptor(WorkerLink link) {
+        link.lastDescriptorNanos = ledger.getNanos();
+        send(
+                link,
+                new Order.Descriptor(
+                        ledger.epoch,
+                        ledger.spec,
+                        ledger.graph,
+                        ledger.run.progress().discards()));
+    }
+
+    private void refreshView(WorkerLink link) {
+        NodeDirectory directory = ledger.services.directory();
+        WorkerView view = directory.findWorker(link.name).orElseThrow();
+        if (!view.identity().equals(link.view.identity())) {
+            link.forgetStatus(ledger.getNanos());
+            setAvailable(link, false, "it restarted");
+        }
+        link.view = view;
+        link.isDrained = directory.isDrained(link.name);
+    }
+}

@@ -1,0 +1,200 @@
+package io.tickgraph.protocol.worker;
+
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.message.PeerMessage;
+import io.tickgraph.protocol.message.Role;
+import io.tickgraph.storage.CheckpointFile;
+import io.tickgraph.storage.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Copies the checkpoints that sources offer, within the byte budget. Replicas that cannot follow the log go first. */
+final class CheckpointDownloader {
+    private static final int CHUNK_BYTES = 512 << 10;
+    private static final int MAX_CONCURRENT_DOWNLOADS = 4;
+    private static final long REQUEST_TIMEOUT_NANOS = 700 * MILLISECOND_NANOS;
+    private static final int MAX_ATTEMPTS = 5;
+
+    private final RunContext context;
+    private final ReplicaStore store;
+    private final IntFunction<@Nullable LoadedShard> executors;
+    private final Map<Integer, Download> waiting = new LinkedHashMap<>();
+    private final Map<Integer, Download> running = new TreeMap<>();
+
+    private static final class Download {
+        final String address;
+        final PeerMessage.CheckpointOffer offer;
+        final String path;
+
+        @Nullable
+        DiskFile file;
+
+        long offset;
+        boolean isInTask;
+        boolean isCancelled;
+
+        Download(String address, PeerMessage.CheckpointOffer offer, String path) {
+            this.address = address;
+            this.offer = offer;
+            this.path = path;
+        }
+    }
+
+    CheckpointDownloader(RunContext context, ReplicaStore store, IntFunction<@Nullable LoadedShard> executors) {
+        this.context = context;
+        this.store = store;
+        this.executors = executors;
+    }
+
+    void handleOffer(String address, PeerMessage.CheckpointOffer offer) {
+        Download current = running.get(offer.shard());
+        var download = new Download(address, offer, store.createTemporaryPath());
+        if (!isUseful(download)
+                || (current != null
+                        && current.offer.position().tick() >= offer.position().tick())) {
+            return;
+        }
+        if (current != null) {
+            cancel(current);
+        }
+        waiting.put(offer.shard(), download);
+        startDownloads();
+    }
+
+    void handlePlacement() {
+        List.copyOf(running.values()).stream()
+                .filter(download -> !isUseful(download))
+                .forEach(this::cancel);
+        startDownloads();
+    }
+
+    List<DiskFile> getOpenFiles() {
+        return running.values().stream()
+                .map(download -> download.file)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private boolean isUseful(Download download) {
+        int shard = download.offer.shard();
+        int tick = download.offer.position().tick();
+        LoadedShard executor = executors.apply(shard);
+        boolean checkpointsItself =
+                context.placement.hasRole(shard, Role.STANDBY) && executor != null && executor.position.tick() >= tick;
+        return context.placement.isMember(shard)
+                && download.address.equals(context.placement.findRemoteSource(shard))
+                && tick > store.getReplica(shard).checkpoint.tick()
+                && !checkpointsItself;
+    }
+
+    private void startDownloads() {
+        waiting.values().removeIf(download -> !isUseful(download));
+        while (running.size() < MAX_CONCURRENT_DOWNLOADS && !waiting.isEmpty()) {
+            Download next = Collections.min(
+                    waiting.values(),
+                    Comparator.comparing(
+                            download -> store.getReplica(download.offer.shard()).contains(download.offer.position())));
+            waiting.remove(next.offer.shard());
+            running.put(next.offer.shard(), next);
+            reserveNextChunk(next);
+        }
+    }
+
+    private void reserveNextChunk(Download download) {
+        PeerMessage.CheckpointOffer offer = download.offer;
+        int sizeBytes = (int) Math.min(CHUNK_BYTES, offer.sizeBytes() - download.offset);
+        var request = new PeerMessage.ChunkRequest(
+                context.generation, offer.shard(), offer.position(), download.offset, sizeBytes);
+        long delayNanos = context.worker.checkpointBudget.reserve(sizeBytes, context.scope.getNanos());
+        context.scope.schedule(delayNanos, () -> requestChunk(download, request, 0));
+    }
+
+    private void requestChunk(Download download, PeerMessage.ChunkRequest request, int attemptCount) {
+        if (download.isCancelled || download.offset != request.offset()) {
+            return;
+        }
+        if (attemptCount == MAX_ATTEMPTS) {
+            cancel(download);
+            startDownloads();
+            return;
+        }
+        context.scope.send(download.address, request);
+        context.scope.schedule(REQUEST_TIMEOUT_NANOS, () -> requestChunk(download, request, attemptCount + 1));
+    }
+
+    void handleChunk(String address, PeerMessage.Chunk chunk) {
+        Download download = running.get(chunk.shard());
+        if (download == null
+                || download.isInTask
+                || !download.address.equals(address)
+                || !download.offer.position().equals(chunk.position())
+                || download.offset != chunk.offset()) {
+            return;
+        }
+        download.offset += chunk.data().length;
+        download.isInTask = true;
+        boolean isLast = download.offset >= download.offer.sizeBytes();
+        context.scope.submit(
+                Environment.Lane.DISK,
+                () -> storeChunk(download, chunk, isLast),
+                isIntact -> {
+                    download.isInTask = false;
+                    if (download.isCancelled || !isIntact) {
+                        cancel(download);
+                    } else if (isLast) {
+                        running.remove(chunk.shard());
+                        context.worker.closeResources(List.of(Objects.requireNonNull(download.file)), () -> {});
+                        store.installCheckpoint(chunk.shard(), download.path, chunk.position(), download.offset);
+                    } else {
+                        reserveNextChunk(download);
+                    }
+                    startDownloads();
+                },
+                failure -> {
+                    download.isInTask = false;
+                    context.reportStorageError(failure);
+                    cancel(download);
+                    startDownloads();
+                });
+    }
+
+    /** Returns false if the completed file is not the offered checkpoint. Runs in a task. */
+    private boolean storeChunk(Download download, PeerMessage.Chunk chunk, boolean isLast) throws IOException {
+        DiskFile file = download.file;
+        if (file == null) {
+            file = context.worker.disk.create(download.path);
+            download.file = file;
+        }
+        file.append(ByteBuffer.wrap(chunk.data()));
+        if (isLast || (chunk.offset() + CHUNK_BYTES) % CheckpointWriter.SYNC_INTERVAL_BYTES == 0) {
+            file.sync();
+        }
+        if (isLast) {
+            try {
+                CheckpointFile.verify(file, context.runKey, chunk.shard(), chunk.position());
+            } catch (IOException _) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void cancel(Download download) {
+        download.isCancelled = true;
+        running.remove(download.offer.shard(), download);
+        if (!download.isInTask && download.file != null) {
+            context.discardFile(download.path, download.file);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package io.tickgraph.protocol.worker;
+
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.message.PeerMessage;
+import io.tickgraph.storage.CheckpointFile;
+import io.tickgraph.storage.DiskFile;
+import io.tickgraph.storage.LogPosition;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Serves ranges of this worker's checkpoints to followers. */
+final class CheckpointServer {
+    private static final long LEASE_NANOS = 3 * SECOND_NANOS;
+
+    /** After the last range, the follower needs the log that follows the checkpoint. */
+    private static final long FINAL_LEASE_NANOS = 300 * MILLISECOND_NANOS;
+
+    private final RunContext context;
+    private final ReplicaStore store;
+    private final Map<Integer, Map<String, Long>> leaseExpiryNanos = new HashMap<>();
+    private final Map<Integer, Map<String, LogPosition>> completedDownloads = new HashMap<>();
+    private final BitSet verifyingShards = new BitSet();
+
+    CheckpointServer(RunContext context, ReplicaStore store) {
+        this.context = context;
+        this.store = store;
+    }
+
+    /** Returns whether replacing the shard's checkpoint would make a follower start its download again. */
+    boolean isBeingDownloaded(int shard) {
+        return leaseExpiryNanos.getOrDefault(shard, Map.of()).values().stream()
+                .anyMatch(expiry -> expiry - context.scope.getNanos() > 0);
+    }
+
+    void handleRequest(String address, PeerMessage.ChunkRequest request) {
+        int shard = request.shard();
+        Replica replica = store.getReplica(shard);
+        long endOffset = request.offset() + request.sizeBytes();
+        if (!isInstalled(replica, request.position()) || endOffset > replica.checkpointBytes) {
+            return;
+        }
+        boolean isLast = endOffset == replica.checkpointBytes;
+        Map<String, LogPosition> completed = completedDownloads.computeIfAbsent(shard, _ -> new HashMap<>());
+        if (!request.position().equals(completed.get(address))) {
+            leaseExpiryNanos
+                    .computeIfAbsent(shard, _ -> new HashMap<>())
+                    .put(address, context.scope.getNanos() + (isLast ? FINAL_LEASE_NANOS : LEASE_NANOS));
+        } else if (request.offset() == 0) {
+            // The follower starts again after a complete download, so it may have found the file corrupt.
+            verifyCheckpoint(replica);
+        }
+        if (isLast) {
+            completed.put(address, request.position());
+        }
+        readCheckpoint(
+                replica,
+                file -> {
+                    ByteBuffer data = ByteBuffer.allocate(request.sizeBytes());
+                    file.read(request.offset(), data);
+                    return data.array();
+                },
+                data -> context.scope.send(
+                        address,
+                        new PeerMessage.Chunk(context.generation, shard, request.position(), request.offset(), data)),
+                () -> {});
+    }
+
+    private void verifyCheckpoint(Replica replica) {
+        if (!verifyingShards.get(replica.shard)) {
+            verifyingShards.set(replica.shard);
+            LogPosition expected = replica.checkpoint;
+            readCheckpoint(
+                    replica,
+                    file -> CheckpointFile.verify(file, context.runKey, replica.shard, expected),
+                    _ -> {},
+                    () -> verifyingShards.clear(replica.shard));
+        }
+    }
+
+    private interface FileReader<T> {
+        T read(DiskFile file) throws IOException;
+    }
+
+    /** Ignores the outcome if the checkpoint is replaced meanwhile; {@code onEnd} runs in every case. */
+    private <T> void readCheckpoint(Replica replica, FileReader<T> reader, Consumer<T> onSuccess, Runnable onEnd) {
+        LogPosition position = replica.checkpoint;
+        context.scope.submit(
+                Environment.Lane.DISK,
+                () -> {
+                    try (DiskFile file =
+                            context.worker.disk.open(ReplicaStore.getCheckpointPath(context, replica.shard))) {
+                        return reader.read(file);
+                    }
+                },
+                result -> {
+                    onEnd.run();
+                    if (isInstalled(replica, position)) {
+                        onSuccess.accept(result);
+                    }
+                },
+                failure -> {
+                    onEnd.run();
+                    if (failure instanceof IOException && isInstalled(replica, position)) {
+                        store.dropDamagedReplica(replica.shard, failure);
+                    }
+                });
+    }
+
+    private static boolean isInstalled(Replica replica, LogPosition position) {
+        return replica.checkpoint.equals(position) && replica.fileOperations.isEmpty();
+    }
+}

@@ -1,0 +1,66 @@
+package io.tickgraph.protocol.worker;
+
+import io.tickgraph.engine.BatchSet;
+import io.tickgraph.engine.ShardExecutor;
+import io.tickgraph.engine.TickResult;
+import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.state.Frontier;
+import io.tickgraph.storage.LogPosition;
+import io.tickgraph.storage.LogRecord;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** One tick of one shard, as executed or replayed on this worker. */
+record ExecutedTick(Report.ShardReport report, BatchSet outbox, byte[] output, LogRecord record, long busyNanos) {
+    /** A work unit is one signal, or the share of a tick's fixed cost that this much topology causes. */
+    private static final int TOPOLOGY_BYTES_PER_WORK_UNIT = 256;
+
+    /** The inputs of a tick; {@code record} is present if they come from the log. */
+    record Request(
+            int shard,
+            LogPosition previous,
+            int tick,
+            LogRecord.Inputs inputs,
+            @Nullable LogRecord record) {}
+
+    /** Executes a tick. Runs in a task. */
+    static ExecutedTick execute(RunContext context, ShardExecutor executor, Request request) {
+        long startNanos = context.scope.getNanos();
+        int shard = request.shard();
+        LogRecord.Inputs inputs = request.inputs();
+        TickResult result = executor.executeTick(request.tick(), inputs.globals(), inputs.inbox());
+        BatchSet outbox = result.outbox();
+        var sent = new Report.Flow(result.signalsSent(), TickHashes.hashBatches(outbox, shard, true));
+        var consumed = new Report.Flow(result.signalsApplied(), TickHashes.hashBatches(inputs.inbox(), shard, false));
+        LogPosition position = TickHashes.computePosition(
+                request.previous(), request.tick(), inputs.globals(), result, sent, consumed);
+        LogRecord record = request.record();
+        if (record == null) {
+            var header = new LogRecord.Header(shard, context.generation.generation(), request.previous(), position);
+            record = LogRecord.encode(context.runKey, header, inputs);
+        }
+        var destinations = new BitSet(outbox.getShardCount());
+        for (int destination = 0; destination < outbox.getShardCount(); destination++) {
+            if (outbox.getSizeBytes(destination) > 0) {
+                destinations.set(destination);
+            }
+        }
+        var report = new Report.ShardReport(
+                shard,
+                request.previous().hash(),
+                new Frontier.Shard(position, result.digest(), result.nextWakeTick(), destinations),
+                result.contributions(),
+                sent,
+                consumed,
+                record.bytes().length,
+                result.output().length,
+                1
+                        + result.signalsApplied()
+                        + context.graph.shards().get(shard).sizeBytes() / TOPOLOGY_BYTES_PER_WORK_UNIT);
+        return new ExecutedTick(report, outbox, result.output(), record, context.scope.getNanos() - startNanos);
+    }
+
+    LogPosition getPosition() {
+        return report.result().position();
+    }
+}

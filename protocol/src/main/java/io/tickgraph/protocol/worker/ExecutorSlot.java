@@ -1,0 +1,218 @@
+package io.tickgraph.protocol.worker;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.engine.ShardExecutor;
+import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.engine.StateCapture;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.storage.BlobRef;
+import io.tickgraph.storage.MappedFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns the memory, topology mapping and executor of one shard, and runs one task at a time on the executor. Nothing is
+ * freed while a task or a capture uses it.
+ */
+final class ExecutorSlot {
+    private static final long RETRY_DELAY_NANOS = SECOND_NANOS;
+
+    /** A larger state is restored on a disk thread, so that it does not hold up the ticks of other shards. */
+    private static final long MAX_URGENT_RESTORE_BYTES = 64L << 20;
+
+    private final RunContext context;
+    private final int shard;
+    private final Runnable onIdle;
+    private @Nullable MappedFile topology;
+
+    /** Written by the loading task, so that closing the run finds it even if the task's callback is dropped. */
+    private volatile @Nullable LoadedShard owned;
+
+    private volatile @Nullable StateCapture capture;
+    private @Nullable LoadedShard loaded;
+    private boolean isBusy;
+    private boolean hasMemory;
+    private boolean isTopologyObsolete;
+    private boolean lacksMemory;
+
+    /** Work that needs the executor to itself. */
+    @FunctionalInterface
+    interface Task<T> {
+        T run(ShardExecutor executor) throws Exception;
+    }
+
+    ExecutorSlot(RunContext context, int shard, Runnable onIdle) {
+        this.context = context;
+        this.shard = shard;
+        this.onIdle = onIdle;
+    }
+
+    @Nullable
+    LoadedShard getLoaded() {
+        return loaded;
+    }
+
+    boolean isBusy() {
+        return isBusy;
+    }
+
+    boolean hasCapture() {
+        return capture != null;
+    }
+
+    boolean lacksMemory() {
+        return lacksMemory;
+    }
+
+    /** Maps and verifies the topology, so that a later {@link #load} need not wait. Returns whether it started to. */
+    boolean mapTopology() {
+        BlobRef blob = context.graph.shards().get(shard);
+        if (topology != null || isBusy || !context.worker.blobs.contains(blob)) {
+            return false;
+        }
+        isBusy = true;
+        context.scope.<MappedFile>await(
+                (success, failure) -> context.worker.blobs.map(blob, success, failure),
+                mapping -> {
+                    topology = mapping;
+                    finishTask();
+                },
+                _ -> context.scope.schedule(RETRY_DELAY_NANOS, this::finishTask));
+        return true;
+    }
+
+    /** Takes the next step toward an executor, if memory and topology permit. */
+    void load(
+            ShardProgram program,
+            boolean hasCheckpoint,
+            Consumer<LoadedShard> onSuccess,
+            Consumer<Throwable> onFailure) {
+        MappedFile mapping = topology;
+        if (mapping == null || hasMemory) {
+            mapTopology();
+            return;
+        }
+        hasMemory = context.worker.reserveMemory(
+                context.generation.runId(), context.spec.memoryBytes()[shard]);
+        lacksMemory = !hasMemory;
+        if (hasMemory) {
+            boolean isUrgent = context.spec.stateBytes()[shard] <= MAX_URGENT_RESTORE_BYTES;
+            submit(
+                    isUrgent ? Environment.Lane.COMPUTE : Environment.Lane.DISK,
+                    () -> {
+                        LoadedShard result = LoadedShard.load(context, program, shard, mapping, hasCheckpoint);
+                        owned = result;
+                        return result;
+                    },
+                    result -> {
+                        loaded = result;
+                        onSuccess.accept(result);
+                    },
+                    onFailure);
+        }
+    }
+
+    /** Runs {@code task} on the loaded executor. The callbacks run even if the executor is discarded meanwhile. */
+    <T> void run(Task<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+        ShardExecutor executor = Objects.requireNonNull(loaded).executor;
+        submit(Environment.Lane.COMPUTE, () -> task.run(executor), onSuccess, onFailure);
+    }
+
+    /** Opens the capture that {@link #closeCapture} closes. Runs in a task. */
+    StateCapture openCapture(ShardExecutor executor, boolean includeVertexIds) {
+        StateCapture opened = executor.captureState(includeVertexIds);
+        capture = opened;
+        return opened;
+    }
+
+    void closeCapture() {
+        Objects.requireNonNull(capture).close();
+        capture = null;
+        freeUnused();
+        onIdle.run();
+    }
+
+    void discardExecutor() {
+        loaded = null;
+        lacksMemory = false;
+        freeUnused();
+    }
+
+    void discardAll() {
+        isTopologyObsolete = topology != null;
+        discardExecutor();
+    }
+
+    /** Returns what must be closed, in order, once the run has no pending task. */
+    List<AutoCloseable> takeResources() {
+        isTopologyObsolete = true;
+        var resources = new ArrayList<AutoCloseable>();
+        if (capture != null) {
+            resources.add(capture);
+        }
+        resources.addAll(detachUnused());
+        return resources;
+    }
+
+    private <T> void submit(
+            Environment.Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+        isBusy = true;
+        context.scope.submit(
+                lane,
+                task,
+                result -> {
+                    onSuccess.accept(result);
+                    finishTask();
+                },
+                failure -> {
+                    loaded = null;
+                    onFailure.accept(failure);
+                    if (failure instanceof OutOfMemoryError) {
+                        lacksMemory = true;
+                        context.scope.schedule(RETRY_DELAY_NANOS, this::finishTask);
+                    } else {
+                        finishTask();
+                    }
+                });
+    }
+
+    private void finishTask() {
+        isBusy = false;
+        if (isTopologyObsolete) {
+            loaded = null;
+        }
+        freeUnused();
+        onIdle.run();
+    }
+
+    private void freeUnused() {
+        if (!isBusy && capture == null && loaded == null && (hasMemory || isTopologyObsolete)) {
+            context.worker.closeResources(detachUnused(), () -> {});
+        }
+    }
+
+    private List<AutoCloseable> detachUnused() {
+        var resources = new ArrayList<AutoCloseable>();
+        LoadedShard unused = owned;
+        if (unused != null) {
+            resources.add(unused.executor);
+            owned = null;
+        }
+        if (hasMemory) {
+            context.worker.releaseMemory(
+                    context.generation.runId(), context.spec.memoryBytes()[shard]);
+            hasMemory = false;
+        }
+        if (isTopologyObsolete && topology != null) {
+            resources.add(topology);
+            topology = null;
+        }
+        isTopologyObsolete = false;
+        return resources;
+    }
+}

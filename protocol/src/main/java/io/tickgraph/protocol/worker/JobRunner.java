@@ -1,0 +1,157 @@
+package io.tickgraph.protocol.worker;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.protocol.blob.LocalBlobs;
+import io.tickgraph.protocol.message.Job;
+import io.tickgraph.protocol.message.Order;
+import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.message.RunEpoch;
+import io.tickgraph.storage.BlobRef;
+import io.tickgraph.storage.CheckpointFile;
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/**
+ * Executes {@link Job}s. A request that cannot be served yet is ignored, since the coordinator repeats it; a repeated
+ * request gets the remembered result.
+ */
+final class JobRunner {
+    /** A coordinator runs at most two jobs at a time, one of which may outlast several of the other kind. */
+    private static final int REMEMBERED_JOB_COUNT = 8;
+
+    private static final long[] NO_VALUES = {};
+
+    private final RunContext context;
+    private final IntFunction<ShardRunner> runners;
+
+    /** The value is empty while the request is being served. */
+    private final Map<Key, Optional<Report.JobResult>> results = new HashMap<>();
+
+    private record Key(RunEpoch run, long jobId, List<Integer> shards) {}
+
+    JobRunner(RunContext context, IntFunction<ShardRunner> runners) {
+        this.context = context;
+        this.runners = runners;
+    }
+
+    void handleRequest(Order.JobRequest request) {
+        var key = new Key(request.run(), request.jobId(), request.shards());
+        Optional<Report.JobResult> known = results.get(key);
+        if (known != null) {
+            known.ifPresent(context::sendReport);
+            return;
+        }
+        var executors = new ArrayList<LoadedShard>();
+        for (int index = 0; index < request.shards().size(); index++) {
+            LoadedShard loaded = runners.apply(request.shards().get(index)).slot.getLoaded();
+            if (loaded == null
+                    || loaded.position.tick() < request.positionTicks().get(index)) {
+                return;
+            }
+            executors.add(loaded);
+        }
+        results.keySet()
+                .removeIf(old -> !old.run().equals(key.run()) || old.jobId() < key.jobId() - REMEMBERED_JOB_COUNT);
+        results.put(key, Optional.empty());
+        ShardRunner runner = runners.apply(request.shards().getFirst());
+        Consumer<long[]> sendValues = values -> finish(key, values, Optional.empty());
+        Runnable forget = () -> results.remove(key);
+        switch (request.job()) {
+            case Job.Setup(long[] globals) ->
+                runner.runExclusively(_ -> executor -> executor.computeSetup(globals), sendValues, forget);
+            case Job.VerifyState _ ->
+                runner.runExclusively(
+                        loaded -> executor -> {
+                            Capture.checkDigest(executor.computeFullDigest(), loaded.digest);
+                            return NO_VALUES;
+                        },
+                        sendValues,
+                        forget);
+            case Job.StoreSnapshot _ ->
+                storeSnapshot(key, runner, request.positionTicks().getFirst());
+            case Job.StoreOutputs range -> storeOutputs(key, executors, range);
+        }
+    }
+
+    private void storeSnapshot(Key key, ShardRunner runner, int positionTick) {
+        if (!runner.canCapture()) {
+            results.remove(key);
+            return;
+        }
+        runner.capture(
+                true,
+                capture -> {
+                    if (capture.header().position().tick() == positionTick) {
+                        storeBlob(key, capture::writeTo, capture.release());
+                    } else {
+                        // An earlier coordinator has released later ticks, so only a recomputation can produce this
+                        // snapshot.
+                        capture.release().accept(Optional.empty());
+                        finish(key, NO_VALUES, Optional.empty());
+                    }
+                },
+                () -> results.remove(key));
+    }
+
+    private void storeOutputs(Key key, List<LoadedShard> executors, Job.StoreOutputs range) {
+        List<List<CheckpointFile.OutputChunk>> chunks = executors.stream()
+                .map(loaded -> loaded.outputs.stream()
+                        .filter(chunk -> chunk.tick() >= range.firstTick() && chunk.tick() <= range.lastTick())
+                        .toList())
+                .toList();
+        if (range.firstTick() <= context.sealedTick) {
+            // A delayed request: rows of its range may have been dropped.
+            results.remove(key);
+        } else if (chunks.stream().allMatch(List::isEmpty)) {
+            finish(key, NO_VALUES, Optional.empty());
+        } else {
+            storeBlob(key, target -> writeOutputs(target, key.shards(), chunks), _ -> {});
+        }
+    }
+
+    private static void writeOutputs(
+            OutputStream target, List<Integer> shards, List<List<CheckpointFile.OutputChunk>> chunks)
+            throws IOException {
+        var output = new DataOutputStream(new BufferedOutputStream(target));
+        for (int index = 0; index < shards.size(); index++) {
+            for (CheckpointFile.OutputChunk chunk : chunks.get(index)) {
+                output.writeInt(shards.get(index));
+                output.writeInt(chunk.tick());
+                output.writeInt(chunk.rows().length);
+                output.write(chunk.rows());
+            }
+        }
+        output.flush();
+    }
+
+    private void storeBlob(Key key, LocalBlobs.Content content, Consumer<Optional<Throwable>> onEnd) {
+        context.scope.<BlobRef>await(
+                (success, failure) -> context.worker.blobs.store(content, success, failure),
+                blob -> {
+                    onEnd.accept(Optional.empty());
+                    finish(key, NO_VALUES, Optional.of(blob));
+                },
+                failure -> {
+                    onEnd.accept(Optional.of(failure));
+                    context.reportStorageError(failure);
+                    context.scope.schedule(SECOND_NANOS, () -> results.remove(key));
+                });
+    }
+
+    private void finish(Key key, long[] values, Optional<BlobRef> blob) {
+        var result = new Report.JobResult(
+                RunContext.createSender(context.worker.settings, key.run()), key.jobId(), key.shards(), values, blob);
+        results.put(key, Optional.of(result));
+        context.sendReport(result);
+    }
+}

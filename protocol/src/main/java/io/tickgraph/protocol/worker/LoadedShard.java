@@ -1,0 +1,109 @@
+package io.tickgraph.protocol.worker;
+
+import io.tickgraph.engine.BatchSet;
+import io.tickgraph.engine.ShardExecutor;
+import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.protocol.message.Report;
+import io.tickgraph.storage.CheckpointFile;
+import io.tickgraph.storage.DiskFile;
+import io.tickgraph.storage.DiskStreams;
+import io.tickgraph.storage.LogPosition;
+import io.tickgraph.storage.MappedFile;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.TreeMap;
+
+/** An executor, and the results that peers, the coordinator or a checkpoint may still ask of it. */
+final class LoadedShard {
+
+    final ShardExecutor executor;
+    final int loadedTick;
+    LogPosition position;
+    long digest;
+
+    /** The outboxes from the committed tick on, and always the last one. */
+    final TreeMap<Integer, BatchSet> outboxes = new TreeMap<>();
+
+    /** The reports of uncommitted ticks. */
+    final TreeMap<Integer, Report.ShardReport> reports = new TreeMap<>();
+
+    /** The output rows that are not sealed. */
+    final ArrayDeque<CheckpointFile.OutputChunk> outputs;
+
+    boolean isPrepared;
+    long busyNanosSinceCapture;
+
+    private long busyNanos;
+    private long workUnits;
+
+    LoadedShard(ShardExecutor executor, CheckpointFile.Header header) {
+        this.executor = executor;
+        position = header.position();
+        loadedTick = position.tick();
+        digest = header.digest();
+        outboxes.put(position.tick(), header.outbox());
+        outputs = new ArrayDeque<>(header.outputs());
+    }
+
+    /** Creates an executor from the shard's checkpoint file, or in the initial state. Runs in a task. */
+    static LoadedShard load(
+            RunContext context, ShardProgram program, int shard, MappedFile topology, boolean hasCheckpoint)
+            throws IOException {
+
+        ShardExecutor executor = program.createExecutor(shard, topology.getSegment());
+        if (!hasCheckpoint) {
+            BatchSet outbox = BatchSet.createEmpty(context.spec.getShardCount());
+            return new LoadedShard(
+                    executor,
+                    new CheckpointFile.Header(context.runKey, shard, LogPosition.INITIAL, 0, outbox, List.of()));
+        }
+        try (DiskFile file = context.worker.disk.open(ReplicaStore.getCheckpointPath(context, shard))) {
+            CheckpointFile.Reader reader = CheckpointFile.open(DiskStreams.openInput(file), context.runKey, shard);
+            executor.restoreState(reader.state());
+            return new LoadedShard(executor, reader.header());
+        } catch (IOException | RuntimeException exception) {
+            executor.close();
+            throw exception;
+        }
+    }
+
+    void addTick(ExecutedTick executed) {
+        Report.ShardReport report = executed.report();
+        position = executed.getPosition();
+        digest = report.result().digest();
+        outboxes.put(position.tick(), executed.outbox());
+        reports.put(position.tick(), report);
+        if (executed.output().length > 0) {
+            outputs.add(new CheckpointFile.OutputChunk(position.tick(), executed.output()));
+        }
+        isPrepared = false;
+        workUnits += report.workUnits();
+        addBusyTime(executed.busyNanos());
+    }
+
+    void addBusyTime(long durationNanos) {
+        busyNanos += durationNanos;
+        busyNanosSinceCapture += durationNanos;
+    }
+
+    void dropObsoleteResults(int committedTick, int sealedTick) {
+        outboxes.headMap(Math.min(committedTick, position.tick())).clear();
+        reports.headMap(committedTick, true).clear();
+        while (!outputs.isEmpty() && outputs.getFirst().tick() <= sealedTick) {
+            outputs.removeFirst();
+        }
+    }
+
+    CheckpointFile.Header createHeader(long runKey, int shard) {
+        return new CheckpointFile.Header(
+                runKey, shard, position, digest, outboxes.lastEntry().getValue(), List.copyOf(outputs));
+    }
+
+    Report.ExecutorStatus takeStatus() {
+        var status = new Report.ExecutorStatus(loadedTick, position.tick(), busyNanos, workUnits);
+        busyNanos = 0;
+        workUnits = 0;
+        return status;
+    }
+}

@@ -1,0 +1,197 @@
+package io.tickgraph.protocol.worker;
+
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.message.PeerMessage;
+import io.tickgraph.storage.LogPosition;
+import io.tickgraph.storage.LogRecord;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+
+/** Streams this worker's logs to the followers that subscribe to them, and offers them its checkpoints. */
+final class LogSender {
+    /** Records wait this long, so that one message carries several ticks. */
+    private static final long SEND_DELAY_NANOS = 30 * MILLISECOND_NANOS;
+
+    /** After this time, a record that the follower lacks is taken as lost. */
+    private static final long TRANSIT_TIMEOUT_NANOS = 500 * MILLISECOND_NANOS;
+
+    private static final long MAX_QUEUED_BYTES = 8L << 20;
+    private static final long MAX_MESSAGE_BYTES = 2L << 20;
+    private static final long CONGESTED_DELAY_NANOS = 2 * MILLISECOND_NANOS;
+
+    private final RunContext context;
+    private final ReplicaStore store;
+    private final Map<String, LinkedHashMap<Integer, Subscription>> subscriptionsByAddress = new TreeMap<>();
+    private boolean isSendScheduled;
+
+    private static final class Subscription {
+        /** The last position sent. */
+        LogPosition position;
+
+        long sendNanos;
+        boolean isReading;
+
+        Subscription(LogPosition position, long nowNanos) {
+            this.position = position;
+            sendNanos = nowNanos;
+        }
+    }
+
+    LogSender(RunContext context, ReplicaStore store) {
+        this.context = context;
+        this.store = store;
+    }
+
+    void handleSubscribe(String address, PeerMessage.Subscribe subscribe) {
+        Map<Integer, Subscription> subscriptions =
+                subscriptionsByAddress.computeIfAbsent(address, _ -> new LinkedHashMap<>());
+        long nowNanos = context.scope.getNanos();
+        for (PeerMessage.Cursor cursor : subscribe.cursors()) {
+            Replica replica = store.getReplica(cursor.shard());
+            if (replica.checkpoint.tick() > cursor.checkpointTick()) {
+                offerCheckpoint(address, replica);
+            }
+            if (replica.contradicts(cursor.position()) && cursor.position().tick() <= context.committedTick) {
+                context.scope.send(
+                        address, new PeerMessage.RejectCursor(context.generation, replica.shard, cursor.position()));
+            }
+            Subscription existing = subscriptions.get(replica.shard);
+            if (existing == null
+                    || cursor.isRestart()
+                    || (!existing.isReading
+                            && nowNanos - existing.sendNanos > TRANSIT_TIMEOUT_NANOS
+                            && context.scope.getQueuedBytes(address) < MAX_MESSAGE_BYTES)) {
+                subscriptions.put(replica.shard, new Subscription(cursor.position(), nowNanos));
+            }
+        }
+        sendRecords(address);
+        scheduleSend();
+    }
+
+    void handlePlacement() {
+        subscriptionsByAddress.forEach((address, subscriptions) -> subscriptions
+                .keySet()
+                .removeIf(
+                        shard -> !context.placement.isSource(shard) || !context.placement.hasMemberAt(shard, address)));
+        subscriptionsByAddress.values().removeIf(Map::isEmpty);
+    }
+
+    void handleRebase(int shard) {
+        subscriptionsByAddress.forEach((address, subscriptions) -> {
+            if (subscriptions.containsKey(shard)
+                    && store.getReplica(shard).checkpoint.tick() >= 0) {
+                offerCheckpoint(address, store.getReplica(shard));
+            }
+        });
+    }
+
+    void scheduleSend() {
+        scheduleSend(SEND_DELAY_NANOS);
+    }
+
+    private void scheduleSend(long delayNanos) {
+        if (!isSendScheduled) {
+            isSendScheduled = true;
+            context.scope.schedule(delayNanos, () -> {
+                isSendScheduled = false;
+                boolean hasFilledQueue = false;
+                boolean isBlocked = false;
+                for (String address : subscriptionsByAddress.keySet()) {
+                    boolean wasFull = isQueueFull(address);
+                    sendRecords(address);
+                    isBlocked |= isQueueFull(address);
+                    hasFilledQueue |= !wasFull && isQueueFull(address);
+                }
+                if (isBlocked) {
+                    // Backs off toward the normal delay while a paused follower's queue stays full.
+                    scheduleSend(hasFilledQueue ? CONGESTED_DELAY_NANOS : Math.min(2 * delayNanos, SEND_DELAY_NANOS));
+                }
+            });
+        }
+    }
+
+    private boolean isQueueFull(String address) {
+        return context.scope.getQueuedBytes(address) >= MAX_QUEUED_BYTES;
+    }
+
+    private void offerCheckpoint(String address, Replica replica) {
+        context.scope.send(
+                address,
+                new PeerMessage.CheckpointOffer(
+                        context.generation, replica.shard, replica.checkpoint, replica.checkpointBytes));
+    }
+
+    private void sendRecords(String address) {
+        LinkedHashMap<Integer, Subscription> subscriptions = subscriptionsByAddress.get(address);
+        if (subscriptions == null) {
+            return;
+        }
+        var records = new ArrayList<LogRecord>();
+        long freeBytes = MAX_QUEUED_BYTES - context.scope.getQueuedBytes(address);
+        // The subscriptions rotate, so that a full queue starves none of them.
+        for (int remaining = subscriptions.size(); remaining > 0 && freeBytes > 0; remaining--) {
+            Map.Entry<Integer, Subscription> next = subscriptions.firstEntry();
+            subscriptions.putLast(next.getKey(), next.getValue());
+            Subscription subscription = next.getValue();
+            Replica replica = store.getReplica(next.getKey());
+            if (subscription.isReading || !replica.contains(subscription.position)) {
+                continue;
+            }
+            List<LogEntry> entries =
+                    replica.getEntriesAfter(subscription.position.tick(), Integer.MAX_VALUE, MAX_MESSAGE_BYTES);
+            if (entries.isEmpty()) {
+                continue;
+            }
+            subscription.position = entries.getLast().header.position();
+            subscription.sendNanos = context.scope.getNanos();
+            freeBytes -= entries.stream().mapToLong(entry -> entry.sizeBytes).sum();
+            if (entries.getFirst().record == null) {
+                sendFromDisk(address, replica, subscription, entries);
+            } else {
+                entries.forEach(entry -> records.add(Objects.requireNonNull(entry.record)));
+            }
+            if (freeBytes <= 0 || !subscription.position.equals(replica.getLastPosition())) {
+                scheduleSend(CONGESTED_DELAY_NANOS);
+            }
+        }
+        if (!records.isEmpty()) {
+            context.scope.send(address, new PeerMessage.Records(context.generation, records));
+        }
+    }
+
+    private void sendFromDisk(String address, Replica replica, Subscription subscription, List<LogEntry> entries) {
+        LogStore.PinnedRecords pinned = store.log.pinRecords(entries);
+        subscription.isReading = true;
+        context.scope.submit(
+                Environment.Lane.DISK,
+                () -> {
+                    var records = new ArrayList<LogRecord>();
+                    for (Callable<LogRecord> reader : pinned.readers()) {
+                        records.add(reader.call());
+                    }
+                    return records;
+                },
+                records -> {
+                    pinned.release().run();
+                    subscription.isReading = false;
+                    subscription.sendNanos = context.scope.getNanos();
+                    context.scope.send(address, new PeerMessage.Records(context.generation, records));
+                    sendRecords(address);
+                },
+                failure -> {
+                    pinned.release().run();
+                    subscription.isReading = false;
+                    if (failure instanceof IOException && !entries.getFirst().isRemoved) {
+                        store.dropDamagedReplica(replica.shard, failure);
+                    }
+                });
+    }
+}

@@ -1,0 +1,124 @@
+package io.tickgraph.protocol.worker;
+
+import io.tickgraph.storage.CheckpointFile;
+import io.tickgraph.storage.Disk;
+import io.tickgraph.storage.DiskFile;
+import io.tickgraph.storage.LogPosition;
+import io.tickgraph.storage.LogRecord;
+import io.tickgraph.storage.LogSegments;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Rebuilds a run's replicas from its directory, in a task. Whatever it finds, old or partial, is a true prefix of some
+ * execution; the coordinator decides by hash whether that is the committed one.
+ */
+final class ReplicaRecovery {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRecovery.class);
+    private static final Pattern SEGMENT_NAME =
+            Pattern.compile(LogStore.SEGMENT_PREFIX + "(\\d{1,9})(?:" + LogStore.LIMIT_SEPARATOR + "(\\d{1,18}))?");
+
+    final Replica[] replicas;
+    final List<LogStore.Segment> segments = new ArrayList<>();
+    final Map<Integer, String> damageByShard = new TreeMap<>();
+    int firstFreeSegmentNumber;
+
+    private final RunContext context;
+    private final Map<Link, Located> successors = new HashMap<>();
+
+    private record Link(int shard, LogPosition previous) {}
+
+    private record Located(LogStore.Segment segment, LogSegments.ScannedRecord scanned) {}
+
+    private record SegmentName(String name, int number, long limitBytes) {}
+
+    ReplicaRecovery(RunContext context) {
+        this.context = context;
+        replicas = new Replica[context.spec.getShardCount()];
+        Arrays.setAll(replicas, Replica::new);
+    }
+
+    /** Reads the directory. Everything that it accepts is synced first, since a killed process may not have done so. */
+    ReplicaRecovery readDirectory() throws IOException {
+        Disk disk = context.worker.disk;
+        Set<String> names = new TreeSet<>(disk.list(context.directory));
+        if (names.isEmpty()) {
+            return this;
+        }
+        disk.syncDirectory(context.directory);
+        var segmentNames = new ArrayList<SegmentName>();
+        for (String name : names) {
+            Matcher matcher = SEGMENT_NAME.matcher(name);
+            if (matcher.matches()) {
+                long limitBytes = matcher.group(2) == null ? Long.MAX_VALUE : Long.parseLong(matcher.group(2));
+                segmentNames.add(new SegmentName(name, Integer.parseInt(matcher.group(1)), limitBytes));
+            } else if (name.startsWith(ReplicaStore.TEMPORARY_PREFIX)) {
+                disk.delete(context.directory + "/" + name);
+            }
+        }
+        segmentNames.sort(Comparator.comparingInt(SegmentName::number));
+        segmentNames.forEach(this::scanSegment);
+        for (Replica replica : replicas) {
+            if (names.contains(ReplicaStore.CHECKPOINT_PREFIX + replica.shard)) {
+                verifyCheckpoint(replica);
+            }
+            followChain(replica);
+        }
+        return this;
+    }
+
+    private void scanSegment(SegmentName name) {
+        String path = context.directory + "/" + name.name();
+        firstFreeSegmentNumber = name.number() + 1;
+        try {
+            var segment = new LogStore.Segment(path, context.worker.disk.open(path));
+            segments.add(segment);
+            segment.file.sync();
+            for (LogSegments.ScannedRecord scanned : LogSegments.scanRecords(segment.file, context.runKey)) {
+                LogRecord.Header header = scanned.header();
+                if (scanned.offset() < name.limitBytes() && !isDiscarded(header)) {
+                    successors.put(new Link(header.shard(), header.previous()), new Located(segment, scanned));
+                }
+            }
+        } catch (IOException exception) {
+            LOGGER.warn("Ignoring the unreadable log segment {}: {}", path, exception.toString());
+        }
+    }
+
+    private boolean isDiscarded(LogRecord.Header header) {
+        return header.generation() < context.discards.size()
+                && header.position().tick()
+                        > context.discards.get(header.generation()).committedTick();
+    }
+
+    private void verifyCheckpoint(Replica replica) {
+        try (DiskFile file = context.worker.disk.open(ReplicaStore.getCheckpointPath(context, replica.shard))) {
+            file.sync();
+            replica.checkpointBytes = file.getSizeBytes();
+            replica.checkpoint = CheckpointFile.verify(file, context.runKey, replica.shard);
+        } catch (IOException exception) {
+            damageByShard.put(replica.shard, exception.toString());
+        }
+    }
+
+    private void followChain(Replica replica) {
+        Located next;
+        while ((next = successors.remove(new Link(replica.shard, replica.getLastPosition()))) != null) {
+            var entry = new LogEntry(next.scanned().header(), next.scanned().sizeBytes());
+            entry.setLocation(next.segment(), next.scanned().offset());
+            replica.addEntry(entry);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package io.tickgraph.protocol.worker;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.api.Hashing;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.TaskScope;
+import io.tickgraph.protocol.message.Order;
+import io.tickgraph.protocol.message.PeerMessage;
+import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.message.RunEpoch;
+import io.tickgraph.protocol.state.GraphRecord;
+import io.tickgraph.protocol.state.Progress;
+import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.storage.DiskFile;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One generation of one run on a worker: its inputs, and what its coordinator last said. */
+final class RunContext {
+    static final String RUNS_DIRECTORY = "runs";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(RunContext.class);
+    private static final long STORAGE_ERROR_NANOS = 2 * SECOND_NANOS;
+
+    final WorkerResources worker;
+    final TaskScope scope;
+    final PeerMessage.RunGeneration generation;
+    final RunSpec spec;
+    final GraphRecord graph;
+    final List<Progress.Discard> discards;
+    final String directory;
+
+    /** Identifies the cluster and the run in every file. */
+    final long runKey;
+
+    Report.Sender sender;
+    String coordinatorAddress;
+    int committedTick = -1;
+    int sealedTick = -1;
+    Optional<Report.Fault> fault = Optional.empty();
+    LocalPlacement placement;
+
+    private String storageError = "";
+    private long storageErrorNanos;
+
+    RunContext(WorkerResources worker, Order.Descriptor descriptor, String coordinatorAddress) {
+        long runId = descriptor.run().runId();
+        this.worker = worker;
+        this.coordinatorAddress = coordinatorAddress;
+        scope = new TaskScope(worker.environment);
+        generation = new PeerMessage.RunGeneration(runId, descriptor.discards().size());
+        spec = descriptor.spec();
+        graph = descriptor.graph();
+        discards = descriptor.discards();
+        directory = getDirectory(runId);
+        runKey = Hashing.mix64(worker.settings.clusterId() + runId * Hashing.GAMMA) | 1;
+        sender = createSender(worker.settings, descriptor.run());
+        placement = new LocalPlacement(spec.getShardCount());
+    }
+
+    static String getDirectory(long runId) {
+        return RUNS_DIRECTORY + "/" + runId;
+    }
+
+    static Report.Sender createSender(WorkerSettings settings, RunEpoch run) {
+        return new Report.Sender(
+                run, settings.identity().name(), settings.identity().incarnation());
+    }
+
+    /** Closes {@code file}, if it is open, and deletes {@code path}. */
+    void discardFile(String path, @Nullable DiskFile file) {
+        scope.submit(
+                Environment.Lane.DISK,
+                () -> {
+                    try (file) {
+                        worker.disk.delete(path);
+                        return path;
+                    }
+                },
+                _ -> {},
+                failure -> LOGGER.warn("Cannot delete {}: {}", path, failure.toString()));
+    }
+
+    /** Makes the statuses of the next moments report that a checkpoint or blob could not be written. */
+    void reportStorageError(Throwable failure) {
+        if (!(failure instanceof Capture.DigestMismatchException)) {
+            LOGGER.warn("Cannot write in {}: {}", directory, failure.toString());
+            storageError = failure.toString();
+            storageErrorNanos = scope.getNanos();
+        }
+    }
+
+    String getRecentStorageError() {
+        return scope.getNanos() - storageErrorNanos < STORAGE_ERROR_NANOS ? storageError : "";
+    }
+
+    void sendReport(Report report) {
+        scope.send(coordinatorAddress, report);
+    }
+
+    /** Keeps the earliest fault, which every later status repeats. */
+    void reportFault(int shard, int tick, String cause) {
+        LOGGER.warn("Fault in runId={} shard={} tick={}: {}", generation.runId(), shard, tick, cause);
+        if (fault.isEmpty() || tick < fault.get().tick()) {
+            fault = Optional.of(new Report.Fault(shard, tick, cause));
+        }
+    }
+
+    void reportCorruption(int shard, int tick, String detail) {
+        LOGGER.warn("Corruption in runId={} shard={} tick={}: {}", generation.runId(), shard, tick, detail);
+        sendReport(new Report.Corruption(sender, shard, tick, detail));
+    }
+}

@@ -1,0 +1,309 @@
+package io.tickgraph.protocol.worker;
+
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+
+import io.tickgraph.engine.ModelException;
+import io.tickgraph.engine.ShardExecutor;
+import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.protocol.message.Role;
+import io.tickgraph.storage.CheckpointFile;
+import io.tickgraph.storage.LogPosition;
+import io.tickgraph.storage.LogRecord;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives one shard's executor. In every role it loads the replica's checkpoint and replays the log, checking each
+ * position; a primary then executes released ticks. Recovery, takeover, migration, standbys and audits all use this.
+ */
+final class ShardRunner {
+    /** A replay yields its thread after this time, unless the barrier waits for it. */
+    private static final long BACKGROUND_SLICE_NANOS = 4 * MILLISECOND_NANOS;
+
+    private static final long PRIMARY_SLICE_NANOS = 50 * MILLISECOND_NANOS;
+    private static final int MAX_SLICE_RECORDS = 256;
+    private static final long MAX_SLICE_BYTES = 16L << 20;
+
+    final int shard;
+    final ExecutorSlot slot;
+
+    private final RunContext context;
+    private final ReplicaStore store;
+    private final Replica replica;
+    private final Host host;
+    private final ArrayDeque<Operation> operations = new ArrayDeque<>();
+    private int mismatchTick = -1;
+    private boolean isFaulted;
+    private boolean isCaptureRequested;
+
+    /** What a runner needs from the rest of the run. */
+    interface Host {
+        @Nullable
+        ShardProgram getProgram();
+
+        /** Returns the tick that the shard may execute after {@code previousTick}, if its inbox is complete. */
+        @Nullable
+        ReadyTick findReadyTick(int shard, int previousTick);
+
+        /** The executor now has the outbox of {@code tick}. */
+        void handleOutbox(int shard, int tick);
+    }
+
+    /** A released tick; {@code inputs} may be called in a task. */
+    record ReadyTick(int tick, Supplier<LogRecord.Inputs> inputs) {}
+
+    private record Operation(Consumer<LoadedShard> start, Runnable onAbort) {}
+
+    ShardRunner(RunContext context, ReplicaStore store, int shard, Host host) {
+        this.context = context;
+        this.store = store;
+        this.shard = shard;
+        this.host = host;
+        replica = store.getReplica(shard);
+        slot = new ExecutorSlot(context, shard, this::advance);
+    }
+
+    /** Starts whatever the shard should do next. Called after every change that may enable something. */
+    void advance() {
+        LoadedShard loaded = slot.getLoaded();
+        if (!context.placement.isMember(shard)) {
+            slot.discardAll();
+        } else if (!context.placement.needsExecutor(shard) || isFaulted) {
+            slot.discardExecutor();
+        } else if (loaded != null && !slot.isBusy() && !replica.contains(loaded.position)) {
+            slot.discardExecutor();
+        }
+        loaded = slot.getLoaded();
+        while (loaded == null && !operations.isEmpty()) {
+            operations.removeFirst().onAbort().run();
+        }
+        if (slot.isBusy() || isFaulted || !context.placement.needsExecutor(shard)) {
+            return;
+        }
+        if (loaded == null) {
+            load();
+        } else if (!operations.isEmpty()) {
+            operations.removeFirst().start().accept(loaded);
+        } else if (replica.getLastPosition().tick() > loaded.position.tick()) {
+            replay(loaded);
+        } else if (context.placement.hasRole(shard, Role.PRIMARY)) {
+            executeOrPrepare(loaded);
+        }
+    }
+
+    /** Runs {@code task} between two ticks. Exactly one of the callbacks runs. */
+    <T> void runExclusively(Function<LoadedShard, ExecutorSlot.Task<T>> task, Consumer<T> onSuccess, Runnable onAbort) {
+        operations.add(new Operation(
+                loaded -> slot.run(task.apply(loaded), onSuccess, failure -> {
+                    handleFailure(loaded.position.tick() + 1, failure);
+                    onAbort.run();
+                }),
+                onAbort));
+        advance();
+    }
+
+    boolean canCapture() {
+        return slot.getLoaded() != null && !isCaptureRequested && !slot.hasCapture();
+    }
+
+    /** Captures the state between two ticks, for a checkpoint or else a snapshot. Requires {@link #canCapture}. */
+    void capture(boolean isSnapshot, Consumer<Capture> onSuccess, Runnable onAbort) {
+        isCaptureRequested = true;
+        runExclusively(
+                loaded -> {
+                    CheckpointFile.Header header =
+                            loaded.createHeader(isSnapshot ? CheckpointFile.SNAPSHOT_RUN_KEY : context.runKey, shard);
+                    if (!isSnapshot) {
+                        loaded.busyNanosSinceCapture = 0;
+                    }
+                    return executor -> new Capture(
+                            header, slot.openCapture(executor, isSnapshot), failure -> releaseCapture(header, failure));
+                },
+                capture -> {
+                    isCaptureRequested = false;
+                    onSuccess.accept(capture);
+                },
+                () -> {
+                    isCaptureRequested = false;
+                    onAbort.run();
+                });
+    }
+
+    private void releaseCapture(CheckpointFile.Header header, Optional<Throwable> failure) {
+        failure.filter(Capture.DigestMismatchException.class::isInstance)
+                .ifPresent(cause -> handleFailure(header.position().tick(), cause));
+        slot.closeCapture();
+    }
+
+    private void load() {
+        ShardProgram program = host.getProgram();
+        if (program == null) {
+            return;
+        }
+        LogPosition checkpoint = replica.checkpoint;
+        // While the checkpoint is being replaced, finding another file or none is no sign of damage.
+        BooleanSupplier isUnchanged = () -> replica.checkpoint.equals(checkpoint) && replica.fileOperations.isEmpty();
+        slot.load(
+                program,
+                checkpoint.tick() >= 0,
+                loaded -> {
+                    if (replica.contains(loaded.position)) {
+                        host.handleOutbox(shard, loaded.position.tick());
+                    } else if (isUnchanged.getAsBoolean()) {
+                        store.dropDamagedReplica(
+                                shard, new IOException("The checkpoint file is not the one that was installed"));
+                    }
+                },
+                failure -> {
+                    if (isUnchanged.getAsBoolean()) {
+                        handleFailure(context.committedTick + 1, failure);
+                    }
+                });
+    }
+
+    private void replay(LoadedShard loaded) {
+        List<LogEntry> entries = replica.getEntriesAfter(loaded.position.tick(), MAX_SLICE_RECORDS, MAX_SLICE_BYTES);
+        LogStore.PinnedRecords pinned = store.log.pinRecords(entries);
+        long sliceNanos = context.placement.hasRole(shard, Role.PRIMARY) ? PRIMARY_SLICE_NANOS : BACKGROUND_SLICE_NANOS;
+        var verified = new ArrayList<ExecutedTick>();
+        IntSupplier failedTick =
+                () -> entries.get(verified.size()).header.position().tick();
+        slot.run(
+                executor -> replayRecords(executor, pinned, sliceNanos, verified),
+                isMatching -> {
+                    pinned.release().run();
+                    if (!isMatching) {
+                        handleMismatch(
+                                failedTick.getAsInt(), "a replay produced another result than the recorded execution");
+                    } else if (slot.getLoaded() != null) {
+                        verified.forEach(executed -> acceptTick(loaded, executed));
+                    }
+                },
+                failure -> {
+                    pinned.release().run();
+                    if (failure instanceof ModelException) {
+                        handleMismatch(
+                                failedTick.getAsInt(),
+                                "a replay failed where the recorded execution did not: " + failure.getMessage());
+                    } else {
+                        handleFailure(failedTick.getAsInt(), failure);
+                    }
+                });
+    }
+
+    /** Returns false at the first record whose position is not reproduced. Runs in a task. */
+    private boolean replayRecords(
+            ShardExecutor executor, LogStore.PinnedRecords pinned, long sliceNanos, List<ExecutedTick> verified)
+            throws Exception {
+        long startNanos = context.scope.getNanos();
+        for (Callable<LogRecord> reader : pinned.readers()) {
+            LogRecord record = reader.call();
+            LogRecord.Header header = record.decodeHeader();
+            var request = new ExecutedTick.Request(
+                    shard, header.previous(), header.position().tick(), record.decodeInputs(), record);
+            ExecutedTick executed = ExecutedTick.execute(context, executor, request);
+            if (!executed.getPosition().equals(header.position())) {
+                return false;
+            }
+            verified.add(executed);
+            // Two records per slice let a standby gain on a primary with which it takes turns.
+            if (verified.size() >= 2 && context.scope.getNanos() - startNanos > sliceNanos) {
+                break;
+            }
+        }
+        return true;
+    }
+
+    private void executeOrPrepare(LoadedShard loaded) {
+        ReadyTick ready = store.log.isCongested() ? null : host.findReadyTick(shard, loaded.position.tick());
+        if (ready != null) {
+            LogPosition previous = loaded.position;
+            slot.run(
+                    executor -> ExecutedTick.execute(
+                            context,
+                            executor,
+                            new ExecutedTick.Request(
+                                    shard,
+                                    previous,
+                                    ready.tick(),
+                                    ready.inputs().get(),
+                                    null)),
+                    executed -> finishExecution(loaded, executed),
+                    failure -> handleFailure(ready.tick(), failure));
+        } else if (!loaded.isPrepared && loaded.position.tick() >= 0) {
+            loaded.isPrepared = true;
+            slot.run(
+                    executor -> {
+                        long startNanos = context.scope.getNanos();
+                        executor.prepareNextTick();
+                        return context.scope.getNanos() - startNanos;
+                    },
+                    loaded::addBusyTime,
+                    failure -> handleFailure(loaded.position.tick() + 1, failure));
+        }
+    }
+
+    private void finishExecution(LoadedShard loaded, ExecutedTick executed) {
+        if (slot.getLoaded() == null) {
+            return;
+        }
+        if (store.append(executed.record(), executed.record().decodeHeader())
+                || replica.contains(executed.getPosition())) {
+            acceptTick(loaded, executed);
+        } else {
+            // Another executor's record arrived meanwhile. Replaying it shows which of the two is reproducible.
+            slot.discardExecutor();
+        }
+    }
+
+    private void acceptTick(LoadedShard loaded, ExecutedTick executed) {
+        loaded.addTick(executed);
+        loaded.dropObsoleteResults(context.committedTick, context.sealedTick);
+        if (executed.getPosition().tick() == mismatchTick) {
+            mismatchTick = -1;
+        }
+        host.handleOutbox(shard, executed.getPosition().tick());
+    }
+
+    /** Tries once more from verified inputs, because the error may be this executor's and not the record's. */
+    private void handleMismatch(int tick, String cause) {
+        if (tick == mismatchTick) {
+            isFaulted = true;
+            context.reportFault(
+                    shard, tick, cause + "; the model is not deterministic, or a worker's memory is faulty");
+        }
+        mismatchTick = tick;
+        context.worker.blobs.invalidateVerification(context.graph.shards().get(shard));
+        slot.discardAll();
+    }
+
+    private void handleFailure(int tick, Throwable failure) {
+        if (failure instanceof OutOfMemoryError) {
+            return;
+        }
+        slot.discardExecutor();
+        if (failure instanceof Capture.DigestMismatchException) {
+            // The replay that follows shows whether the damage reached any result.
+            context.reportCorruption(shard, tick, String.valueOf(failure.getMessage()));
+        } else if (failure instanceof IOException) {
+            store.dropDamagedReplica(shard, failure);
+        } else {
+            isFaulted = true;
+            context.worker.blobs.invalidateVerification(context.graph.shards().get(shard));
+            context.reportFault(
+                    shard,
+                    tick,
+                    failure instanceof ModelException ? String.valueOf(failure.getMessage()) : failure.toString());
+        }
+    }
+}

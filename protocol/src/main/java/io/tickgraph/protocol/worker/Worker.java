@@ -1,0 +1,131 @@
+package io.tickgraph.protocol.worker;
+
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.engine.Engine;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.Message;
+import io.tickgraph.protocol.Node;
+import io.tickgraph.protocol.WorkerCapacity;
+import io.tickgraph.protocol.blob.BlobMessage;
+import io.tickgraph.protocol.blob.BlobNode;
+import io.tickgraph.protocol.message.ClusterMessage;
+import io.tickgraph.protocol.message.Order;
+import io.tickgraph.protocol.message.PeerMessage;
+import io.tickgraph.storage.Disk;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** A worker process: it sends heartbeats, and routes messages to its blob store and its runs. */
+public final class Worker implements Node {
+    public static final long HEARTBEAT_INTERVAL_NANOS = 500 * MILLISECOND_NANOS;
+
+    private final Environment environment;
+    private final WorkerSettings settings;
+    private final BlobNode blobs;
+    private final WorkerResources resources;
+    private final SequenceWitness witness;
+    private final Map<Long, RunSlot> runs = new TreeMap<>();
+    private boolean isStarted;
+
+    private record StoredState(List<Long> runIds, long witnessedSequence, long freeDiskBytes) {}
+
+    public Worker(Environment environment, Disk disk, Engine engine, WorkerSettings settings) {
+        this.environment = environment;
+        this.settings = settings;
+        blobs = new BlobNode(environment, disk, settings.identity(), settings.coordinatorAddresses());
+        resources = new WorkerResources(environment, disk, engine, blobs, settings);
+        witness = new SequenceWitness(environment, disk);
+    }
+
+    /** Returns the entries of {@code directory} whose names are numbers. */
+    static List<Long> listNumbers(Disk disk, String directory) throws IOException {
+        return disk.list(directory).stream()
+                .filter(name -> name.matches("\\d{1,18}"))
+                .map(Long::valueOf)
+                .toList();
+    }
+
+    @Override
+    public void start() {
+        Disk disk = resources.disk;
+        blobs.start(() -> environment.submit(
+                Environment.Lane.DISK,
+                () -> new StoredState(
+                        listNumbers(disk, RunContext.RUNS_DIRECTORY),
+                        witness.readStoredSequence(),
+                        disk.getFreeBytes()),
+                this::finishStart,
+                failure -> environment.halt("Cannot read the data directory: " + failure)));
+    }
+
+    private void finishStart(StoredState stored) {
+        isStarted = true;
+        stored.runIds().forEach(this::getSlot);
+        witness.observe(stored.witnessedSequence());
+        resources.freeDiskBytes = stored.freeDiskBytes();
+        sendHeartbeats();
+        environment.scheduleRepeatedly(HEARTBEAT_INTERVAL_NANOS, this::sendHeartbeats);
+        measureFreeDiskLater();
+    }
+
+    @Override
+    public void handleMessage(String senderAddress, Message message) {
+        if (message instanceof BlobMessage blobMessage) {
+            blobs.handleMessage(senderAddress, blobMessage);
+        } else if (message instanceof PeerMessage peerMessage) {
+            RunSlot slot = runs.get(peerMessage.run().runId());
+            if (slot != null) {
+                slot.handlePeerMessage(senderAddress, peerMessage);
+            }
+        } else if (message instanceof Order order && isStarted) {
+            getSlot(order.run().runId()).handleOrder(senderAddress, order);
+        } else if (message instanceof ClusterMessage.HeartbeatReply reply && isStarted) {
+            witness.observe(reply.sequence());
+            resources.checkpointBudget.setSharingWorkerCount(reply.busyWorkerCount());
+            reply.obsoleteRunIds().stream()
+                    .filter(runs::containsKey)
+                    .forEach(runId -> getSlot(runId).delete());
+        }
+    }
+
+    @Override
+    public void handleDisconnect(String address) {
+        // Every request is repeated on a timer, so a lost connection needs no action.
+    }
+
+    private RunSlot getSlot(long runId) {
+        return runs.computeIfAbsent(runId, _ -> new RunSlot(resources, runId, () -> runs.remove(runId)));
+    }
+
+    private void sendHeartbeats() {
+        List<WorkerCapacity.RunUsage> usage = runs.keySet().stream()
+                .map(runId -> new WorkerCapacity.RunUsage(runId, resources.getMemoryBytes(runId)))
+                .toList();
+        var capacity = new WorkerCapacity(
+                settings.coreCount(),
+                settings.machineMemoryBytes(),
+                settings.memoryLimitBytes(),
+                resources.freeDiskBytes,
+                settings.checkpointBytesPerSecond(),
+                resources.checkpointBudget.getReservedBytes(),
+                usage);
+        var heartbeat = new ClusterMessage.WorkerHeartbeat(settings.identity(), capacity, witness.getSequence());
+        settings.coordinatorAddresses().forEach(address -> environment.send(address, heartbeat));
+    }
+
+    private void measureFreeDiskLater() {
+        Consumer<Long> record = freeBytes -> {
+            resources.freeDiskBytes = freeBytes;
+            measureFreeDiskLater();
+        };
+        environment.schedule(
+                SECOND_NANOS,
+                () -> environment.submit(
+                        Environment.Lane.DISK, resources.disk::getFreeBytes, record, _ -> record.accept(0L)));
+    }
+}

@@ -1,0 +1,268 @@
+package io.tickgraph.protocol.worker;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.protocol.message.Order;
+import io.tickgraph.protocol.message.PeerMessage;
+import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.message.Role;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the components that serve one generation of one run on a worker, and dispatches its messages to them. */
+final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
+    /** Replicas without an executor map their topology after this delay, when the run's start no longer needs the CPU. */
+    private static final long WARM_UP_DELAY_NANOS = 2 * SECOND_NANOS;
+
+    private final RunContext context;
+    private final ReplicaStore store;
+    private final RunInputs inputs;
+    private final PeerMonitor peers;
+    private final TickExchange exchange;
+    private final LogSender logSender;
+    private final LogFollower logFollower;
+    private final CheckpointServer checkpointServer;
+    private final CheckpointDownloader checkpointDownloader;
+    private final CheckpointWriter checkpointWriter;
+    private final JobRunner jobs;
+    private final Map<Integer, ShardRunner> runners = new HashMap<>();
+    private final long startNanos;
+    private int placementEpoch;
+
+    WorkerRun(RunContext context, ReplicaRecovery recovery) {
+        this.context = context;
+        startNanos = context.scope.getNanos();
+        store = new ReplicaStore(context, recovery, this);
+        inputs = new RunInputs(context, store, this::advanceAll);
+        peers = new PeerMonitor(context.scope);
+        exchange = new TickExchange(context, peers, this::findExecutor);
+        logSender = new LogSender(context, store);
+        logFollower = new LogFollower(context, store, peers);
+        checkpointServer = new CheckpointServer(context, store);
+        checkpointDownloader = new CheckpointDownloader(context, store, this::findExecutor);
+        checkpointWriter = new CheckpointWriter(context, store, this::getRunner, checkpointServer::isBeingDownloaded);
+        jobs = new JobRunner(context, this::getRunner);
+        context.scope.scheduleRepeatedly(TickExchange.FETCH_INTERVAL_NANOS / 2, exchange::fetchMissingBatches);
+        context.scope.scheduleRepeatedly(LogFollower.REMINDER_INTERVAL_NANOS, logFollower::remindSources);
+    }
+
+    /** Handles an order of the current epoch. */
+    void handleOrder(Order order) {
+        switch (order) {
+            case Order.Descriptor _ -> {}
+            case Order.Placement placement -> handlePlacement(placement);
+            case Order.Release release -> {
+                exchange.handleRelease(release);
+                release.shards().forEach(manifest -> getRunner(manifest.shard()).advance());
+            }
+            case Order.Poll poll -> handlePoll(poll);
+            case Order.JobRequest request -> jobs.handleRequest(request);
+            case Order.FlipBit flip -> {
+                if (context.worker.settings.allowsFaultInjection()) {
+                    getRunner(flip.shard())
+                            .runExclusively(
+                                    _ -> executor -> {
+                                        executor.flipStateBit(flip.bitIndex());
+                                        return flip;
+                                    },
+                                    _ -> {},
+                                    () -> {});
+                }
+            }
+        }
+    }
+
+    /** Handles a message of the current generation. */
+    void handlePeerMessage(String address, PeerMessage message) {
+        switch (message) {
+            case PeerMessage.Batches batches -> {
+                exchange.handleBatches(batches);
+                for (int shard : batches.destinations()) {
+                    getRunner(shard).advance();
+                }
+            }
+            case PeerMessage.FetchBatches fetch -> {
+                context.scope.send(address, new PeerMessage.Acknowledgement(context.generation));
+                exchange.handleFetch(address, fetch);
+            }
+            case PeerMessage.Subscribe subscribe -> {
+                context.scope.send(address, new PeerMessage.Acknowledgement(context.generation));
+                logSender.handleSubscribe(address, subscribe);
+            }
+            case PeerMessage.Acknowledgement _ -> peers.handleAcknowledgement(address);
+            case PeerMessage.Records records -> logFollower.handleRecords(records);
+            case PeerMessage.RejectCursor rejection -> logFollower.handleRejection(address, rejection);
+            case PeerMessage.CheckpointOffer offer -> checkpointDownloader.handleOffer(address, offer);
+            case PeerMessage.ChunkRequest request -> checkpointServer.handleRequest(address, request);
+            case PeerMessage.Chunk chunk -> checkpointDownloader.handleChunk(address, chunk);
+        }
+    }
+
+    /** Returns what must be closed, in order, once the run has no pending task. */
+    List<AutoCloseable> takeResources() {
+        var resources = new ArrayList<AutoCloseable>(store.log.getOpenFiles());
+        resources.addAll(checkpointDownloader.getOpenFiles());
+        runners.values().forEach(runner -> resources.addAll(runner.slot.takeResources()));
+        return resources;
+    }
+
+    private void handlePlacement(Order.Placement order) {
+        LocalPlacement previous = context.placement;
+        int ownIndex = order.workers().indexOf(context.worker.settings.identity());
+        if (ownIndex < 0 || order.version() <= getPlacementVersion()) {
+            return;
+        }
+        var placement = new LocalPlacement(order, ownIndex);
+        placementEpoch = order.run().epoch();
+        context.placement = placement;
+        for (int shard = 0; shard < context.spec.getShardCount(); shard++) {
+            if (store.getReplica(shard).contradicts(placement.getShard(shard).committed())) {
+                store.dropReplica(shard);
+            }
+        }
+        context.committedTick = Math.max(context.committedTick, order.committedTick());
+        // Demoted shards release their memory before promoted ones reserve theirs.
+        previous.memberShards.stream()
+                .filter(shard -> !placement.needsExecutor(shard))
+                .forEach(shard -> getRunner(shard).advance());
+        advanceAll();
+        int[] promoted = placement.memberShards.stream()
+                .filter(shard -> placement.hasRole(shard, Role.PRIMARY) && !previous.hasRole(shard, Role.PRIMARY))
+                .mapToInt(Integer::intValue)
+                .toArray();
+        exchange.handlePlacement(
+                promoted,
+                Arrays.stream(promoted)
+                        .map(shard -> store.getReplica(shard).getLastPosition().tick())
+                        .min()
+                        .orElse(0));
+        logSender.handlePlacement();
+        checkpointDownloader.handlePlacement();
+        logFollower.subscribe(
+                placement.memberShards.stream()
+                        .filter(shard -> !previous.isMember(shard)
+                                || !Objects.equals(previous.findRemoteSource(shard), placement.findRemoteSource(shard)))
+                        .toList(),
+                true);
+    }
+
+    private int getPlacementVersion() {
+        return placementEpoch == context.sender.run().epoch() ? context.placement.version : 0;
+    }
+
+    private void handlePoll(Order.Poll poll) {
+        context.committedTick = Math.max(context.committedTick, poll.committedTick());
+        context.sealedTick = Math.max(context.sealedTick, poll.sealedTick());
+        exchange.dropCommittedTicks();
+        var statuses = new ArrayList<Report.ReplicaStatus>();
+        for (int shard = 0; shard < context.spec.getShardCount(); shard++) {
+            Replica replica = store.getReplica(shard);
+            if (context.placement.isMember(shard) || !replica.isEmpty()) {
+                releaseObsoleteData(replica);
+                statuses.add(describeReplica(replica, poll.completedTick()));
+            }
+        }
+        String storageError = store.log.getError().isEmpty() ? context.getRecentStorageError() : store.log.getError();
+        context.sendReport(new Report.Status(
+                context.sender,
+                poll.pollId(),
+                getPlacementVersion(),
+                statuses,
+                store.log.getBacklogNanos(),
+                storageError,
+                peers.getUnreachableAddresses(),
+                context.fault));
+        advanceAll();
+        checkpointWriter.advance();
+        if (context.scope.getNanos() - startNanos > WARM_UP_DELAY_NANOS) {
+            warmUpOneReplica();
+        }
+    }
+
+    private void warmUpOneReplica() {
+        for (int shard : context.placement.memberShards) {
+            if (getRunner(shard).slot.mapTopology()) {
+                return;
+            }
+        }
+    }
+
+    private void releaseObsoleteData(Replica replica) {
+        int shard = replica.shard;
+        LocalPlacement placement = context.placement;
+        // A replica that is ahead of the committed tick may hold commits of which a stale coordinator knows nothing.
+        if (!placement.isMember(shard)
+                && getPlacementVersion() > 0
+                && placement.getShard(shard).isFullyReplicated()
+                && replica.getLastPosition().tick() <= context.committedTick) {
+            store.dropReplica(shard);
+        }
+        replica.evictRecords(placement.needsExecutor(shard) ? context.committedTick : Integer.MAX_VALUE);
+        LoadedShard executor = findExecutor(shard);
+        if (executor != null) {
+            executor.dropObsoleteResults(context.committedTick, context.sealedTick);
+        }
+    }
+
+    private Report.ReplicaStatus describeReplica(Replica replica, int completedTick) {
+        ExecutorSlot slot = getRunner(replica.shard).slot;
+        return new Report.ReplicaStatus(
+                replica.shard,
+                replica.getDurablePosition(completedTick),
+                replica.getLastPosition().tick(),
+                replica.checkpoint.tick(),
+                inputs.hasInputs(replica.shard),
+                Optional.ofNullable(slot.getLoaded()).map(LoadedShard::takeStatus),
+                slot.lacksMemory());
+    }
+
+    private void advanceAll() {
+        inputs.advance();
+        context.placement.memberShards.forEach(shard -> getRunner(shard).advance());
+    }
+
+    private ShardRunner getRunner(int shard) {
+        return runners.computeIfAbsent(shard, _ -> new ShardRunner(context, store, shard, this));
+    }
+
+    private @Nullable LoadedShard findExecutor(int shard) {
+        return getRunner(shard).slot.getLoaded();
+    }
+
+    @Override
+    public void handleAppend(int shard) {
+        logSender.scheduleSend();
+        getRunner(shard).advance();
+    }
+
+    @Override
+    public void handleRebase(int shard) {
+        logSender.handleRebase(shard);
+        if (store.getReplica(shard).entries.isEmpty()) {
+            logFollower.subscribe(List.of(shard), true);
+        }
+        getRunner(shard).advance();
+    }
+
+    @Override
+    public @Nullable ShardProgram getProgram() {
+        return inputs.getProgram();
+    }
+
+    @Override
+    public ShardRunner.@Nullable ReadyTick findReadyTick(int shard, int previousTick) {
+        return exchange.findReadyTick(shard, previousTick);
+    }
+
+    @Override
+    public void handleOutbox(int shard, int tick) {
+        exchange.handleOutbox(shard, tick);
+    }
+}

@@ -1,0 +1,18 @@
+package io.tickgraph.protocol.worker;
+
+import io.tickgraph.protocol.NodeIdentity;
+import java.util.List;
+
+/** The configuration of a worker; {@link WorkerCapacity} describes the resources. */
+public record WorkerSettings(
+        NodeIdentity identity,
+        long clusterId,
+        List<String> coordinatorAddresses,
+        int coreCount,
+        long machineMemoryBytes,
+        long memoryLimitBytes,
+        long checkpointBytesPerSecond,
+        boolean allowsFaultInjection) {
+    /** About a quarter of the write bandwidth of a small machine's disk. */
+    public static final long DEFAULT_CHECKPOINT_BYTES_PER_SECOND = 64L << 20;
+}
