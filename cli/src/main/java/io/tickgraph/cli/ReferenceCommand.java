@@ -1,5 +1,6 @@
 package io.tickgraph.cli;
 
+import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.engine.reference.ReferenceRun;
 import io.tickgraph.engine.reference.TickSummary;
 import io.tickgraph.engine.scenario.Scenario;
@@ -47,15 +48,22 @@ final class ReferenceCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Scenario scenario = Scenario.readFile(scenarioFile, overrides);
         PrintWriter errorOutput = command.commandLine().getErr();
-        try (Graph graph = Graph.open(graphDirectory)) {
-            TickSummary last = ReferenceRun.writeResults(scenario, graph, exportTicks, outputDirectory, _ -> {});
-            errorOutput.printf(
-                    Locale.ROOT,
-                    "Tick %d has digest %016x. Results are in %s%n",
-                    last.tick(),
-                    last.digest(),
-                    outputDirectory);
+        TickSummary last;
+        try (Graph graph = Graph.open(graphDirectory);
+                ProgressBar progress = ProgressBar.createForTicks("Reference")) {
+            last = ReferenceRun.writeResults(
+                    scenario,
+                    graph,
+                    exportTicks,
+                    outputDirectory,
+                    summary -> progress.setProgress(summary.tick(), scenario.getTickCount()));
         }
+        errorOutput.printf(
+                Locale.ROOT,
+                "Tick %d has digest %016x. Results are in %s%n",
+                last.tick(),
+                last.digest(),
+                outputDirectory);
         return ExitCode.OK;
     }
 }

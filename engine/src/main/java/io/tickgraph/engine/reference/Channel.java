@@ -3,61 +3,42 @@ package io.tickgraph.engine.reference;
 import io.tickgraph.api.EdgeFunction;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
+import io.tickgraph.engine.reference.Outbox.SentSignals;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One signal type: what each vertex sends in the current tick, and what it receives from the previous one. */
+/** Delivers the signals of one type from the outbox of one tick to the inbox of the next. */
 final class Channel {
-    static final byte NO_BROADCAST = 0;
-    static final byte SINGLE_BROADCAST = 1;
-    static final byte REPEATING_BROADCAST = 2;
-
     private final SignalType type;
     private final FlatGraph graph;
     private final VertexRanges ranges;
-    private final boolean[] wakeFlags;
-    private final byte[] broadcastModes;
-    private final BitsColumn[] payloads;
-    /** Per range, its per-edge signals: source id, target, words. */
-    private final LongList[] edgeSignals;
-    /** Whether any vertex has ever sent this type. Tasks only set it; it is read after they have been joined. */
-    private boolean used;
-
+    private final Outbox outbox;
+    private final byte[] wakeFlags;
+    /** Allocated when the first signal is delivered. */
     private @Nullable Inbox inbox;
 
     Channel(SignalType type, FlatGraph graph, VertexRanges ranges, Arena arena) {
+        this(type, graph, ranges, new Outbox(type, graph, ranges, arena), new byte[graph.getVertexCount()]);
+        Arrays.fill(wakeFlags, (byte) 1);
+    }
+
+    private Channel(SignalType type, FlatGraph graph, VertexRanges ranges, Outbox outbox, byte[] wakeFlags) {
         this.type = type;
         this.graph = graph;
         this.ranges = ranges;
-        wakeFlags = new boolean[graph.getVertexCount()];
-        Arrays.fill(wakeFlags, true);
-        broadcastModes = new byte[graph.getVertexCount()];
-        payloads = new BitsColumn[type.perEdge() ? 0 : type.getPayloadWordCount()];
-        int wordBytes = type.payloadBytes() <= Integer.BYTES ? Integer.BYTES : Long.BYTES;
-        Arrays.setAll(payloads, _ -> new BitsColumn(arena, graph.getVertexCount(), wordBytes));
-        edgeSignals = new LongList[ranges.getRangeCount()];
-        Arrays.setAll(edgeSignals, _ -> new LongList());
+        this.outbox = outbox;
+        this.wakeFlags = wakeFlags;
     }
 
-    void setWakeFlag(int vertex, boolean wakes) {
-        wakeFlags[vertex] = wakes;
+    /** Returns a channel with this one's outbox and wake flags, and an empty inbox. */
+    Channel createFork(SignalType forkType) {
+        return new Channel(forkType, graph, ranges, outbox, wakeFlags);
     }
 
-    boolean wakesVertex(int vertex) {
-        return getSignalCount(vertex) > 0 && wakeFlags[vertex];
-    }
-
-    /** Applies {@link SignalType#wakingOnly}. It must precede the update, which may change the wake flag. */
-    void dropIgnoredSignals(int vertex) {
-        if (inbox != null && type.wakingOnly() && !wakeFlags[vertex]) {
-            inbox.removeSignals(vertex);
-        }
-    }
-
-    int getSignalCount(int vertex) {
-        return inbox == null ? 0 : inbox.getCount(vertex);
+    Outbox getOutbox() {
+        return outbox;
     }
 
     /** Requires that some vertex has a signal. */
@@ -65,115 +46,90 @@ final class Channel {
         return Objects.requireNonNull(inbox);
     }
 
-    void setBroadcast(int vertex, byte mode, long[] payload) {
-        prepareSend(false, payload);
-        broadcastModes[vertex] = mode;
-        for (int word = 0; word < payload.length; word++) {
-            payloads[word].setBits(vertex, payload[word]);
+    int getSignalCount(int vertex) {
+        return inbox == null ? 0 : inbox.getCount(vertex);
+    }
+
+    void setWakeFlag(int vertex, boolean wakes) {
+        wakeFlags[vertex] = (byte) (wakes ? 1 : 0);
+    }
+
+    /** Sets {@code awake[vertex - start]} for each vertex that a signal wakes. */
+    void markWokenVertices(int start, byte[] awake) {
+        if (inbox != null) {
+            for (int index = 0; index < awake.length; index++) {
+                awake[index] |= (byte) (Integer.signum(inbox.getCount(start + index)) & wakeFlags[start + index]);
+            }
         }
     }
 
-    void stopBroadcast(int vertex) {
-        broadcastModes[vertex] = NO_BROADCAST;
-    }
-
-    void sendOnEdge(int rangeIndex, long sourceId, int target, long[] payload) {
-        prepareSend(true, payload);
-        edgeSignals[rangeIndex].add(sourceId);
-        edgeSignals[rangeIndex].add(target);
-        edgeSignals[rangeIndex].addAll(payload);
-    }
-
-    /** Replaces the inbox by the signals sent in the current tick, and returns their number. */
-    long deliverSignals(TickView globals) {
-        if (!used) {
-            return 0;
+    /** Replaces the inbox by the signals that were sent in {@code sendingTick}. */
+    void deliverSignals(TickView sendingTick) {
+        if (inbox == null && outbox.hasSentSignals()) {
+            inbox = new Inbox(type, graph.getVertexCount(), ranges.getRangeCount());
         }
-        Inbox target = inbox != null ? inbox : new Inbox(type, graph.getVertexCount(), ranges.getRangeCount());
-        inbox = target;
-        ranges.mapRanges((rangeIndex, start, end) -> {
-            target.clearRange(rangeIndex, start, end);
-            return rangeIndex;
-        });
-        VertexRanges.Task<Long> delivery = (rangeIndex, start, end) -> type.perEdge()
-                ? deliverEdgeSignals(rangeIndex, target)
-                : deliverBroadcasts(rangeIndex, start, end, globals, target);
-        return ranges.mapRanges(delivery).stream().mapToLong(Long::longValue).sum();
+        if (inbox != null) {
+            ranges.runRanges(inbox::clearRange);
+        }
+        if (outbox.hasSentSignals()) {
+            ranges.runRanges((rangeIndex, _, _) -> {
+                SentSignals sent = outbox.getSentSignals(rangeIndex);
+                deliverEdgeSignals(rangeIndex, sent.edgeSignals());
+                deliverBroadcasts(rangeIndex, sent, sendingTick);
+            });
+        }
     }
 
-    private long deliverEdgeSignals(int rangeIndex, Inbox destination) {
-        LongList signals = edgeSignals[rangeIndex];
-        edgeSignals[rangeIndex] = new LongList();
+    private void deliverEdgeSignals(int rangeIndex, LongList signals) {
         long[] words = new long[type.wordCount()];
         for (int offset = 0; offset < signals.size(); offset += 2 + words.length) {
-            signals.copyTo(offset + 2, words);
-            destination.addSignal(rangeIndex, signals.get(offset), (int) signals.get(offset + 1), words);
+            int target = (int) signals.get(offset + 1);
+            if (getDeliveryFlag(target) != 0) {
+                signals.copyTo(offset + 2, words);
+                getInbox().addSignal(rangeIndex, signals.get(offset), target, words);
+            }
         }
-        return signals.size() / (2 + words.length);
     }
 
-    private long deliverBroadcasts(int rangeIndex, int start, int end, TickView globals, Inbox destination) {
-        EdgeFunction function = type.edgeFunction();
-        long[] payload = new long[payloads.length];
+    private void deliverBroadcasts(int rangeIndex, SentSignals sent, TickView sendingTick) {
+        long[] payload = new long[type.getPayloadWordCount()];
         var source = new GraphCursor(graph);
-        var edge = new EdgeSignalCursor(source, globals, type, payload);
-        int[] targets = {};
-        long signalCount = 0;
-        for (int vertex = start; vertex < end; vertex++) {
-            if (broadcastModes[vertex] == NO_BROADCAST) {
+        var edge = new EdgeSignalCursor(source, sendingTick, type, payload);
+        EdgeFunction function = type.edgeFunction();
+        for (int index = 0; index < sent.broadcasters().length; index++) {
+            source.prefetchEdges(sent.broadcasters(), index);
+            source.selectVertex(sent.broadcasters()[index]);
+            sent.payloads().copyTo(index * payload.length, payload);
+            if (function == null) {
+                deliverPayload(rangeIndex, source, payload);
                 continue;
             }
-            if (broadcastModes[vertex] == SINGLE_BROADCAST) {
-                stopBroadcast(vertex);
-            }
-            for (int word = 0; word < payload.length; word++) {
-                payload[word] = payloads[word].getBits(vertex);
-            }
-            source.selectVertex(vertex);
-            long sourceId = source.getId();
-            int degree = source.getOutDegree();
-            signalCount += degree;
-            if (function == null) {
-                targets = degree <= targets.length ? targets : new int[degree];
-                source.copyTargets(targets);
-                for (int index = 0; index < degree; index++) {
-                    destination.addSignal(rangeIndex, sourceId, targets[index], payload);
-                }
-            } else {
-                for (int index = 0; index < degree; index++) {
-                    edge.selectEdge(index);
-                    if ((!type.wakingOnly() || wakeFlags[edge.getTarget()]) && edge.applyFunction(function)) {
-                        destination.addSignal(rangeIndex, sourceId, edge.getTarget(), edge.getWords());
-                    }
+            for (int edgeIndex = 0, degree = source.getOutDegree(); edgeIndex < degree; edgeIndex++) {
+                edge.selectEdge(edgeIndex);
+                if (getDeliveryFlag(edge.getTarget()) != 0 && edge.applyFunction(function)) {
+                    getInbox().addSignal(rangeIndex, source.getId(), edge.getTarget(), edge.getWords());
                 }
             }
         }
-        return signalCount;
     }
 
-    private void prepareSend(boolean perEdge, long[] payload) {
-        if (perEdge != type.perEdge()) {
-            throw createError("requires " + (type.perEdge() ? "send" : "a broadcast"));
+    private void deliverPayload(int rangeIndex, GraphCursor source, long[] payload) {
+        int[] targets = source.loadTargets();
+        int recipientCount = 0;
+        for (int index = 0, degree = source.getOutDegree(); index < degree; index++) {
+            int target = targets[index];
+            targets[recipientCount] = target;
+            recipientCount += getDeliveryFlag(target);
         }
-        if (payload.length != type.getPayloadWordCount()) {
-            throw createError("requires " + type.getPayloadWordCount() + " payload words, found " + payload.length);
-        }
-        int lastWordBits = type.payloadBytes() % Long.BYTES * Byte.SIZE;
-        if (lastWordBits != 0 && payload[payload.length - 1] >>> lastWordBits != 0) {
-            throw createError(
-                    "has payloadBytes=" + type.payloadBytes() + ", found payload=" + Arrays.toString(payload));
-        }
-        if (type.combined() && type.edgeFunction() == null) {
-            for (int word = 0; word < payload.length; word++) {
-                type.combiners().get(word).checkWord(payload[word]);
-            }
-        }
-        if (!used) {
-            used = true; // An unconditional write would invalidate this cache line in every other core.
+        long sourceId = source.getId();
+        Inbox destination = getInbox();
+        for (int index = 0; index < recipientCount; index++) {
+            destination.addSignal(rangeIndex, sourceId, targets[index], payload);
         }
     }
 
-    private IllegalArgumentException createError(String cause) {
-        return new IllegalArgumentException("Signal type '" + type.name() + "' " + cause);
+    /** Returns 0 if {@link SignalType#wakingOnly} drops the signals to {@code target}, otherwise 1. */
+    private int getDeliveryFlag(int target) {
+        return type.wakingOnly() ? wakeFlags[target] : 1;
     }
 }

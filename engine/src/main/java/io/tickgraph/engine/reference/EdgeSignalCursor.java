@@ -9,14 +9,14 @@ import io.tickgraph.api.Trigger;
 
 /** The argument of an edge function: it reads {@code payload} and writes {@code words}. */
 final class EdgeSignalCursor extends EdgeCursor implements EdgeSignal {
-    private final TickView globals;
+    private final TickView sendingTick;
     private final SignalType type;
     private final long[] payload;
     private final long[] words;
 
-    EdgeSignalCursor(GraphCursor source, TickView globals, SignalType type, long[] payload) {
-        super(source, globals);
-        this.globals = globals;
+    EdgeSignalCursor(GraphCursor source, TickView sendingTick, SignalType type, long[] payload) {
+        super(source, sendingTick);
+        this.sendingTick = sendingTick;
         this.type = type;
         this.payload = payload;
         words = new long[type.wordCount()];
@@ -54,16 +54,16 @@ final class EdgeSignalCursor extends EdgeCursor implements EdgeSignal {
 
     @Override
     public int getTick() {
-        return globals.getTick();
+        return sendingTick.getTick();
     }
 
     @Override
     public boolean isActive(Trigger trigger) {
-        return globals.isActive(trigger);
+        return sendingTick.isActive(trigger);
     }
 
     @Override
     public long getAggregate(Aggregate aggregate) {
-        return globals.getAggregate(aggregate);
+        return sendingTick.getAggregate(aggregate);
     }
 }

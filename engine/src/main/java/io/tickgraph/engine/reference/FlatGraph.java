@@ -59,7 +59,8 @@ final class FlatGraph {
 
     private static Section createSection(Graph graph, GraphShard file, int[] starts) {
         int index = file.getShardIndex();
-        var section = new Section(file, starts[index], starts[index + 1], new int[file.getOutgoingEdgeCount()]);
+        // The extra element makes the first cut index of every vertex readable.
+        var section = new Section(file, starts[index], starts[index + 1], new int[file.getOutgoingEdgeCount() + 1]);
         var edges = new OutEdgeCursor(file);
         for (int vertex = 0; vertex < file.getVertexCount(); vertex++) {
             edges.reset(vertex);

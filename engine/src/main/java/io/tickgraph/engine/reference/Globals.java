@@ -3,34 +3,72 @@ package io.tickgraph.engine.reference;
 import io.tickgraph.api.Aggregate;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.ModelDefinition;
-import io.tickgraph.api.TickView;
+import io.tickgraph.api.Threshold;
 import io.tickgraph.api.Trigger;
+import io.tickgraph.api.TriggerRule;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 
-/** The run-wide values. They change only between the parallel phases of a tick. */
-final class Globals implements TickView {
+/** Counters, aggregates and triggers. They change only between the parallel phases of a tick. */
+final class Globals {
     private final ModelDefinition model;
     private final long[] counters;
-    private final List<TriggerState> triggers;
-    private long[] aggregates;
-    private int tick = -1;
+    private final ThresholdLatch[] latches;
+    private TickValues tickValues;
+    private long[] nextAggregates;
 
-    Globals(ModelDefinition model) {
+    /** Creates the state after {@code lastTick} in which no trigger is active and nothing has been counted. */
+    Globals(ModelDefinition model, int lastTick) {
         this.model = model;
         counters = new long[model.counters().size()];
-        triggers = model.triggers().stream()
-                .map(trigger -> new TriggerState(trigger.rule()))
-                .toList();
-        aggregates = reduceAggregates(model, List.of());
+        latches = new ThresholdLatch[model.triggers().size()];
+        Arrays.setAll(latches, _ -> new ThresholdLatch());
+        int[] activationTicks = new int[latches.length];
+        Arrays.fill(activationTicks, -1);
+        nextAggregates = reduceAggregates(model, List.of());
+        tickValues = new TickValues(lastTick, activationTicks, nextAggregates.clone());
+    }
+
+    /** Returns the globals of {@code forkModel}, which inherit these by name. */
+    Globals createFork(ModelDefinition forkModel) {
+        var fork = new Globals(forkModel, tickValues.tick());
+        matchNames(
+                model.counters(),
+                forkModel.counters(),
+                Counter::name,
+                (from, to) -> fork.counters[to] = counters[from]);
+        matchNames(model.aggregates(), forkModel.aggregates(), Aggregate::name, (from, to) -> {
+            fork.tickValues.aggregates()[to] = tickValues.aggregates()[from];
+            fork.nextAggregates[to] = nextAggregates[from];
+        });
+        matchNames(model.triggers(), forkModel.triggers(), Trigger::name, (from, to) -> {
+            fork.tickValues.activationTicks()[to] = tickValues.activationTicks()[from];
+            fork.latches[to] = latches[from];
+        });
+        return fork;
     }
 
     /** Advances to the next tick and evaluates the triggers. Returns whether one of them wakes all vertices. */
     boolean startTick() {
-        tick++;
+        int tick = tickValues.tick() + 1;
+        int[] activationTicks = tickValues.activationTicks().clone();
         boolean wakesAll = false;
-        for (TriggerState trigger : triggers) {
-            wakesAll |= trigger.evaluateRule(tick, counters);
+        for (Trigger trigger : model.triggers()) {
+            boolean wasActive = tickValues.isActive(trigger);
+            boolean active = evaluateRule(trigger.rule(), latches[trigger.index()], tick);
+            if (active != wasActive) {
+                activationTicks[trigger.index()] = active ? tick : -1;
+            }
+            wakesAll |= switch (trigger.rule().wake()) {
+                case NEVER -> false;
+                case ON_ACTIVATION -> active && !wasActive;
+                case ON_CHANGE -> active != wasActive;
+                case WHILE_ACTIVE -> active;
+            };
         }
+        tickValues = new TickValues(tick, activationTicks, nextAggregates);
         return wakesAll;
     }
 
@@ -41,7 +79,11 @@ final class Globals implements TickView {
                     .sum();
             counters[counter.index()] = delta + (counter.gauge() ? counters[counter.index()] : 0);
         }
-        aggregates = reduceAggregates(model, effects);
+        nextAggregates = reduceAggregates(model, effects);
+    }
+
+    TickValues getTickValues() {
+        return tickValues;
     }
 
     long[] copyCounters() {
@@ -52,23 +94,13 @@ final class Globals implements TickView {
         return counters[counter.index()];
     }
 
-    int getActivationTick(Trigger trigger) {
-        return triggers.get(trigger.index()).getActivationTick();
-    }
-
-    @Override
-    public int getTick() {
-        return tick;
-    }
-
-    @Override
-    public boolean isActive(Trigger trigger) {
-        return getActivationTick(trigger) >= 0;
-    }
-
-    @Override
-    public long getAggregate(Aggregate aggregate) {
-        return aggregates[aggregate.index()];
+    private boolean evaluateRule(TriggerRule rule, ThresholdLatch latch, int tick) {
+        if (tick < rule.firstTick()) {
+            return false;
+        }
+        Threshold threshold = rule.threshold();
+        boolean thresholdHolds = threshold == null || (tick > 0 && latch.updateLatch(threshold, tick, counters));
+        return thresholdHolds && tick <= rule.lastTick() && rule.phases().contains(tick % rule.periodTicks());
     }
 
     private static long[] reduceAggregates(ModelDefinition model, List<TickEffects> effects) {
@@ -77,5 +109,17 @@ final class Globals implements TickView {
                         .mapToLong(effect -> effect.getContribution(aggregate))
                         .reduce(aggregate.reduction().getIdentity(), aggregate.reduction()::apply))
                 .toArray();
+    }
+
+    /** Passes the index in the parent and the index in the fork of each declaration that both have. */
+    private static <T> void matchNames(
+            List<T> inParent, List<T> inFork, Function<T, String> getName, BiConsumer<Integer, Integer> action) {
+        List<String> parentNames = inParent.stream().map(getName).toList();
+        for (int forkIndex = 0; forkIndex < inFork.size(); forkIndex++) {
+            int parentIndex = parentNames.indexOf(getName.apply(inFork.get(forkIndex)));
+            if (parentIndex >= 0) {
+                action.accept(parentIndex, forkIndex);
+            }
+        }
     }
 }

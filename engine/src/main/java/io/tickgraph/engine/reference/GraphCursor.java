@@ -8,9 +8,15 @@ import io.tickgraph.graph.GraphShard;
 
 /** Reads the id, attributes and neighbours of one vertex at a time. Not thread-safe. */
 class GraphCursor implements VertexView {
+    private static final int PREFETCH_VERTEX_COUNT = 64;
+
     private final FlatGraph graph;
     private FlatGraph.Section section;
     private int vertex;
+    private int[] targets = {};
+
+    @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+    private int prefetchSink;
 
     GraphCursor(FlatGraph graph) {
         this.graph = graph;
@@ -47,8 +53,33 @@ class GraphCursor implements VertexView {
         return vertex - section.start();
     }
 
-    /** Writes the target of each outgoing edge to {@code targets}, in no particular order. */
-    final void copyTargets(int[] targets) {
+    /**
+     * Reads ahead the edges of the vertices from {@code vertices[index]} on. The loads are independent, so their cache
+     * misses overlap (journal/reference-engine.md).
+     */
+    final void prefetchEdges(int[] vertices, int index) {
+        if (index % PREFETCH_VERTEX_COUNT != 0) {
+            return;
+        }
+        for (int next = index; next < Math.min(vertices.length, index + PREFETCH_VERTEX_COUNT); next++) {
+            selectVertex(vertices[next]);
+            prefetchSink += getOutDegree();
+        }
+        for (int next = index; next < Math.min(vertices.length, index + PREFETCH_VERTEX_COUNT); next++) {
+            selectVertex(vertices[next]);
+            GraphShard file = section.file();
+            prefetchSink += file.getLocalTarget(file.getRowOffset(getIndexInFile()), 0)
+                    + file.getLocalTarget(file.getBoundaryOffset(getIndexInFile()), 0)
+                    + section.cutTargets()[section.getCutIndex(file.getOutgoingEdgeStart(getIndexInFile()))];
+        }
+    }
+
+    /** Returns a reused buffer that starts with the target of each outgoing edge, in no particular order. */
+    final int[] loadTargets() {
+        int degree = getOutDegree();
+        if (targets.length < degree) {
+            targets = new int[degree];
+        }
         GraphShard file = section.file();
         int index = getIndexInFile();
         int localDegree = file.getLocalDegree(index);
@@ -57,7 +88,8 @@ class GraphCursor implements VertexView {
             targets[edge] = section.start() + file.getLocalTarget(rowOffset, edge);
         }
         int firstCutIndex = section.getCutIndex(file.getOutgoingEdgeStart(index));
-        System.arraycopy(section.cutTargets(), firstCutIndex, targets, localDegree, getOutDegree() - localDegree);
+        System.arraycopy(section.cutTargets(), firstCutIndex, targets, localDegree, degree - localDegree);
+        return targets;
     }
 
     @Override

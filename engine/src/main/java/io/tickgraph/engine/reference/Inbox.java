@@ -55,10 +55,6 @@ final class Inbox {
         }
     }
 
-    void removeSignals(int vertex) {
-        counts[vertex] = 0;
-    }
-
     int getCount(int vertex) {
         return counts[vertex];
     }

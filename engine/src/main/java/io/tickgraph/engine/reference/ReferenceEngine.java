@@ -1,19 +1,27 @@
 package io.tickgraph.engine.reference;
 
 import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexProgram;
 import io.tickgraph.engine.results.OutputSink;
 import io.tickgraph.engine.results.StateView;
 import io.tickgraph.graph.Graph;
 import java.lang.foreign.Arena;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Executes a model on a whole graph, which must stay open. One thread at a time may call it. */
 public final class ReferenceEngine implements AutoCloseable {
+    private static final int FULL_DIGEST_INTERVAL_TICKS = 100;
+
     private final Arena arena = Arena.ofShared();
     private final VertexRanges ranges;
-    private final RunState state;
-    private List<TickEffects> effects = List.of();
+    private final List<TickEffects> effects = new ArrayList<>();
+    private RunState state;
+    private boolean startsFork;
+    private long digest;
 
     public ReferenceEngine(Graph graph, ModelDefinition model) {
         this(graph, model, Runtime.getRuntime().availableProcessors());
@@ -23,7 +31,8 @@ public final class ReferenceEngine implements AutoCloseable {
         var flatGraph = new FlatGraph(graph);
         ranges = new VertexRanges(flatGraph.getVertexCount(), threadCount);
         try {
-            state = RunState.create(flatGraph, model, ranges, arena);
+            state = RunState.create(flatGraph, model, null, ranges, arena);
+            digest = computeFullDigest();
         } catch (RuntimeException exception) {
             ranges.close();
             arena.close();
@@ -38,22 +47,50 @@ public final class ReferenceEngine implements AutoCloseable {
      */
     public TickSummary executeTick() {
         Globals globals = state.globals();
+        TickValues previousTick = globals.getTickValues();
         boolean wakesAll = globals.startTick();
-        effects = ranges.mapRanges((rangeIndex, start, end) -> updateVertices(rangeIndex, start, end, wakesAll));
+        int tick = globals.getTickValues().tick();
+        VertexProgram program = state.model().program();
+        effects.clear();
+        if (startsFork) {
+            effects.addAll(ranges.mapRanges((rangeIndex, start, end) ->
+                    visitVertices(rangeIndex, IntStream.range(start, end).toArray(), program::adaptToFork)));
+            startsFork = false;
+        }
+        for (Channel channel : state.channels()) {
+            channel.deliverSignals(previousTick);
+        }
+        Consumer<Vertex> step = tick == 0 ? program::initialize : program::update;
+        effects.addAll(ranges.mapRanges((rangeIndex, start, end) ->
+                visitVertices(rangeIndex, state.takeAwakeVertices(start, end, tick, tick == 0 || wakesAll), step)));
         long signalsSent = 0;
         for (Channel channel : state.channels()) {
-            signalsSent += channel.deliverSignals(globals);
+            signalsSent += channel.getOutbox().finishTick();
         }
         globals.finishTick(effects);
-        long digest = ranges.mapRanges((_, start, end) -> state.computeDigest(start, end)).stream()
-                .mapToLong(Long::longValue)
-                .sum();
-        return new TickSummary(globals.getTick(), digest, globals.copyCounters(), signalsSent);
+        updateDigest(tick);
+        return new TickSummary(tick, digest, globals.copyCounters(), signalsSent);
+    }
+
+    /**
+     * Continues from the last executed tick as a fork with {@code forkModel}.
+     *
+     * @throws io.tickgraph.api.InvalidInputException if {@link ModelDefinition#checkForkOf} refuses the model
+     */
+    public void continueAs(ModelDefinition forkModel) {
+        if (state.globals().getTickValues().tick() < 0) {
+            throw new IllegalStateException("A fork requires that tick 0 has been executed");
+        }
+        forkModel.checkForkOf(state.model());
+        state = RunState.create(state.graph(), forkModel, state, ranges, arena);
+        digest = computeFullDigest();
+        startsFork = true;
     }
 
     /** Passes the output rows of the last tick to {@code sink}. */
     public void writeOutput(OutputSink sink) {
-        effects.forEach(effect -> effect.writeOutput(state.globals().getTick(), sink));
+        effects.forEach(
+                effect -> effect.writeOutput(state.globals().getTickValues().tick(), sink));
     }
 
     /** Returns live views of the state that together contain each vertex once. */
@@ -69,28 +106,28 @@ public final class ReferenceEngine implements AutoCloseable {
         arena.close();
     }
 
-    private TickEffects updateVertices(int rangeIndex, int start, int end, boolean wakesAll) {
-        int tick = state.globals().getTick();
-        VertexProgram program = state.model().program();
+    /** Applies the changes of the tick's writes, and periodically checks the sum against the whole state. */
+    private void updateDigest(int tick) {
+        digest += effects.stream().mapToLong(TickEffects::getDigestDelta).sum();
+        if (tick % FULL_DIGEST_INTERVAL_TICKS == 0 && computeFullDigest() != digest) {
+            throw new IllegalStateException(
+                    "The reference state at tick=" + tick + " does not match the digest of its writes");
+        }
+    }
+
+    private long computeFullDigest() {
+        return ranges.sumRanges((_, start, end) -> state.computeDigest(start, end));
+    }
+
+    private TickEffects visitVertices(int rangeIndex, int[] vertices, Consumer<Vertex> step) {
         var rangeEffects = new TickEffects(state.model());
-        var cursor = new ReferenceVertex(state, rangeIndex, rangeEffects);
-        for (int vertex = start; vertex < end; vertex++) {
-            if (tick > 0 && !wakesAll && !state.isAwake(vertex, tick)) {
-                continue;
-            }
-            state.staysActive()[vertex] = false;
-            for (Channel channel : state.channels()) {
-                channel.dropIgnoredSignals(vertex);
-            }
+        var cursor = new ReferenceVertex(state, rangeIndex, rangeEffects, startsFork);
+        for (int vertex : vertices) {
             cursor.selectVertex(vertex);
             try {
-                if (tick == 0) {
-                    program.initialize(cursor);
-                } else {
-                    program.update(cursor);
-                }
+                step.accept(cursor);
             } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError cause) {
-                throw new ModelFailureException(tick, cursor.getId(), cause);
+                throw new ModelFailureException(cursor.getTick(), cursor.getId(), cause);
             }
         }
         return rangeEffects;

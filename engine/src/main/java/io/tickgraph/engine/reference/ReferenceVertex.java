@@ -24,24 +24,28 @@ final class ReferenceVertex extends GraphCursor implements Vertex {
     private record UsedEdges(int vertex, BitSet edgeIndexes) {}
 
     private final RunState state;
+    private final TickValues tickValues;
     private final int rangeIndex;
+    private final boolean adaptsToFork;
     private final TickEffects effects;
     private final EdgeCursor readEdge;
     private final EdgeCursor sendEdge;
     private final ReceivedSignals[] receivedByType;
     private final UsedEdges[] usedEdgesByType;
 
-    ReferenceVertex(RunState state, int rangeIndex, TickEffects effects) {
+    ReferenceVertex(RunState state, int rangeIndex, TickEffects effects, boolean adaptsToFork) {
         super(state.graph());
         this.state = state;
         this.rangeIndex = rangeIndex;
         this.effects = effects;
+        this.adaptsToFork = adaptsToFork;
+        tickValues = state.globals().getTickValues();
         receivedByType = new ReceivedSignals[state.channels().length];
         Arrays.fill(receivedByType, new ReceivedSignals(-1, new long[0][]));
         usedEdgesByType = new UsedEdges[state.channels().length];
         Arrays.fill(usedEdgesByType, new UsedEdges(-1, new BitSet()));
-        readEdge = new EdgeCursor(this, state.globals());
-        sendEdge = new EdgeCursor(this, state.globals());
+        readEdge = new EdgeCursor(this, tickValues);
+        sendEdge = new EdgeCursor(this, tickValues);
     }
 
     @Override
@@ -57,7 +61,7 @@ final class ReferenceVertex extends GraphCursor implements Vertex {
         if (extendBits(field.type(), value) != value || (labelCount > 0 && value >= labelCount)) {
             throw new IllegalArgumentException("value=" + value + " is out of range for field '" + field.name() + "'");
         }
-        state.fields()[field.index()].setBits(getVertex(), value);
+        writeField(field.index(), value);
     }
 
     @Override
@@ -69,7 +73,7 @@ final class ReferenceVertex extends GraphCursor implements Vertex {
     @Override
     public void setDouble(Field field, double value) {
         checkFieldKind(field, true);
-        state.fields()[field.index()].setBits(getVertex(), Double.doubleToLongBits(value));
+        writeField(field.index(), Double.doubleToLongBits(value));
     }
 
     @Override
@@ -83,12 +87,16 @@ final class ReferenceVertex extends GraphCursor implements Vertex {
             throw new IllegalArgumentException(
                     "Timer '" + timer.name() + "' requires dueTick=0 or dueTick > " + getTick() + ", found " + dueTick);
         }
-        state.timers()[timer.index()].setBits(getVertex(), dueTick);
+        if (timer.isDerived()) {
+            state.timers()[timer.index()].setBits(getVertex(), dueTick);
+        } else {
+            writeField(timer.fieldIndex(), dueTick);
+        }
     }
 
     @Override
     public void stayActive() {
-        state.staysActive()[getVertex()] = true;
+        state.wakeRequests()[(getTick() + 1) % 2][getVertex()] = 1;
     }
 
     @Override
@@ -131,7 +139,7 @@ final class ReferenceVertex extends GraphCursor implements Vertex {
 
     @Override
     public void broadcast(SignalType type, long[] payload) {
-        getChannel(type).setBroadcast(getVertex(), Channel.SINGLE_BROADCAST, payload);
+        getChannel(type).getOutbox().setBroadcast(getVertex(), Outbox.SINGLE_BROADCAST, payload);
     }
 
     @Override
@@ -146,12 +154,12 @@ final class ReferenceVertex extends GraphCursor implements Vertex {
 
     @Override
     public void startBroadcast(SignalType type, long[] payload) {
-        getChannel(type).setBroadcast(getVertex(), Channel.REPEATING_BROADCAST, payload);
+        getChannel(type).getOutbox().setBroadcast(getVertex(), Outbox.REPEATING_BROADCAST, payload);
     }
 
     @Override
     public void stopBroadcast(SignalType type) {
-        getChannel(type).stopBroadcast(getVertex());
+        getChannel(type).getOutbox().stopBroadcast(getVertex());
     }
 
     @Override
@@ -172,6 +180,9 @@ final class ReferenceVertex extends GraphCursor implements Vertex {
 
     @Override
     public void send(SignalType type, int edgeIndex, long[] payload) {
+        if (adaptsToFork) {
+            throw new IllegalStateException("adaptToFork must not call send");
+        }
         sendEdge.selectEdge(edgeIndex);
         if (usedEdgesByType[type.index()].vertex() != getVertex()) {
             usedEdgesByType[type.index()] = new UsedEdges(getVertex(), new BitSet());
@@ -181,7 +192,7 @@ final class ReferenceVertex extends GraphCursor implements Vertex {
             throw new IllegalStateException(
                     "Signal type '" + type.name() + "' was already sent on edgeIndex=" + edgeIndex + " in this tick");
         }
-        getChannel(type).sendOnEdge(rangeIndex, getId(), sendEdge.getTarget(), payload);
+        getChannel(type).getOutbox().sendOnEdge(rangeIndex, getId(), sendEdge.getTarget(), payload);
         usedEdges.set(edgeIndex);
     }
 
@@ -202,7 +213,7 @@ final class ReferenceVertex extends GraphCursor implements Vertex {
 
     @Override
     public int getActivationTick(Trigger trigger) {
-        return state.globals().getActivationTick(trigger);
+        return tickValues.activationTicks()[trigger.index()];
     }
 
     @Override
@@ -222,17 +233,24 @@ final class ReferenceVertex extends GraphCursor implements Vertex {
 
     @Override
     public int getTick() {
-        return state.globals().getTick();
+        return tickValues.getTick();
     }
 
     @Override
     public boolean isActive(Trigger trigger) {
-        return state.globals().isActive(trigger);
+        return tickValues.isActive(trigger);
     }
 
     @Override
     public long getAggregate(Aggregate aggregate) {
-        return state.globals().getAggregate(aggregate);
+        return tickValues.getAggregate(aggregate);
+    }
+
+    private void writeField(int fieldIndex, long value) {
+        BitsColumn column = state.fields()[fieldIndex];
+        long oldTerm = RunState.hashField(getId(), fieldIndex, column.getBits(getVertex()));
+        column.setBits(getVertex(), value);
+        effects.addToDigest(RunState.hashField(getId(), fieldIndex, column.getBits(getVertex())) - oldTerm);
     }
 
     private Channel getChannel(SignalType type) {

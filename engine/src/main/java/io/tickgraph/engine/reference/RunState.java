@@ -3,48 +3,75 @@ package io.tickgraph.engine.reference;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.api.ModelDefinition;
 import java.lang.foreign.Arena;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** The complete state of a run. Each array of columns or channels is indexed by the model's handles. */
+/**
+ * The complete state of a run. Each array of columns, channels or samples is indexed by the model's handles.
+ *
+ * @param wakeRequests for even and odd ticks, a flag for each vertex that called {@code stayActive} in the tick before
+ */
 record RunState(
         FlatGraph graph,
         ModelDefinition model,
         Globals globals,
         BitsColumn[] fields,
         BitsColumn[] timers,
-        boolean[] staysActive,
+        byte[][] wakeRequests,
         Channel[] channels,
         SampleCutoff[] samples) {
 
-    static RunState create(FlatGraph graph, ModelDefinition model, VertexRanges ranges, Arena arena) {
+    /** Creates the state before tick 0, or that of a fork, which takes over the storage of {@code parent}. */
+    static RunState create(
+            FlatGraph graph, ModelDefinition model, @Nullable RunState parent, VertexRanges ranges, Arena arena) {
         int vertexCount = graph.getVertexCount();
         BitsColumn[] fields = model.fields().stream()
-                .map(field -> new BitsColumn(arena, vertexCount, field.type().getSizeBytes()))
+                .map(field -> parent != null && field.index() < parent.fields.length
+                        ? parent.fields[field.index()]
+                        : new BitsColumn(arena, vertexCount, field.type().getSizeBytes()))
                 .toArray(BitsColumn[]::new);
         BitsColumn[] timers = model.timers().stream()
-                .map(timer -> timer.isDerived()
-                        ? new BitsColumn(arena, vertexCount, Integer.BYTES)
-                        : fields[timer.fieldIndex()])
+                .map(timer -> {
+                    if (parent != null && timer.index() < parent.timers.length) {
+                        return parent.timers[timer.index()];
+                    }
+                    return timer.isDerived()
+                            ? new BitsColumn(arena, vertexCount, Integer.BYTES)
+                            : fields[timer.fieldIndex()];
+                })
                 .toArray(BitsColumn[]::new);
         Channel[] channels = model.signalTypes().stream()
-                .map(type -> new Channel(type, graph, ranges, arena))
+                .map(type -> parent != null && type.index() < parent.channels.length
+                        ? parent.channels[type.index()].createFork(type)
+                        : new Channel(type, graph, ranges, arena))
                 .toArray(Channel[]::new);
         SampleCutoff[] samples = model.samples().stream()
                 .map(sample -> SampleCutoff.compute(sample, graph, ranges))
                 .toArray(SampleCutoff[]::new);
-        return new RunState(
-                graph, model, new Globals(model), fields, timers, new boolean[vertexCount], channels, samples);
+        Globals globals = parent != null ? parent.globals.createFork(model) : new Globals(model, -1);
+        byte[][] wakeRequests = parent != null ? parent.wakeRequests : new byte[2][vertexCount];
+        return new RunState(graph, model, globals, fields, timers, wakeRequests, channels, samples);
     }
 
-    /** Returns whether a signal, a timer or a {@code stayActive} request wakes {@code vertex} in {@code tick}. */
-    boolean isAwake(int vertex, int tick) {
-        boolean awake = staysActive[vertex];
+    /** Returns the term of one field of one vertex in the state digest. */
+    static long hashField(long vertexId, int fieldIndex, long bits) {
+        return Hashing.mix64(Hashing.mix64(vertexId + (fieldIndex + 1L) * Hashing.GAMMA) ^ bits);
+    }
+
+    /** Returns the vertices in {@code start..end-1} that are updated in {@code tick}, and clears their requests. */
+    int[] takeAwakeVertices(int start, int end, int tick, boolean wakesAll) {
+        byte[] awake = Arrays.copyOfRange(wakeRequests[tick % 2], start, end);
+        Arrays.fill(wakeRequests[tick % 2], start, end, (byte) 0);
+        if (wakesAll) {
+            Arrays.fill(awake, (byte) 1);
+        }
         for (BitsColumn timer : timers) {
-            awake |= timer.getInt(vertex) == tick;
+            markDueVertices(timer, tick, start, awake);
         }
         for (Channel channel : channels) {
-            awake |= channel.wakesVertex(vertex);
+            channel.markWokenVertices(start, awake);
         }
-        return awake;
+        return Flags.listSetFlags(awake, start);
     }
 
     /** Returns the terms of the vertices {@code start..end-1} in the state digest. */
@@ -55,10 +82,17 @@ record RunState(
             cursor.selectVertex(vertex);
             long id = cursor.getId();
             for (int field = 0; field < fields.length; field++) {
-                digest +=
-                        Hashing.mix64(Hashing.mix64(id + (field + 1L) * Hashing.GAMMA) ^ fields[field].getBits(vertex));
+                digest += hashField(id, field, fields[field].getBits(vertex));
             }
         }
         return digest;
+    }
+
+    private static void markDueVertices(BitsColumn timer, int tick, int start, byte[] awake) {
+        for (int index = 0; index < awake.length; index++) {
+            if (timer.getInt(start + index) == tick) {
+                awake[index] = 1;
+            }
+        }
     }
 }

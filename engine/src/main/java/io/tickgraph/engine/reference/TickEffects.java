@@ -15,7 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The counter deltas, aggregate contributions and output rows of one task in one tick. */
+/** The digest change, counter deltas, aggregate contributions and output rows of one task in one tick. */
 final class TickEffects {
     private record Row(RowTable table, long vertexId, long[] values) {}
 
@@ -27,6 +27,7 @@ final class TickEffects {
     private final long[] contributions;
     private final List<Row> rows = new ArrayList<>();
     private final Map<Group, long[]> groupDeltas = new HashMap<>();
+    private long digestDelta;
 
     TickEffects(ModelDefinition model) {
         counterTables = model.counterTables();
@@ -34,6 +35,14 @@ final class TickEffects {
         contributions = model.aggregates().stream()
                 .mapToLong(aggregate -> aggregate.reduction().getIdentity())
                 .toArray();
+    }
+
+    void addToDigest(long delta) {
+        digestDelta += delta;
+    }
+
+    long getDigestDelta() {
+        return digestDelta;
     }
 
     void addToCounter(VertexView vertex, Counter counter, long delta) {

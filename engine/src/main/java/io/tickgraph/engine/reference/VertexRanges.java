@@ -9,14 +9,19 @@ import java.util.concurrent.Executors;
 
 /** A parallel loop over all vertices. The ranges only divide the work: they own no state and cannot change a result. */
 final class VertexRanges implements AutoCloseable {
-    static final int MIN_RANGE_SIZE = 2048;
-
+    private static final int MIN_RANGE_SIZE = 2048;
     private static final int RANGES_PER_THREAD = 8;
 
     /** The loop body for the vertices {@code start..end-1}. */
     @FunctionalInterface
     interface Task<T> {
         T apply(int rangeIndex, int start, int end);
+    }
+
+    /** A {@link Task} without a result. */
+    @FunctionalInterface
+    interface Action {
+        void run(int rangeIndex, int start, int end);
     }
 
     private final int vertexCount;
@@ -57,6 +62,17 @@ final class VertexRanges implements AutoCloseable {
                 case null, default -> throw exception;
             }
         }
+    }
+
+    void runRanges(Action action) {
+        mapRanges((rangeIndex, start, end) -> {
+            action.run(rangeIndex, start, end);
+            return rangeIndex;
+        });
+    }
+
+    long sumRanges(Task<Long> task) {
+        return mapRanges(task).stream().mapToLong(Long::longValue).sum();
     }
 
     /** Waits for the tasks that are still running after a failure. */

@@ -11,15 +11,14 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 
-/** Writes test graphs. A vertex has the attribute {@code parity} of its id; an edge has its {@code row} index. */
+/** Writes test graphs. Each edge has its index as the attribute {@code row}. */
 final class EdgeListGraphs {
     private EdgeListGraphs() {}
 
     static Graph createGraph(Path parentDirectory, long[][] edges, boolean directed, int shardCount)
             throws IOException {
         Path directory = Files.createTempDirectory(parentDirectory, "graph").resolve("graph");
-        var schema =
-                new GraphSchema(directed, List.of(Attribute.ofInteger("parity")), List.of(Attribute.ofInteger("row")));
+        var schema = new GraphSchema(directed, List.of(), List.of(Attribute.ofInteger("row")));
         long[] allIds = Arrays.stream(edges)
                 .flatMapToLong(Arrays::stream)
                 .sorted()
@@ -29,9 +28,7 @@ final class EdgeListGraphs {
             long[] ids =
                     Arrays.stream(allIds).filter(id -> id % shardCount == shard).toArray();
             var writer = new ShardWriter(schema, shard, shardCount, ids);
-            for (int vertex = 0; vertex < ids.length; vertex++) {
-                writer.setVertexAttribute(0, vertex, ids[vertex] % 2);
-            }
+
             for (int row = 0; row < edges.length; row++) {
                 int sourceShard = (int) (edges[row][0] % shardCount);
                 int targetShard = (int) (edges[row][1] % shardCount);
