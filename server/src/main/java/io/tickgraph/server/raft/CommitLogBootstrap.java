@@ -1,0 +1,99 @@
+package io.tickgraph.server.raft;
+
+import io.tickgraph.server.config.HostAndPort;
+import io.tickgraph.server.security.ClusterCredentials;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the commit log of a new cluster. No process does this by itself, since empty disks may be lost disks. */
+public final class CommitLogBootstrap {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+    private final Map<String, HostAndPort> voterAddresses;
+    private final PeerCaller caller;
+    private final Deadline deadline;
+    private final Runnable onPoll;
+
+    private CommitLogBootstrap(
+            Map<String, HostAndPort> voterAddresses, PeerCaller caller, Deadline deadline, Runnable onPoll) {
+        this.voterAddresses = voterAddresses;
+        this.caller = caller;
+        this.deadline = deadline;
+        this.onPoll = onPoll;
+    }
+
+    /**
+     * Waits for all voters and, if none has a log, creates one and waits until each has stored it.
+     *
+     * @param onPoll runs before each retry, and may abort the wait by throwing
+     * @return false if a commit log exists; nothing is changed then
+     */
+    public static boolean createCommitLog(
+            Map<String, HostAndPort> voterAddresses, ClusterCredentials credentials, Duration timeout, Runnable onPoll)
+            throws IOException, InterruptedException {
+        try (var client = new PeerClient(new PeerHandshake(credentials))) {
+            return new CommitLogBootstrap(voterAddresses, client, Deadline.after(timeout), onPoll).run();
+        }
+    }
+
+    private boolean run() throws IOException, InterruptedException {
+        if (fetchStatuses().stream().anyMatch(PeerReply.Status::hasLog)) {
+            return false;
+        }
+        List<String> memberIds = voterAddresses.keySet().stream()
+                .sorted()
+                .map(MemberIds::generateId)
+                .toList();
+        callAllVoters(new PeerRequest.Bootstrap(memberIds), PeerReply.Accepted.class);
+        while (!fetchStatuses().stream().allMatch(status -> status.hasLog() && status.hasLeaderContact())) {
+            waitBeforeRetry("The voters elected no leader; check that they can reach each other's Raft ports");
+        }
+        return true;
+    }
+
+    private List<PeerReply.Status> fetchStatuses() throws IOException, InterruptedException {
+        return callAllVoters(new PeerRequest.GetStatus(Map.of()), PeerReply.Status.class);
+    }
+
+    private <R extends PeerReply> List<R> callAllVoters(PeerRequest request, Class<R> replyType)
+            throws IOException, InterruptedException {
+        var calls = new ArrayList<Callable<R>>();
+        voterAddresses.forEach((name, address) -> calls.add(() -> {
+            try {
+                return caller.call(address, request, replyType);
+            } catch (IOException exception) {
+                throw new IOException("Coordinator " + name + " at " + address + ": " + exception, exception);
+            }
+        }));
+        while (true) {
+            try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+                var replies = new ArrayList<R>();
+                for (Future<R> call : executor.invokeAll(calls)) {
+                    replies.add(call.get());
+                }
+                return replies;
+            } catch (ExecutionException exception) {
+                waitBeforeRetry(Objects.requireNonNullElse(exception.getCause(), exception)
+                        .getMessage());
+            }
+        }
+    }
+
+    private void waitBeforeRetry(@Nullable String failure) throws IOException, InterruptedException {
+        onPoll.run();
+        if (deadline.isExpired()) {
+            throw new IOException("Cannot create the commit log. " + failure);
+        }
+        Thread.sleep(POLL_INTERVAL);
+    }
+}

@@ -1,0 +1,129 @@
+package io.tickgraph.server.raft;
+
+import io.tickgraph.server.security.PrivateFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+
+/**
+ * The members of one process: one directory per member id, some of them running. Normally there is exactly one; a
+ * second exists during a replacement. Any thread may query; only {@link Membership} starts and stops members.
+ */
+final class LocalMembers {
+    private final RaftContext context;
+    private final Path directory;
+    private final Map<String, Member> runningMembers = new ConcurrentHashMap<>();
+    private final Set<String> stoppedIds = ConcurrentHashMap.newKeySet();
+
+    LocalMembers(RaftContext context) throws IOException {
+        this.context = context;
+        this.directory = context.settings().directory();
+        PrivateFiles.createDirectory(directory);
+        try (Stream<Path> entries = Files.list(directory)) {
+            for (Path entry : entries.toList()) {
+                String memberId = entry.getFileName().toString();
+                if (MemberIds.belongsTo(memberId, context.settings().name())) {
+                    retainIfNotEmpty(memberId);
+                }
+            }
+        }
+    }
+
+    List<Member> getRunningMembers() {
+        return List.copyOf(runningMembers.values());
+    }
+
+    /** Returns the ids of the members that have a log and are not running. */
+    List<String> getStoppedIds() {
+        return List.copyOf(stoppedIds);
+    }
+
+    Optional<Member> findMember(Predicate<Member> predicate) {
+        return runningMembers.values().stream().filter(predicate).findAny();
+    }
+
+    PeerReply.Status getStatus() {
+        List<Member> members = getRunningMembers();
+        return new PeerReply.Status(
+                context.settings().name(),
+                members.stream().map(Member::getId).toList(),
+                !stoppedIds.isEmpty() || members.stream().anyMatch(Member::hasLog),
+                members.stream().anyMatch(Member::isVoting),
+                members.stream().anyMatch(Member::hasLeaderContact),
+                members.stream()
+                        .filter(Member::isLeader)
+                        .mapToLong(Member::getTerm)
+                        .max(),
+                context.peers().findLeader().map(PeerDirectory.Leader::address));
+    }
+
+    void createMember(String memberId, List<String> voterIds) throws IOException {
+        try {
+            registerMember(Member.create(context, memberId, voterIds));
+        } catch (IOException exception) {
+            deleteMember(memberId);
+            throw exception;
+        }
+    }
+
+    void recoverMember(String memberId) throws IOException {
+        registerMember(Member.recover(context, memberId));
+    }
+
+    /** Restarts a running member, because Ratis reads its timeouts only at start. */
+    void restartMember(Member member, Duration maxElectionTimeout) throws IOException {
+        closeMember(member);
+        registerMember(member.reopen(maxElectionTimeout));
+    }
+
+    void stopMember(Member member) throws IOException {
+        closeMember(member);
+        retainIfNotEmpty(member.getId());
+    }
+
+    /** Deletes the directory of a member that is not running. */
+    void deleteMember(String memberId) throws IOException {
+        FileUtils.deleteFully(directory.resolve(memberId));
+        stoppedIds.remove(memberId);
+    }
+
+    private void registerMember(Member member) {
+        context.peers()
+                .addMember(member.getId(), context.settings().findOwnAddress().orElseThrow());
+        runningMembers.put(member.getId(), member);
+        stoppedIds.remove(member.getId());
+    }
+
+    private void closeMember(Member member) {
+        stoppedIds.add(member.getId());
+        runningMembers.remove(member.getId());
+        member.close();
+    }
+
+    private void retainIfNotEmpty(String memberId) throws IOException {
+        if (hasLogFiles(directory.resolve(memberId))) {
+            stoppedIds.add(memberId);
+        } else {
+            deleteMember(memberId);
+        }
+    }
+
+    private static boolean hasLogFiles(Path memberDirectory) throws IOException {
+        try (Stream<Path> files = Files.walk(memberDirectory)) {
+            return files.map(file -> file.getFileName().toString())
+                    .anyMatch(name -> name.startsWith("log_") || name.startsWith("snapshot."));
+        } catch (NoSuchFileException exception) {
+            return false;
+        }
+    }
+}

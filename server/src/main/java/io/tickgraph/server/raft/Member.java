@@ -1,0 +1,327 @@
+package io.tickgraph.server.raft;
+
+import io.tickgraph.server.raft.PeerRequest.RatisCall;
+import io.tickgraph.server.security.PrivateFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One Ratis server: a member id with its log, from start to close. Thread-safe. */
+final class Member implements AutoCloseable {
+    private static final Duration LEADER_CONTACT_TIMEOUT = Duration.ofMillis(600);
+    private static final Duration RECENT_LEADER_TIMEOUT = Duration.ofMillis(1200);
+    private static final Duration LOG_STALL_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration SNAPSHOT_LOAD_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(60);
+    private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+
+    private final RaftContext context;
+    private final String id;
+    private final Duration maxElectionTimeout;
+    private final RatisStateMachine stateMachine;
+    private final QuorumTracker quorumTracker = new QuorumTracker();
+    /** Serializes appends and snapshot chunks: a retry must not overtake a request that still waits for the disk. */
+    private final ReentrantLock replicationLock = new ReentrantLock();
+
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private volatile boolean isStarted;
+    private volatile @Nullable Throwable failure;
+    private volatile @Nullable LeaderContact leaderContact;
+    /** The term and call id of the latest append. Guarded by {@link #replicationLock}, like {@link #syncedTerm}. */
+    private TermIndex latestRequestOrder = TermIndex.valueOf(0, 0);
+
+    private long syncedTerm = -1;
+    private long observedFlushIndex = Long.MIN_VALUE;
+    private Deadline stallDeadline = Deadline.after(LOG_STALL_TIMEOUT);
+
+    private record LeaderContact(String leaderId, long nanos) {
+        boolean isWithin(Duration maxAge) {
+            return System.nanoTime() - nanos < maxAge.toNanos();
+        }
+    }
+
+    /** Creates a member with an empty log. Without {@code voterIds}, it is passive until a leader adds it. */
+    static Member create(RaftContext context, String id, List<String> voterIds) throws IOException {
+        return new Member(
+                context, id, voterIds, RaftStorage.StartupOption.FORMAT, RatisProperties.MAX_ELECTION_TIMEOUT);
+    }
+
+    /** Starts a stored member. Fails if its log is empty, corrupt or does not continue its snapshot. */
+    static Member recover(RaftContext context, String id) throws IOException {
+        return new Member(
+                context, id, List.of(), RaftStorage.StartupOption.RECOVER, RatisProperties.MAX_ELECTION_TIMEOUT);
+    }
+
+    /** Starts this closed member again. Before the first election its log is empty and it keeps the initial voters. */
+    Member reopen(Duration newMaxElectionTimeout) throws IOException {
+        List<String> voterIds = hasLog()
+                ? List.of()
+                : MemberIds.fromPeers(division.getRaftConf().getCurrentPeers());
+        return new Member(context, id, voterIds, RaftStorage.StartupOption.RECOVER, newMaxElectionTimeout);
+    }
+
+    private Member(
+            RaftContext context,
+            String id,
+            List<String> voterIds,
+            RaftStorage.StartupOption option,
+            Duration maxElectionTimeout)
+            throws IOException {
+        this.context = context;
+        this.id = id;
+        this.maxElectionTimeout = maxElectionTimeout;
+        RaftSettings settings = context.settings();
+        long clusterId = settings.credentials().clusterId();
+        Path directory = settings.directory().resolve(id);
+        PrivateFiles.createDirectory(directory);
+        var groupId = RaftGroupId.valueOf(new UUID(0, clusterId));
+        stateMachine = new RatisStateMachine(context.appliedState(), clusterId, this::recordFailure);
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(id))
+                .setGroup(RaftGroup.valueOf(groupId, MemberIds.toPeers(voterIds)))
+                .setOption(option)
+                .setStateMachine(stateMachine)
+                .setProperties(RatisProperties.createProperties(
+                        directory, settings.snapshotIntervalEntries(), maxElectionTimeout))
+                .setParameters(RatisRpcType.createParameters(new RatisRpc(this, context.caller(), context.peers())))
+                .build();
+        try {
+            server.start();
+            division = server.getDivision(groupId);
+            PrivateFiles.syncPath(directory);
+            if (option == RaftStorage.StartupOption.RECOVER && voterIds.isEmpty()) {
+                checkLogIsComplete(division.getRaftLog(), stateMachine.getLatestSnapshot());
+            }
+        } catch (IOException | RuntimeException exception) {
+            close();
+            throw new IOException("Cannot start Raft member " + id + ": " + exception, exception);
+        }
+        isStarted = true;
+    }
+
+    String getId() {
+        return id;
+    }
+
+    RaftServer.Division getDivision() {
+        return division;
+    }
+
+    QuorumTracker getQuorumTracker() {
+        return quorumTracker;
+    }
+
+    Duration getMaxElectionTimeout() {
+        return maxElectionTimeout;
+    }
+
+    long getTerm() {
+        return division.getInfo().getCurrentTerm();
+    }
+
+    /** Returns whether this member leads and has applied an entry of its term. */
+    boolean isLeader() {
+        return failure == null && division.getInfo().isLeaderReady();
+    }
+
+    /** The first entry of every log is a configuration. */
+    boolean hasLog() {
+        return division.getRaftConf().getLogEntryIndex() >= 0;
+    }
+
+    boolean isVoting() {
+        return division.getRaftConf().getPeer(division.getId()) != null;
+    }
+
+    boolean hasLeaderContact() {
+        LeaderContact contact = leaderContact;
+        return isLeader() || (contact != null && contact.isWithin(LEADER_CONTACT_TIMEOUT));
+    }
+
+    boolean wasRecentLeader(String memberId) {
+        LeaderContact contact = leaderContact;
+        return contact != null && contact.leaderId().equals(memberId) && contact.isWithin(RECENT_LEADER_TIMEOUT);
+    }
+
+    /** Returns whether entries have waited for the disk, without progress, for {@link #LOG_STALL_TIMEOUT}. */
+    synchronized boolean isLogStalled() {
+        RaftLog log = division.getRaftLog();
+        long flushIndex = log.getFlushIndex();
+        if (flushIndex >= log.getNextIndex() - 1) {
+            return false;
+        }
+        if (flushIndex != observedFlushIndex) {
+            observedFlushIndex = flushIndex;
+            stallDeadline = Deadline.after(LOG_STALL_TIMEOUT);
+        }
+        return stallDeadline.isExpired();
+    }
+
+    /** Takes this member out of service: it no longer sends or answers requests. */
+    void recordFailure(Throwable cause) {
+        if (failure == null) {
+            failure = cause;
+        }
+    }
+
+    Optional<String> findFailure() {
+        if (failure == null && !division.getInfo().isAlive()) {
+            return Optional.of("Ratis closed the server");
+        }
+        return Optional.ofNullable(failure).map(Throwable::toString);
+    }
+
+    void checkUsable() throws IOException {
+        if (!isStarted || failure != null) {
+            throw new IOException("Raft member " + id + " is out of service", failure);
+        }
+    }
+
+    void waitUntilApplied(long index, Deadline deadline) throws IOException, InterruptedException {
+        stateMachine.waitUntilApplied(index, deadline);
+    }
+
+    /** Fails this member if its latest snapshot is corrupt, instead of sending that snapshot to others. */
+    void verifySnapshot(SnapshotInfo snapshot) throws IOException {
+        try {
+            stateMachine.verifySnapshot(snapshot);
+        } catch (IOException exception) {
+            if (!Thread.currentThread().isInterrupted() && snapshot.equals(stateMachine.getLatestSnapshot())) {
+                recordFailure(exception);
+            }
+            throw exception;
+        }
+    }
+
+    /** Makes the term and vote durable. Ratis renames their file without syncing the directory. */
+    void syncVote() throws IOException {
+        stateMachine.syncLogDirectory();
+    }
+
+    byte[] handleCall(RatisCall call) throws IOException, InterruptedException {
+        checkUsable();
+        if (call.method() == RatisCall.Method.REQUEST_VOTE) {
+            var request = RequestVoteRequestProto.parseFrom(call.message());
+            RequestVoteReplyProto reply = server.requestVote(request);
+            if (!request.getPreVote()) {
+                syncVote();
+            }
+            return reply.toByteArray();
+        }
+        if (!replicationLock.tryLock(1, TimeUnit.SECONDS)) {
+            throw new IOException("Raft member " + id + " is still writing an earlier request");
+        }
+        try {
+            checkUsable();
+            if (call.method() == RatisCall.Method.INSTALL_SNAPSHOT) {
+                return installSnapshot(InstallSnapshotRequestProto.parseFrom(call.message()));
+            }
+            var request = AppendEntriesRequestProto.parseFrom(call.message());
+            TermIndex requestOrder = TermIndex.valueOf(
+                    request.getLeaderTerm(), request.getServerRequest().getCallId());
+            // A delayed request would make Ratis forget the configurations that later requests appended.
+            if (requestOrder.getTerm() < getTerm() || requestOrder.compareTo(latestRequestOrder) > 0) {
+                latestRequestOrder = Collections.max(List.of(latestRequestOrder, requestOrder));
+                return appendEntries(request);
+            }
+        } catch (IOException | RuntimeException exception) {
+            // The log in memory may now be ahead of the disk.
+            recordFailure(exception);
+            throw exception;
+        } finally {
+            replicationLock.unlock();
+        }
+        throw new IOException("Raft member " + id + " has handled a later request");
+    }
+
+    @Override
+    public void close() {
+        isStarted = false;
+        Thread thread = Thread.ofPlatform().name("raft-close").daemon().start(() -> {
+            try {
+                server.close();
+            } catch (IOException | RuntimeException exception) {
+                LOG.warn("Cannot close Raft member {}", id, exception);
+            }
+        });
+        try {
+            if (!thread.join(CLOSE_TIMEOUT)) {
+                context.halt().accept("Raft member " + id + " did not stop in " + CLOSE_TIMEOUT.toSeconds() + " s");
+            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private byte[] appendEntries(AppendEntriesRequestProto request) throws IOException, InterruptedException {
+        RaftLog log = division.getRaftLog();
+        List<LogEntryProto> entries = request.getEntriesList();
+        if (!entries.isEmpty() && entries.getFirst().getIndex() < log.getNextIndex()) {
+            // Ratis 3.2.2 forgets the configurations of a request that truncates the log. Repeating it restores them.
+            server.appendEntries(request.toBuilder()
+                    .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                    .build());
+        }
+        AppendEntriesReplyProto reply = server.appendEntries(request);
+        if (reply.getTerm() != syncedTerm) {
+            syncVote();
+            syncedTerm = reply.getTerm();
+        }
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            // Ratis 3.2.2 acknowledges index 0 before it is on disk.
+            while (log.getFlushIndex() < reply.getMatchIndex()) {
+                checkUsable();
+                Thread.sleep(1);
+            }
+            String leaderId = request.getServerRequest().getRequestorId().toStringUtf8();
+            leaderContact = new LeaderContact(leaderId, System.nanoTime());
+        }
+        return reply.toByteArray();
+    }
+
+    private byte[] installSnapshot(InstallSnapshotRequestProto request) throws IOException, InterruptedException {
+        InstallSnapshotReplyProto reply = server.installSnapshot(request);
+        if (request.getSnapshotChunk().getDone() && reply.getServerReply().getSuccess()) {
+            // Loading syncs and verifies the snapshot.
+            long index = request.getSnapshotChunk().getTermIndex().getIndex();
+            waitUntilApplied(index, Deadline.after(SNAPSHOT_LOAD_TIMEOUT));
+        }
+        return reply.toByteArray();
+    }
+
+    private static void checkLogIsComplete(RaftLog log, @Nullable SnapshotInfo snapshot) throws IOException {
+        long snapshotIndex = snapshot == null ? -1 : snapshot.getIndex();
+        if (snapshot == null && log.getLastEntryTermIndex() == null) {
+            throw new IOException("The log is empty");
+        }
+        if (log.getStartIndex() > snapshotIndex + 1) {
+            throw new IOException(
+                    "The log starts at index=" + log.getStartIndex() + ", but the snapshot ends at " + snapshotIndex);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package io.tickgraph.server.raft;
+
+import io.tickgraph.server.config.HostAndPort;
+import java.util.List;
+import java.util.Map;
+
+/** A request to a voter's Raft port. Every request may be repeated. */
+sealed interface PeerRequest {
+    /** Answered by {@link PeerReply.Status}. A voter passes its own members, so that it is found at a new address. */
+    record GetStatus(Map<String, HostAndPort> senderMembers) implements PeerRequest {}
+
+    /** Creates the first configuration. Refused by a process that has a log. */
+    record Bootstrap(List<String> memberIds) implements PeerRequest {}
+
+    /** A protobuf request between two Ratis servers, answered by {@link PeerReply.RatisReply}. */
+    record RatisCall(String memberId, Method method, byte[] message) implements PeerRequest {
+        enum Method {
+            REQUEST_VOTE,
+            APPEND_ENTRIES,
+            INSTALL_SNAPSHOT
+        }
+    }
+
+    /** A request that only the leader answers. {@code appliedIndex} is the position of the sender's state. */
+    sealed interface LeaderRequest extends PeerRequest {}
+
+    /** Appends an encoded {@link AppliedState.CommandBatch}. The {@link PeerReply.Update} includes it. */
+    record Write(long appliedIndex, byte[] batch) implements LeaderRequest {}
+
+    /** The {@link PeerReply.Update} includes all entries that were committed before this request. */
+    record Read(long appliedIndex) implements LeaderRequest {}
+
+    /** A long poll for a {@link PeerReply.Update}, by a coordinator that receives no Raft log. */
+    record Fetch(long appliedIndex) implements LeaderRequest {}
+
+    /** A linearizable read of the configuration, answered by {@link PeerReply.Voters}. */
+    record GetVoters() implements LeaderRequest {}
+
+    /** Starts replacing the voter that has the process name of {@code memberId}. */
+    record ReplaceVoter(String memberId, HostAndPort address) implements LeaderRequest {}
+}

@@ -1,0 +1,173 @@
+package io.tickgraph.server.raft;
+
+import io.tickgraph.server.security.PrivateFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
+/** Feeds one member's committed entries and snapshots to the {@link AppliedState}, and writes its snapshots. */
+final class RatisStateMachine extends BaseStateMachine {
+    private final AppliedState<?, ?> appliedState;
+    private final long clusterId;
+    private final Consumer<Throwable> onStorageFailure;
+    private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+    private final Object progressMonitor = new Object();
+    private volatile @Nullable Path logDirectory;
+    private volatile @Nullable SnapshotInfo latestSnapshot;
+    /** Used by the log writer thread only. */
+    private String @Nullable [] syncedLogFileNames;
+
+    RatisStateMachine(AppliedState<?, ?> appliedState, long clusterId, Consumer<Throwable> onStorageFailure) {
+        this.appliedState = appliedState;
+        this.clusterId = clusterId;
+        this.onStorageFailure = onStorageFailure;
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
+        super.initialize(server, groupId, storage);
+        logDirectory = storage.getStorageDir().getCurrentDir().toPath();
+        Files.createDirectories(storage.getStorageDir().getStateMachineDir().toPath());
+        PrivateFiles.syncPath(storage.getStorageDir().getRoot().toPath());
+        snapshots.init(storage);
+        reinitialize();
+    }
+
+    @Override
+    public void reinitialize() throws IOException {
+        getLifeCycle().transition(LifeCycle.State.STARTING);
+        SingleFileSnapshotInfo snapshot = snapshots.loadLatestSnapshot();
+        if (snapshot != null) {
+            // Ratis syncs neither a received snapshot nor the rename of its directory.
+            Path file = snapshot.getFile().getPath();
+            Path snapshotDirectory = file.resolveSibling("");
+            for (Path path : List.of(file, snapshotDirectory, snapshotDirectory.resolveSibling(""))) {
+                PrivateFiles.syncPath(path);
+            }
+            appliedState.restoreState(SnapshotFile.readState(file, clusterId));
+            latestSnapshot = snapshot;
+            setLastAppliedTermIndex(snapshot.getTermIndex());
+        }
+        getLifeCycle().transition(LifeCycle.State.RUNNING);
+        signalProgress();
+    }
+
+    @Override
+    public void pause() {
+        getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING);
+        getLifeCycle().compareAndTransition(LifeCycle.State.PAUSING, LifeCycle.State.PAUSED);
+    }
+
+    /** Unlike the default, returns only a verified snapshot and lists no directory. */
+    @Override
+    public @Nullable SnapshotInfo getLatestSnapshot() {
+        return latestSnapshot;
+    }
+
+    @Override
+    public StateMachineStorage getStateMachineStorage() {
+        return snapshots;
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        byte[] batch = entry.getStateMachineLogEntry().getLogData().toByteArray();
+        appliedState.applyBatch(new IndexedBytes(entry.getIndex(), batch));
+        notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
+        return CompletableFuture.completedFuture(Message.EMPTY);
+    }
+
+    @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        super.notifyTermIndexUpdated(term, index);
+        signalProgress();
+    }
+
+    /** The state may be ahead of this member's applied index. It is committed, and replay skips what it includes. */
+    @Override
+    public long takeSnapshot() throws IOException {
+        TermIndex position = getLastAppliedTermIndex();
+        Path file = snapshots
+                .getSnapshotFile(position.getTerm(), position.getIndex())
+                .toPath();
+        try {
+            SnapshotFile.writeState(file, clusterId, appliedState.encodeState());
+        } catch (IOException exception) {
+            onStorageFailure.accept(exception);
+            throw exception;
+        }
+        latestSnapshot = snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, null), position));
+        return position.getIndex();
+    }
+
+    /** Runs before each fsync of the log. Ratis does not sync the directory entry of a new segment. */
+    @Override
+    public CompletableFuture<Void> flush(long logIndex) {
+        String[] fileNames = Objects.requireNonNull(logDirectory).toFile().list();
+        if (fileNames == null || !Arrays.equals(fileNames, syncedLogFileNames)) {
+            try {
+                if (fileNames == null
+                        || Arrays.stream(fileNames).noneMatch(name -> name.startsWith("log_inprogress"))) {
+                    throw new IOException("The open log segment in " + logDirectory + " was deleted");
+                }
+                syncLogDirectory();
+            } catch (IOException exception) {
+                onStorageFailure.accept(exception);
+                throw new UncheckedIOException(exception);
+            }
+            syncedLogFileNames = fileNames;
+        }
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+        onStorageFailure.accept(cause);
+    }
+
+    /** Makes new segments, and the rename that stores the term and vote, durable. */
+    void syncLogDirectory() throws IOException {
+        PrivateFiles.syncPath(Objects.requireNonNull(logDirectory));
+    }
+
+    void verifySnapshot(SnapshotInfo snapshot) throws IOException {
+        SnapshotFile.readState(snapshot.getFiles().getFirst().getPath(), clusterId);
+    }
+
+    void waitUntilApplied(long index, Deadline deadline) throws IOException, InterruptedException {
+        synchronized (progressMonitor) {
+            if (!deadline.waitUntil(
+                    progressMonitor, () -> getLastAppliedTermIndex().getIndex() >= index)) {
+                throw new IOException("Timeout before index=" + index + " was applied");
+            }
+        }
+    }
+
+    private void signalProgress() {
+        synchronized (progressMonitor) {
+            progressMonitor.notifyAll();
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package io.tickgraph.server.raft;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MembershipTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void restartedVoterJoinsUnderANewId() throws Exception {
+        try (var cluster = TestCluster.createRunning(directory, 4)) {
+            for (String name : cluster.getVoterNames()) {
+                String oldId = cluster.waitUntilVoting(name);
+                cluster.commitValues(name, 20);
+                cluster.stop(name);
+                cluster.start(name);
+                assertNotEquals(oldId, cluster.waitUntilVoting(name));
+            }
+            cluster.assertAllValuesPresent(cluster.getVoterNames());
+        }
+    }
+
+    @Test
+    void voterKeepsItsIdIfTheQuorumNeedsIt() throws Exception {
+        try (var cluster = TestCluster.createRunning(directory, 4)) {
+            cluster.commitValues("A", 5);
+            String oldId = cluster.waitUntilVoting("B");
+            cluster.stop("A", "B");
+            cluster.start("B");
+            assertEquals(oldId, cluster.waitUntilVoting("B"));
+            cluster.assertAllValuesPresent("B");
+        }
+    }
+
+    @Test
+    void replacementAtAnotherAddressBecomesAVoter() throws Exception {
+        try (var cluster = TestCluster.createRunning(directory, 4)) {
+            cluster.commitValues("A", 50);
+            cluster.stop("D");
+            cluster.wipeDisk("D");
+            cluster.assignNewAddress("D");
+            cluster.start("D");
+            cluster.waitUntilVoting("D");
+            String leader = cluster.waitForLeader();
+            cluster.stop(leader.equals("D") ? "A" : leader);
+            cluster.commitValues("D", 5);
+            cluster.assertAllValuesPresent("D");
+        }
+    }
+
+    @Test
+    void sixVotersTolerateTwoFailures() throws Exception {
+        try (var cluster = TestCluster.createRunning(directory, 6)) {
+            cluster.stop("A", "B");
+            cluster.commitValues("C", 5);
+            cluster.wipeDisk("A");
+            cluster.wipeDisk("B");
+            cluster.start("A", "B");
+            cluster.waitUntilVoting("A");
+            cluster.waitUntilVoting("B");
+            cluster.stop("C", "D");
+            cluster.assertAllValuesPresent("A", "B");
+        }
+    }
+
+    @Test
+    void singleVoterRestartsFromSnapshotAndLog() throws Exception {
+        try (var cluster = TestCluster.createRunning(directory, 1)) {
+            cluster.commitValues("A", 50);
+            cluster.stop("A");
+            cluster.start("A");
+            cluster.assertAllValuesPresent("A");
+        }
+    }
+
+    @Test
+    void votesSlowerThanTheElectionTimeoutStillElectALeader() throws Exception {
+        try (var cluster = TestCluster.createRunning(directory, 4)) {
+            cluster.start("observer");
+            cluster.voteDelay = RatisProperties.MAX_ELECTION_TIMEOUT.plusMillis(100);
+            cluster.stop(cluster.waitForLeader());
+            cluster.commitValues("observer", 1);
+            cluster.assertAllValuesPresent("observer");
+        }
+    }
+}
