@@ -7,4 +7,12 @@ public final class ModelException extends RuntimeException {
     public ModelException(String message, Throwable cause) {
         super(message, cause);
     }
+
+    /** Wraps what model code threw. An error of the process, such as exhausted memory, is rethrown instead. */
+    public static ModelException wrapFailure(String context, Throwable failure) {
+        if (failure instanceof VirtualMachineError error && !(failure instanceof StackOverflowError)) {
+            throw error;
+        }
+        return new ModelException(context + ": " + failure, failure);
+    }
 }

@@ -1,0 +1,252 @@
+package io.tickgraph.engine.global;
+
+import io.tickgraph.api.Aggregate;
+import io.tickgraph.api.Counter;
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.Sample;
+import io.tickgraph.api.TickView;
+import io.tickgraph.api.Trigger;
+import io.tickgraph.api.VertexView;
+import io.tickgraph.engine.GlobalPlan;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The global plan of a model. The globals after a tick are, in order: the counters, the aggregates of the tick, the
+ * aggregates that were visible during it, the triggers as of that tick, the samples, and a flag that the next tick is
+ * the first of a fork. A shard's contributions are its counter deltas, then its aggregates.
+ */
+public final class DeclaredPlan implements GlobalPlan {
+    private final PlanDeclarations declarations;
+    private final int aggregatesOffset;
+    private final int visibleAggregatesOffset;
+    private final int triggersOffset;
+    private final int samplesOffset;
+    private final int forkFlagOffset;
+    private final long[] emptyContributions;
+
+    private DeclaredPlan(PlanDeclarations declarations) {
+        this.declarations = declarations;
+        aggregatesOffset = declarations.counters().size();
+        visibleAggregatesOffset = aggregatesOffset + declarations.aggregates().size();
+        triggersOffset = visibleAggregatesOffset + declarations.aggregates().size();
+        samplesOffset = triggersOffset + declarations.triggers().size() * TriggerState.WORD_COUNT;
+        forkFlagOffset = samplesOffset + declarations.sampleCounts().size() * SampleSelection.WORD_COUNT;
+        emptyContributions = new long[visibleAggregatesOffset];
+        for (Aggregate aggregate : declarations.aggregates()) {
+            emptyContributions[getContributionIndex(aggregate)] =
+                    aggregate.reduction().getIdentity();
+        }
+    }
+
+    public static DeclaredPlan createFor(ModelDefinition model) {
+        return new DeclaredPlan(PlanDeclarations.extractFrom(model));
+    }
+
+    public static DeclaredPlan decode(byte[] encoded) {
+        return new DeclaredPlan(PlanDeclarations.decode(encoded));
+    }
+
+    /** Returns the contributions of a shard that contributes nothing. A counter's element is at its index. */
+    public long[] createContributions() {
+        return emptyContributions.clone();
+    }
+
+    public int getContributionIndex(Aggregate aggregate) {
+        return aggregatesOffset + aggregate.index();
+    }
+
+    /** Returns what model code sees in {@code tick}, given the globals after {@code tick - 1}. */
+    public GlobalsView createView(int tick, long[] globals) {
+        checkLength(globals);
+        long[] visible = globals.clone();
+        System.arraycopy(
+                globals,
+                aggregatesOffset,
+                visible,
+                visibleAggregatesOffset,
+                declarations.aggregates().size());
+        boolean wakesAllVertices = false;
+        for (Trigger trigger : declarations.triggers()) {
+            wakesAllVertices |= TriggerState.advanceTrigger(trigger.rule(), tick, visible, getTriggerOffset(trigger));
+        }
+        return new GlobalsView(this, tick, visible, wakesAllVertices);
+    }
+
+    /** Returns the triggers and aggregates that were visible in {@code tick}, given the globals after it. */
+    public TickView createPastView(int tick, long[] globals) {
+        return new GlobalsView(this, tick, globals, false);
+    }
+
+    public boolean startsFork(long[] globals) {
+        return globals[forkFlagOffset] != 0;
+    }
+
+    /** Returns one shard's term of a setup round: a histogram of ranks per incomplete sample. */
+    public long[] computeHistograms(
+            long[] globals, List<Sample> samples, int vertexCount, IntFunction<VertexView> vertices) {
+        int[] incompleteSamples = findIncompleteSamples(globals);
+        long[] histograms = new long[incompleteSamples.length * SampleSelection.BIN_COUNT];
+        for (int position = 0; position < incompleteSamples.length; position++) {
+            Sample sample = samples.get(incompleteSamples[position]);
+            int offset = getSampleOffset(sample.index());
+            for (int vertexIndex = 0; vertexIndex < vertexCount; vertexIndex++) {
+                VertexView vertex = vertices.apply(vertexIndex);
+                int bin = SampleSelection.findBin(globals, offset, sample.computeRank(vertex.getId()));
+                if (bin >= 0 && sample.predicate().test(vertex)) {
+                    histograms[position * SampleSelection.BIN_COUNT + bin]++;
+                }
+            }
+        }
+        return histograms;
+    }
+
+    @Override
+    public long[] createInitialGlobals() {
+        long[] globals = Arrays.copyOf(emptyContributions, forkFlagOffset + 1);
+        System.arraycopy(
+                globals,
+                aggregatesOffset,
+                globals,
+                visibleAggregatesOffset,
+                declarations.aggregates().size());
+        return globals;
+    }
+
+    @Override
+    public long[] inheritGlobals(GlobalPlan parent, long[] parentGlobals, int tick) {
+        DeclaredPlan source = decode(parent.encode());
+        source.checkLength(parentGlobals);
+        long[] globals = createInitialGlobals();
+        joinByName(
+                declarations.counters(),
+                source.declarations.counters(),
+                Counter::name,
+                (own, inherited) -> globals[own.index()] = parentGlobals[inherited.index()]);
+        joinByName(declarations.aggregates(), source.declarations.aggregates(), Aggregate::name, (own, inherited) -> {
+            globals[getContributionIndex(own)] = parentGlobals[source.getContributionIndex(inherited)];
+            globals[getVisibleOffset(own)] = parentGlobals[source.getVisibleOffset(inherited)];
+        });
+        joinByName(
+                declarations.triggers(),
+                source.declarations.triggers(),
+                Trigger::name,
+                (own, inherited) -> System.arraycopy(
+                        parentGlobals,
+                        source.getTriggerOffset(inherited),
+                        globals,
+                        getTriggerOffset(own),
+                        TriggerState.WORD_COUNT));
+        globals[forkFlagOffset] = 1;
+        return globals;
+    }
+
+    @Override
+    public boolean needsSetup(long[] globals) {
+        return findIncompleteSamples(globals).length > 0;
+    }
+
+    @Override
+    public long[] applySetup(long[] globals, long[] sums) {
+        long[] next = globals.clone();
+        int firstBin = 0;
+        for (int sampleIndex : findIncompleteSamples(globals)) {
+            SampleSelection.applyHistogram(
+                    next,
+                    getSampleOffset(sampleIndex),
+                    declarations.sampleCounts().get(sampleIndex),
+                    sums,
+                    firstBin);
+            firstBin += SampleSelection.BIN_COUNT;
+        }
+        return next;
+    }
+
+    @Override
+    public boolean wakesAllShards(int tick, long[] globals) {
+        return tick == 0 || startsFork(globals) || createView(tick, globals).wakesAllVertices();
+    }
+
+    @Override
+    public long[] advance(int tick, long[] globals, List<long[]> contributions) {
+        long[] next = createView(tick, globals).globals();
+        next[forkFlagOffset] = 0;
+        for (Counter counter : declarations.counters()) {
+            if (!counter.gauge()) {
+                next[counter.index()] = 0;
+            }
+        }
+        System.arraycopy(
+                emptyContributions,
+                aggregatesOffset,
+                next,
+                aggregatesOffset,
+                declarations.aggregates().size());
+        for (long[] contribution : contributions) {
+            for (int index = 0; index < aggregatesOffset; index++) {
+                next[index] += contribution[index];
+            }
+            for (Aggregate aggregate : declarations.aggregates()) {
+                int index = getContributionIndex(aggregate);
+                next[index] = aggregate.reduction().apply(next[index], contribution[index]);
+            }
+        }
+        return next;
+    }
+
+    @Override
+    public List<String> getCounterNames() {
+        return declarations.counters().stream().map(Counter::name).toList();
+    }
+
+    @Override
+    public long[] getCounters(long[] globals) {
+        return Arrays.copyOf(globals, aggregatesOffset);
+    }
+
+    @Override
+    public byte[] encode() {
+        return declarations.encode();
+    }
+
+    int getVisibleOffset(Aggregate aggregate) {
+        return visibleAggregatesOffset + aggregate.index();
+    }
+
+    int getTriggerOffset(Trigger trigger) {
+        return triggersOffset + trigger.index() * TriggerState.WORD_COUNT;
+    }
+
+    int getSampleOffset(int sampleIndex) {
+        return samplesOffset + sampleIndex * SampleSelection.WORD_COUNT;
+    }
+
+    private int[] findIncompleteSamples(long[] globals) {
+        return IntStream.range(0, declarations.sampleCounts().size())
+                .filter(index -> !SampleSelection.isComplete(globals, getSampleOffset(index)))
+                .toArray();
+    }
+
+    private void checkLength(long[] globals) {
+        if (globals.length != forkFlagOffset + 1) {
+            throw new IllegalArgumentException(
+                    "globals.length=" + globals.length + ", expected " + (forkFlagOffset + 1));
+        }
+    }
+
+    private static <T> void joinByName(List<T> left, List<T> right, Function<T, String> name, BiConsumer<T, T> action) {
+        Map<String, T> rightByName = right.stream().collect(Collectors.toMap(name, Function.identity()));
+        for (T element : left) {
+            T match = rightByName.get(name.apply(element));
+            if (match != null) {
+                action.accept(element, match);
+            }
+        }
+    }
+}

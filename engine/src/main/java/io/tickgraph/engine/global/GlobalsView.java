@@ -1,0 +1,48 @@
+package io.tickgraph.engine.global;
+
+import io.tickgraph.api.Aggregate;
+import io.tickgraph.api.Counter;
+import io.tickgraph.api.Sample;
+import io.tickgraph.api.TickView;
+import io.tickgraph.api.Trigger;
+import io.tickgraph.api.VertexView;
+
+/**
+ * The run-wide values that model code reads during {@code tick}.
+ *
+ * @param globals the previous tick's counters with this tick's triggers and visible aggregates
+ */
+public record GlobalsView(DeclaredPlan plan, int tick, long[] globals, boolean wakesAllVertices) implements TickView {
+    @Override
+    public int getTick() {
+        return tick;
+    }
+
+    @Override
+    public boolean isActive(Trigger trigger) {
+        return getActivationTick(trigger) >= 0;
+    }
+
+    @Override
+    public long getAggregate(Aggregate aggregate) {
+        return globals[plan.getVisibleOffset(aggregate)];
+    }
+
+    public int getActivationTick(Trigger trigger) {
+        return TriggerState.getActivationTick(globals, plan.getTriggerOffset(trigger));
+    }
+
+    public long getCounter(Counter counter) {
+        return globals[counter.index()];
+    }
+
+    public long getSampleSize(Sample sample) {
+        return SampleSelection.getSelectedCount(globals, plan.getSampleOffset(sample.index()));
+    }
+
+    public boolean isInSample(Sample sample, VertexView vertex) {
+        return SampleSelection.isSelected(
+                        globals, plan.getSampleOffset(sample.index()), sample.computeRank(vertex.getId()))
+                && sample.predicate().test(vertex);
+    }
+}

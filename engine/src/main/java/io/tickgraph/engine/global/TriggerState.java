@@ -1,0 +1,68 @@
+package io.tickgraph.engine.global;
+
+import io.tickgraph.api.Counter;
+import io.tickgraph.api.Threshold;
+import io.tickgraph.api.TriggerRule;
+
+/** The words of one trigger in the globals. All zero is the initial state. */
+final class TriggerState {
+    static final int WORD_COUNT = 3;
+
+    /** The activation tick plus one; 0 while the trigger is inactive. */
+    private static final int ACTIVATION = 0;
+
+    /** The tick from which the threshold holds, at least 1; 0 while its latch is disengaged. */
+    private static final int LATCH_START = 1;
+
+    private static final int ENGAGEMENT_COUNT = 2;
+
+    private TriggerState() {}
+
+    /** Returns -1 if the trigger is inactive. */
+    static int getActivationTick(long[] globals, int offset) {
+        return (int) (globals[offset + ACTIVATION] - 1);
+    }
+
+    /**
+     * Replaces the state of {@code tick - 1} with that of {@code tick}. The counters, at the start of {@code globals},
+     * must be those after {@code tick - 1}. Returns whether the trigger wakes all vertices.
+     */
+    static boolean advanceTrigger(TriggerRule rule, int tick, long[] globals, int offset) {
+        Threshold threshold = rule.threshold();
+        boolean holds = threshold == null
+                || (tick >= Math.max(1, rule.firstTick()) && advanceLatch(threshold, tick, globals, offset));
+        boolean active = holds
+                && tick >= rule.firstTick()
+                && tick <= rule.lastTick()
+                && rule.phases().contains(tick % rule.periodTicks());
+        boolean changed = active != (globals[offset + ACTIVATION] != 0);
+        if (changed) {
+            globals[offset + ACTIVATION] = active ? tick + 1L : 0;
+        }
+        return switch (rule.wake()) {
+            case NEVER -> false;
+            case ON_ACTIVATION -> active && changed;
+            case ON_CHANGE -> changed;
+            case WHILE_ACTIVE -> active;
+        };
+    }
+
+    private static boolean advanceLatch(Threshold threshold, int tick, long[] globals, int offset) {
+        long level = 0;
+        for (Counter counter : threshold.counters()) {
+            level += globals[counter.index()];
+        }
+        long start = globals[offset + LATCH_START];
+        if (start != 0 && tick >= start + threshold.durationTicks() && level < threshold.offLevel()) {
+            start = 0;
+        }
+        if (start == 0
+                && globals[offset + ENGAGEMENT_COUNT] < threshold.maxActivations()
+                && level >= threshold.onLevel()) {
+            start = (long) tick + threshold.delayTicks();
+            globals[offset + ENGAGEMENT_COUNT]++;
+        }
+        globals[offset + LATCH_START] = start;
+        return start != 0 && tick >= start;
+    }
+}

@@ -1,0 +1,182 @@
+package io.tickgraph.engine.local;
+
+import io.tickgraph.engine.BatchSet;
+import io.tickgraph.engine.GlobalPlan;
+import io.tickgraph.engine.ShardExecutor;
+import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.engine.StateCapture;
+import io.tickgraph.engine.TickResult;
+import io.tickgraph.graph.GraphDirectory;
+import io.tickgraph.graph.GraphManifest;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Executes all shards of a run in this process, without logs or replicas. Not thread-safe. */
+public final class LocalRun implements AutoCloseable {
+    private final List<MemorySegment> shardFiles;
+    private final ShardPool pool;
+    private final ShardExecutor[] executors;
+    private final int[] nextWakeTicks;
+    private final long[] digests;
+    private GlobalPlan plan;
+    private long[] globals;
+    private List<Outbox> outboxes = List.of();
+    private int nextTick;
+
+    private record Outbox(int sourceShard, BatchSet batches) {}
+
+    /** Creates a run before tick 0. {@code shardFiles} must stay mapped until it is closed. */
+    public LocalRun(ShardProgram program, List<MemorySegment> shardFiles, int threadCount) {
+        this.shardFiles = List.copyOf(shardFiles);
+        pool = new ShardPool(threadCount);
+        executors = new ShardExecutor[shardFiles.size()];
+        nextWakeTicks = new int[executors.length];
+        digests = new long[executors.length];
+        plan = program.getGlobalPlan();
+        globals = plan.createInitialGlobals();
+        pool.runTasks(
+                executors.length, shard -> executors[shard] = program.createExecutor(shard, shardFiles.get(shard)));
+    }
+
+    /** Maps the shard files of a graph directory into {@code arena}, in shard order. */
+    public static List<MemorySegment> mapShardFiles(Path directory, GraphManifest manifest, Arena arena)
+            throws IOException {
+        var files = new ArrayList<MemorySegment>();
+        for (int shard = 0; shard < manifest.shardCount(); shard++) {
+            try (FileChannel channel = FileChannel.open(GraphDirectory.getShardPath(directory, shard))) {
+                files.add(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
+            }
+        }
+        return files;
+    }
+
+    /** Returns the executor of {@code shard}, for captures and digests between ticks. */
+    public ShardExecutor getExecutor(int shard) {
+        return executors[shard];
+    }
+
+    /** Executes the next tick, starting with tick 0, on the shards that do not sleep. */
+    public TickTotals executeNextTick() {
+        while (plan.needsSetup(globals)) {
+            executeSetupRound();
+        }
+        int tick = nextTick++;
+        boolean wakesAllShards = plan.wakesAllShards(tick, globals);
+        int[] shards = IntStream.range(0, executors.length)
+                .filter(shard -> wakesAllShards || nextWakeTicks[shard] == tick)
+                .toArray();
+        var results = new TickResult[shards.length];
+        boolean[] hasBatch = new boolean[executors.length];
+        pool.runTasks(shards.length, index -> {
+            results[index] = executors[shards[index]].executeTick(tick, globals, gatherInbox(shards[index]));
+            markDestinations(results[index].outbox(), hasBatch);
+        });
+        TickTotals totals = applyResults(tick, shards, List.of(results));
+        Arrays.setAll(nextWakeTicks, shard -> hasBatch[shard] ? tick + 1 : nextWakeTicks[shard]);
+        return totals;
+    }
+
+    /** Replaces the executor of {@code shard} with one of {@code program} that is restored from a capture on the heap. */
+    public void reloadShard(int shard, ShardProgram program) {
+        var bytes = new ByteArrayOutputStream();
+        try (ShardExecutor previous = executors[shard];
+                StateCapture capture = previous.captureState(false)) {
+            capture.writeTo(bytes);
+            executors[shard] = program.createExecutor(shard, shardFiles.get(shard));
+            executors[shard].restoreState(new ByteArrayInputStream(bytes.toByteArray()));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Continues after the last executed tick as a fork under {@code program}. */
+    public void continueAsFork(ShardProgram program) {
+        pool.runTasks(executors.length, shard -> reloadShard(shard, program));
+        globals = program.getGlobalPlan().inheritGlobals(plan, globals, nextTick - 1);
+        plan = program.getGlobalPlan();
+    }
+
+    @Override
+    public void close() {
+        pool.close();
+        Arrays.stream(executors).forEach(ShardExecutor::close);
+    }
+
+    private void executeSetupRound() {
+        long[][] terms = new long[executors.length][];
+        pool.runTasks(executors.length, shard -> terms[shard] = executors[shard].computeSetup(globals));
+        long[] sums = new long[terms[0].length];
+        for (long[] term : terms) {
+            Arrays.setAll(sums, index -> sums[index] + term[index]);
+        }
+        globals = plan.applySetup(globals, sums);
+    }
+
+    private BatchSet gatherInbox(int shard) {
+        int[] offsets = new int[executors.length + 1];
+        for (Outbox outbox : outboxes) {
+            offsets[outbox.sourceShard + 1] = outbox.batches.getSizeBytes(shard);
+        }
+        for (int source = 0; source < executors.length; source++) {
+            offsets[source + 1] = Math.addExact(offsets[source + 1], offsets[source]);
+        }
+        byte[] data = new byte[offsets[executors.length]];
+        for (Outbox outbox : outboxes) {
+            BatchSet batches = outbox.batches;
+            System.arraycopy(
+                    batches.data(),
+                    batches.offsets()[shard],
+                    data,
+                    offsets[outbox.sourceShard],
+                    batches.getSizeBytes(shard));
+        }
+        return new BatchSet(data, offsets);
+    }
+
+    private static void markDestinations(BatchSet outbox, boolean[] hasBatch) {
+        for (int shard = 0; shard < hasBatch.length; shard++) {
+            // Threads only ever store true; reading first avoids contention on the cache line.
+            if (!hasBatch[shard] && outbox.getSizeBytes(shard) > 0) {
+                hasBatch[shard] = true;
+            }
+        }
+    }
+
+    private TickTotals applyResults(int tick, int[] shards, List<TickResult> results) {
+        outboxes = new ArrayList<>();
+        long batchBytes = 0;
+        for (int index = 0; index < shards.length; index++) {
+            TickResult result = results.get(index);
+            nextWakeTicks[shards[index]] = result.nextWakeTick();
+            digests[shards[index]] = result.digest();
+            if (result.outbox().data().length > 0) {
+                outboxes.add(new Outbox(shards[index], result.outbox()));
+                batchBytes += result.outbox().data().length;
+            }
+        }
+        globals = plan.advance(
+                tick, globals, results.stream().map(TickResult::contributions).toList());
+        return new TickTotals(
+                tick,
+                Arrays.stream(digests).sum(),
+                plan.getCounters(globals),
+                results.stream().mapToLong(TickResult::signalsSent).sum(),
+                results.stream().mapToLong(TickResult::signalsApplied).sum(),
+                shards.length,
+                batchBytes,
+                results.stream()
+                        .map(TickResult::output)
+                        .filter(output -> output.length > 0)
+                        .toList());
+    }
+}

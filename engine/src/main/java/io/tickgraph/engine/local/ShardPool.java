@@ -1,0 +1,53 @@
+package io.tickgraph.engine.local;
+
+import java.util.ArrayList;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one task per index on a fixed number of threads, including the calling one. */
+final class ShardPool implements AutoCloseable {
+    private final int threadCount;
+    private final ForkJoinPool pool;
+
+    ShardPool(int threadCount) {
+        this.threadCount = threadCount;
+        pool = new ForkJoinPool(Math.max(1, threadCount - 1));
+    }
+
+    /** Runs {@code task} for {@code 0..taskCount-1}. Rethrows a failure only after all threads have stopped. */
+    void runTasks(int taskCount, IntConsumer task) {
+        var nextIndex = new AtomicInteger();
+        var firstFailure = new AtomicReference<@Nullable Throwable>();
+        Runnable worker = () -> {
+            try {
+                for (int index = nextIndex.getAndIncrement(); index < taskCount; index = nextIndex.getAndIncrement()) {
+                    task.accept(index);
+                }
+            } catch (RuntimeException | Error failure) {
+                firstFailure.compareAndSet(null, failure);
+                nextIndex.set(taskCount);
+            }
+        };
+        var workers = new ArrayList<ForkJoinTask<?>>();
+        while (workers.size() < Math.min(threadCount, taskCount) - 1) {
+            workers.add(pool.submit(worker));
+        }
+        worker.run();
+        workers.forEach(ForkJoinTask::join);
+        if (firstFailure.get() instanceof RuntimeException exception) {
+            throw exception;
+        }
+        if (firstFailure.get() instanceof Error error) {
+            throw error;
+        }
+    }
+
+    @Override
+    public void close() {
+        pool.close();
+    }
+}

@@ -1,0 +1,139 @@
+package io.tickgraph.engine.memory;
+
+/** A bit set with one summary bit per word, so that scanning and clearing cost in proportion to the members. */
+public final class IndexSet {
+    public static final int WORD_SHIFT = 6;
+
+    private final long[] words;
+
+    /** Bit {@code i} is set if {@code words[i] != 0}. */
+    private final long[] summary;
+
+    public IndexSet(int capacity) {
+        words = new long[countWords(capacity)];
+        summary = new long[countWords(words.length)];
+    }
+
+    public static int countWords(int bitCount) {
+        return Math.ceilDiv(bitCount, Long.SIZE);
+    }
+
+    public boolean contains(int index) {
+        return getBit(index) != 0;
+    }
+
+    /** Returns 1 for a member and 0 otherwise. */
+    public int getBit(int index) {
+        return (int) (words[index >>> WORD_SHIFT] >>> index) & 1;
+    }
+
+    public void add(int index) {
+        int wordIndex = index >>> WORD_SHIFT;
+        words[wordIndex] |= 1L << index;
+        summary[wordIndex >>> WORD_SHIFT] |= 1L << wordIndex;
+    }
+
+    public void remove(int index) {
+        setWord(index >>> WORD_SHIFT, words[index >>> WORD_SHIFT] & ~(1L << index));
+    }
+
+    public void toggle(int index) {
+        setWord(index >>> WORD_SHIFT, words[index >>> WORD_SHIFT] ^ (1L << index));
+    }
+
+    public int getWordCount() {
+        return words.length;
+    }
+
+    public long getWord(int wordIndex) {
+        return words[wordIndex];
+    }
+
+    public void addWord(int wordIndex, long bits) {
+        words[wordIndex] |= bits;
+        summary[wordIndex >>> WORD_SHIFT] |= testNonZero(bits) << wordIndex;
+    }
+
+    /** Returns the first non-empty word at or after {@code wordIndex}, or {@link #getWordCount}. */
+    public int findNextWord(int wordIndex) {
+        long mask = -1L << wordIndex;
+        for (int summaryIndex = wordIndex >>> WORD_SHIFT; summaryIndex < summary.length; summaryIndex++) {
+            long bits = summary[summaryIndex] & mask;
+            if (bits != 0) {
+                return (summaryIndex << WORD_SHIFT) + Long.numberOfTrailingZeros(bits);
+            }
+            mask = -1L;
+        }
+        return words.length;
+    }
+
+    public boolean isEmpty() {
+        return findNextWord(0) == words.length;
+    }
+
+    /** Adds the indexes {@code 0..count-1}. */
+    public void addFirst(int count) {
+        for (int first = 0; first < count; first += Long.SIZE) {
+            addWord(first >>> WORD_SHIFT, -1L >>> Math.max(0, first + Long.SIZE - count));
+        }
+    }
+
+    /** Adds the members of {@code included} that are not in {@code excluded}. All sets have the same capacity. */
+    public void addDifference(IndexSet included, IndexSet excluded) {
+        for (int summaryIndex = 0; summaryIndex < summary.length; summaryIndex++) {
+            for (long bits = included.summary[summaryIndex]; bits != 0; bits &= bits - 1) {
+                int wordIndex = (summaryIndex << WORD_SHIFT) + Long.numberOfTrailingZeros(bits);
+                addWord(wordIndex, included.words[wordIndex] & ~excluded.words[wordIndex]);
+            }
+        }
+    }
+
+    /** Replaces the content of {@code output} with the members, ascending. */
+    public void listMembers(IndexList output) {
+        output.resize(0);
+        for (int summaryIndex = 0; summaryIndex < summary.length; summaryIndex++) {
+            for (long bits = summary[summaryIndex]; bits != 0; bits &= bits - 1) {
+                int wordIndex = (summaryIndex << WORD_SHIFT) + Long.numberOfTrailingZeros(bits);
+                output.appendBits(wordIndex << WORD_SHIFT, words[wordIndex]);
+            }
+        }
+    }
+
+    public void clear() {
+        for (int summaryIndex = 0; summaryIndex < summary.length; summaryIndex++) {
+            for (long bits = summary[summaryIndex]; bits != 0; bits &= bits - 1) {
+                words[(summaryIndex << WORD_SHIFT) + Long.numberOfTrailingZeros(bits)] = 0;
+            }
+            summary[summaryIndex] = 0;
+        }
+    }
+
+    /** Writes each non-empty word after its index plus one, then a zero. */
+    public void writeTo(ByteWriter output) {
+        for (int wordIndex = findNextWord(0); wordIndex < words.length; wordIndex = findNextWord(wordIndex + 1)) {
+            output.writeVarint(wordIndex + 1L);
+            output.writeFixed(words[wordIndex], Long.BYTES);
+        }
+        output.writeVarint(0);
+    }
+
+    /** Adds the members that {@link #writeTo} wrote, which must be less than {@code capacity}. */
+    public void readFrom(ByteReader input, int capacity) {
+        for (int tag = input.readCount(words.length); tag != 0; tag = input.readCount(words.length)) {
+            long bits = input.readFixed(Long.BYTES);
+            ByteReader.checkFormat(
+                    tag * Long.SIZE - Long.numberOfLeadingZeros(bits) <= capacity, "a set member is out of range");
+            addWord(tag - 1, bits);
+        }
+    }
+
+    private void setWord(int wordIndex, long bits) {
+        words[wordIndex] = bits;
+        int summaryIndex = wordIndex >>> WORD_SHIFT;
+        summary[summaryIndex] = (summary[summaryIndex] & ~(1L << wordIndex)) | (testNonZero(bits) << wordIndex);
+    }
+
+    private static long testNonZero(long bits) {
+        return (bits | -bits) >>> (Long.SIZE - 1);
+    }
+}

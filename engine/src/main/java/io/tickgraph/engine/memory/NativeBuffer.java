@@ -1,0 +1,38 @@
+package io.tickgraph.engine.memory;
+
+/** A growable off-heap block. */
+public final class NativeBuffer {
+    private static final long RETAINED_BYTES = 256 << 10;
+
+    private final NativeArena arena;
+    private long address;
+    private long capacityBytes;
+
+    public NativeBuffer(NativeArena arena) {
+        this.arena = arena;
+    }
+
+    /** Returns the address, which is valid until the buffer grows or is trimmed. */
+    public long getAddress() {
+        return address;
+    }
+
+    /** Grows to at least {@code sizeBytes}, retaining the content, and returns the address. */
+    public long reserveBytes(long sizeBytes) {
+        if (sizeBytes > capacityBytes) {
+            long grownBytes = Math.max(sizeBytes, capacityBytes + capacityBytes / 2);
+            address = arena.reallocate(address, grownBytes);
+            capacityBytes = grownBytes;
+        }
+        return address;
+    }
+
+    /** Discards the content, and frees the memory unless it is small. */
+    public void trimCapacity() {
+        if (capacityBytes > RETAINED_BYTES) {
+            arena.free(address);
+            address = 0;
+            capacityBytes = 0;
+        }
+    }
+}

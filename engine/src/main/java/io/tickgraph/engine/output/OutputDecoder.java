@@ -1,0 +1,64 @@
+package io.tickgraph.engine.output;
+
+import io.tickgraph.api.Column;
+import io.tickgraph.api.CounterTable;
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.RowTable;
+import io.tickgraph.engine.memory.ByteReader;
+import io.tickgraph.engine.results.OutputSink;
+import java.util.Arrays;
+
+/**
+ * Decodes {@link io.tickgraph.engine.TickResult#output}. Non-empty output is the format version, then for each row
+ * table and each counter table a record count and the records. All numbers are varints.
+ *
+ * <ul>
+ *   <li>A row is the difference to the previous vertex id, then each value as {@link #encodeValue} gives it.
+ *   <li>A group is its attribute values, then pairs of a counter's position plus one and its delta, then a zero.
+ * </ul>
+ */
+public final class OutputDecoder {
+    static final int FORMAT_VERSION = 1;
+
+    private OutputDecoder() {}
+
+    /** Decodes the output of a tick that {@code model} executed; throws {@link IllegalArgumentException} if malformed. */
+    public static void decodeOutput(ModelDefinition model, int tick, byte[] output, OutputSink sink) {
+        if (output.length == 0) {
+            return;
+        }
+        var input = new ByteReader(output);
+        input.readVersion("tick output", FORMAT_VERSION);
+        model.rowTables().forEach(table -> decodeRows(tick, table, input, sink));
+        model.counterTables().forEach(table -> decodeGroups(tick, table, input, sink));
+        ByteReader.checkFormat(input.getRemainingBytes() == 0, "the tick output has more tables than the model");
+    }
+
+    /** Exchanges {@link Column#NULL} and -1, so that a missing value takes one byte. It is its own inverse. */
+    static long encodeValue(long value) {
+        return value == Column.NULL || value == -1 ? value ^ Long.MAX_VALUE : value;
+    }
+
+    private static void decodeRows(int tick, RowTable table, ByteReader input, OutputSink sink) {
+        long[] values = new long[table.columns().size()];
+        long vertexId = 0;
+        for (int remaining = input.readCount(); remaining > 0; remaining--) {
+            vertexId += input.readSigned();
+            Arrays.setAll(values, _ -> encodeValue(input.readSigned()));
+            sink.acceptRow(tick, table, vertexId, values);
+        }
+    }
+
+    private static void decodeGroups(int tick, CounterTable table, ByteReader input, OutputSink sink) {
+        long[] groupValues = new long[table.groupBy().size()];
+        long[] deltas = new long[table.counters().size()];
+        for (int remaining = input.readCount(); remaining > 0; remaining--) {
+            Arrays.setAll(groupValues, _ -> input.readSigned());
+            Arrays.fill(deltas, 0);
+            for (int tag = input.readCount(deltas.length); tag != 0; tag = input.readCount(deltas.length)) {
+                deltas[tag - 1] = input.readSigned();
+            }
+            sink.acceptCounterDeltas(tick, table, groupValues, deltas);
+        }
+    }
+}

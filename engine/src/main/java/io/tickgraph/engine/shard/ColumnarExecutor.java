@@ -1,0 +1,269 @@
+package io.tickgraph.engine.shard;
+
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.TickView;
+import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexProgram;
+import io.tickgraph.engine.BatchSet;
+import io.tickgraph.engine.ModelException;
+import io.tickgraph.engine.ShardExecutor;
+import io.tickgraph.engine.StateCapture;
+import io.tickgraph.engine.TickResult;
+import io.tickgraph.engine.global.DeclaredPlan;
+import io.tickgraph.engine.global.GlobalsView;
+import io.tickgraph.engine.memory.ByteReader;
+import io.tickgraph.engine.memory.ByteWriter;
+import io.tickgraph.engine.memory.IndexList;
+import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.engine.output.OutputCollector;
+import io.tickgraph.engine.signal.ShardSignals;
+import io.tickgraph.engine.signal.ShardTopology;
+import io.tickgraph.engine.state.ShardState;
+import io.tickgraph.graph.GraphShard;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.Reference;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Orders the steps of a shard's tick: deliver signals, find the active vertices, run the model, encode the results. */
+final class ColumnarExecutor implements ShardExecutor {
+    private static final ThreadLocal<IndexList> VERTEX_LIST = ThreadLocal.withInitial(IndexList::new);
+
+    private final ModelDefinition model;
+    private final DeclaredPlan plan;
+    private final GraphShard graph;
+    private final MemorySegment shardFile;
+    private final NativeArena arena = new NativeArena();
+    private final ShardState state;
+    private final ShardSchedule schedule;
+    private final ShardSignals signals;
+    private final OutputCollector output;
+    private final ShardVertex cursor;
+    private int lastTick = -1;
+
+    /** The view of the last tick that this executor ran itself. */
+    private @Nullable TickView lastView;
+
+    /** Set while the state is being modified, so it remains set after an exception. */
+    private boolean inconsistent;
+
+    /** A failure in {@link #prepareNextTick}, which belongs to the next tick. */
+    private @Nullable ModelException deferredFailure;
+
+    private boolean closed;
+
+    ColumnarExecutor(ModelDefinition model, DeclaredPlan plan, ShardTopology topology, MemorySegment shardFile) {
+        this.model = model;
+        this.plan = plan;
+        this.shardFile = shardFile;
+        graph = topology.getGraph();
+        state = new ShardState(graph, model.fields(), arena);
+        schedule = new ShardSchedule(model.timers(), state, graph.getVertexCount(), arena);
+        signals = new ShardSignals(model.signalTypes(), topology, state, arena);
+        output = new OutputCollector(model, graph, arena);
+        cursor = new ShardVertex(model, plan, graph, state, schedule, signals, output);
+    }
+
+    @Override
+    public long[] computeSetup(long[] globals) {
+        checkUsable();
+        var histograms = new AtomicReference<long[]>();
+        runModelCode(
+                -1,
+                () -> histograms.set(
+                        plan.computeHistograms(globals, model.samples(), graph.getVertexCount(), cursor::moveTo)));
+        return Objects.requireNonNull(histograms.get());
+    }
+
+    @Override
+    public TickResult executeTick(int tick, long[] globals, BatchSet inbox) {
+        if (deferredFailure != null) {
+            throw deferredFailure;
+        }
+        checkArguments(tick, globals, inbox);
+        return accessState(() -> computeTick(tick, globals, inbox));
+    }
+
+    private TickResult computeTick(int tick, long[] globals, BatchSet inbox) {
+        GlobalsView view = plan.createView(tick, globals);
+        boolean startsFork = plan.startsFork(globals);
+        state.beginTick();
+        long[] contributions = cursor.beginTick(view);
+        IndexSet activeVertices = schedule.beginTick();
+        long appliedCount = signals.receiveSignals(plan.createPastView(tick - 1, globals), inbox, !startsFork);
+        if (tick == 0) {
+            visitAllVertices(tick, model.program()::initialize);
+        } else {
+            if (startsFork) {
+                cursor.setAdaptingToFork(true);
+                visitAllVertices(tick, model.program()::adaptToFork);
+                cursor.setAdaptingToFork(false);
+            }
+            updateVertices(view, activeVertices);
+        }
+        long sentCount = signals.finishTick();
+        lastTick = tick;
+        lastView = view;
+        return new TickResult(
+                signals.encodeOutbox(),
+                state.getDigest(),
+                contributions,
+                getNextWakeTick(),
+                sentCount,
+                appliedCount,
+                output.drainOutput());
+    }
+
+    @Override
+    public void prepareNextTick() {
+        TickView sendingTick = lastView;
+        if (sendingTick == null || deferredFailure != null) {
+            return;
+        }
+        try {
+            accessState(() -> {
+                signals.deliverLocalSignals(sendingTick);
+                return this;
+            });
+        } catch (ModelException failure) {
+            deferredFailure = failure;
+            inconsistent = false; // The state after the last tick is intact and may still be captured.
+        }
+    }
+
+    @Override
+    public long computeFullDigest() {
+        return accessState(state::computeFullDigest);
+    }
+
+    @Override
+    public StateCapture captureState(boolean includeVertexIds) {
+        checkUsable();
+        var auxiliaryState = new ByteWriter();
+        auxiliaryState.writeVarint(graph.getShardIndex());
+        auxiliaryState.writeVarint(lastTick + 1L);
+        schedule.writeState(auxiliaryState);
+        signals.writeState(auxiliaryState);
+        return state.startCapture(includeVertexIds, auxiliaryState.copyBytes());
+    }
+
+    @Override
+    public void restoreState(InputStream input) throws IOException {
+        if (lastTick >= 0) {
+            throw new IllegalStateException(
+                    "restoreState requires a new executor, but this one is at tick=" + lastTick);
+        }
+        try {
+            accessState(() -> {
+                var auxiliaryState = new ByteReader(state.restoreColumns(input));
+                ByteReader.checkFormat(
+                        auxiliaryState.readCount() == graph.getShardIndex(), "the capture belongs to another shard");
+                lastTick = auxiliaryState.readCount() - 1;
+                schedule.restoreState(auxiliaryState, lastTick);
+                signals.restoreState(auxiliaryState);
+                return this;
+            });
+        } catch (IllegalArgumentException exception) {
+            throw new IOException(
+                    "Cannot restore shard=" + graph.getShardIndex() + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    @Override
+    public void flipStateBit(long bitIndex) {
+        accessState(() -> {
+            state.flipFieldBit(bitIndex);
+            return this;
+        });
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        state.abortCapture();
+        arena.close();
+    }
+
+    private void updateVertices(GlobalsView view, IndexSet activeVertices) {
+        signals.openInboxes(activeVertices);
+        schedule.fireTimers(view.tick());
+        if (view.wakesAllVertices()) {
+            activeVertices.addFirst(graph.getVertexCount());
+        }
+        IndexList vertices = VERTEX_LIST.get();
+        activeVertices.listMembers(vertices);
+        runModelCode(view.tick(), () -> {
+            VertexProgram program = model.program();
+            int[] values = vertices.getValues();
+            for (int index = 0; index < vertices.getSize(); index++) {
+                program.update(cursor.moveTo(values[index]));
+            }
+        });
+    }
+
+    private void visitAllVertices(int tick, Consumer<Vertex> visitor) {
+        runModelCode(tick, () -> {
+            for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
+                visitor.accept(cursor.moveTo(vertex));
+            }
+        });
+    }
+
+    /** Converts a failure of {@code code} into a {@link ModelException}. {@code tick} is -1 in a setup round. */
+    private void runModelCode(int tick, Runnable code) {
+        try {
+            code.run();
+        } catch (Throwable failure) {
+            throw ModelException.wrapFailure(
+                    "The model failed for vertex id=" + cursor.getId() + " in shard=" + graph.getShardIndex()
+                            + (tick < 0 ? " in a sample predicate" : " at tick=" + tick),
+                    failure);
+        }
+    }
+
+    private int getNextWakeTick() {
+        return lastTick < 0 || signals.needsNextTick() ? lastTick + 1 : schedule.getNextUpdateTick(lastTick);
+    }
+
+    private void checkArguments(int tick, long[] globals, BatchSet inbox) {
+        if (tick <= lastTick
+                || tick > getNextWakeTick()
+                || inbox.getShardCount() != graph.getShardCount()
+                || plan.needsSetup(globals)) {
+            throw new IllegalArgumentException("shard=" + graph.getShardIndex() + " cannot execute tick=" + tick
+                    + ": lastTick=" + lastTick + ", nextWakeTick=" + getNextWakeTick() + ", inbox shardCount="
+                    + inbox.getShardCount() + ", needsSetup=" + plan.needsSetup(globals));
+        }
+    }
+
+    private void checkUsable() {
+        boolean mapped = shardFile.scope().isAlive();
+        if (closed || inconsistent || !mapped) {
+            throw new IllegalStateException("The executor of shard=" + graph.getShardIndex() + " is unusable: closed="
+                    + closed + ", failed=" + inconsistent + ", graph file mapped=" + mapped);
+        }
+    }
+
+    private <T, E extends Exception> T accessState(StateAccess<T, E> access) throws E {
+        checkUsable();
+        inconsistent = true;
+        try {
+            T result = access.run();
+            inconsistent = false;
+            return result;
+        } finally {
+            // The arena frees its blocks once it is unreachable, which must not happen during a call.
+            Reference.reachabilityFence(this);
+        }
+    }
+
+    @FunctionalInterface
+    private interface StateAccess<T, E extends Exception> {
+        T run() throws E;
+    }
+}

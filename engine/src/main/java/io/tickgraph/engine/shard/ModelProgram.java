@@ -1,0 +1,69 @@
+package io.tickgraph.engine.shard;
+
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.SignalType;
+import io.tickgraph.api.Timer;
+import io.tickgraph.engine.GlobalPlan;
+import io.tickgraph.engine.ShardExecutor;
+import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.engine.global.DeclaredPlan;
+import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.ShardStatistics;
+import java.lang.foreign.MemorySegment;
+
+/** A configured model for the sharded engine. */
+final class ModelProgram implements ShardProgram {
+    private static final long FIXED_MEMORY_BYTES = 32 << 10;
+
+    private final ModelDefinition model;
+    private final GraphManifest manifest;
+    private final TopologyCache topologies;
+    private final DeclaredPlan plan;
+
+    ModelProgram(ModelDefinition model, GraphManifest manifest, TopologyCache topologies) {
+        this.model = model;
+        this.manifest = manifest;
+        this.topologies = topologies;
+        plan = DeclaredPlan.createFor(model);
+    }
+
+    @Override
+    public GlobalPlan getGlobalPlan() {
+        return plan;
+    }
+
+    @Override
+    public long estimateStateBytes(int shard) {
+        long vertexBytes = model.fields().stream()
+                        .mapToLong(field -> field.type().getSizeBytes())
+                        .sum()
+                + model.timers().stream().filter(Timer::isDerived).count() * Integer.BYTES
+                + model.signalTypes().stream()
+                        .mapToLong(type -> 1L + type.payloadBytes())
+                        .sum();
+        return vertexBytes * manifest.shards().get(shard).vertexCount();
+    }
+
+    @Override
+    public long estimateMemoryBytes(int shard) {
+        ShardStatistics statistics = manifest.shards().get(shard);
+        // A manifest counts an undirected cut edge in one of its two shards, so the graph's mean is more accurate.
+        double cutDegree = (manifest.schema().directed() ? 1 : 2)
+                * manifest.cutFraction()
+                * manifest.edgeCount()
+                / Math.max(1, manifest.vertexCount());
+        double vertexBytes = 1.0
+                + Integer.BYTES * (model.timers().size() + model.counterTables().size());
+        for (SignalType type : model.signalTypes()) {
+            vertexBytes += 2
+                    + (type.combined() ? type.wordCount() * Long.BYTES : Integer.BYTES)
+                    + cutDegree * type.payloadBytes();
+        }
+        return FIXED_MEMORY_BYTES + estimateStateBytes(shard) + (long) (vertexBytes * statistics.vertexCount());
+    }
+
+    @Override
+    public ShardExecutor createExecutor(int shard, MemorySegment shardFile) {
+        return new ColumnarExecutor(model, plan, topologies.openTopology(manifest, shard, shardFile), shardFile);
+    }
+}

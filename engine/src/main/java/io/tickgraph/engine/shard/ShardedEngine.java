@@ -1,0 +1,31 @@
+package io.tickgraph.engine.shard;
+
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.engine.Engine;
+import io.tickgraph.engine.GlobalPlan;
+import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.engine.global.DeclaredPlan;
+import io.tickgraph.engine.scenario.ModelLoader;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.graph.GraphManifest;
+
+/** The sharded engine. A process needs one instance, which caches what it derives from mapped graph files. */
+public final class ShardedEngine implements Engine {
+    private final TopologyCache topologies = new TopologyCache();
+
+    @Override
+    public ShardProgram loadProgram(String scenarioJson, String graphManifestJson, byte[] modelJar) {
+        GraphManifest manifest = GraphManifest.parse(graphManifestJson);
+        return createProgram(ModelLoader.loadModel(Scenario.parseJson(scenarioJson), manifest, modelJar), manifest);
+    }
+
+    /** Returns the program of a model that was configured for the graph of {@code manifest}. */
+    public ShardProgram createProgram(ModelDefinition model, GraphManifest manifest) {
+        return new ModelProgram(model, manifest, topologies);
+    }
+
+    @Override
+    public GlobalPlan decodeGlobalPlan(byte[] encoded) {
+        return DeclaredPlan.decode(encoded);
+    }
+}

@@ -1,0 +1,156 @@
+package io.tickgraph.engine.signal;
+
+import io.tickgraph.api.Aggregate;
+import io.tickgraph.api.Combiner;
+import io.tickgraph.api.EdgeFunction;
+import io.tickgraph.api.EdgeSignal;
+import io.tickgraph.api.RandomStream;
+import io.tickgraph.api.Reduction;
+import io.tickgraph.api.SignalType;
+import io.tickgraph.api.TickView;
+import io.tickgraph.api.Trigger;
+import io.tickgraph.engine.ModelException;
+import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.graph.GraphShard;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a model's edge function to batches of edges, and is that function's argument. */
+final class EdgeEvaluator extends ShardEdge implements EdgeSignal {
+    private static final int OUTPUT_ROW_COUNT = 512;
+
+    private final EdgeFunction function;
+    private final int payloadWordCount;
+    private final long[] unsetWords;
+    private final Combiner[] bounds;
+    private EdgeBatch input = new EdgeBatch();
+    private long[] outputWords = new long[0];
+    private @Nullable TickView view;
+    private int tick;
+    private int row;
+    private int position;
+    private int outputOffset;
+
+    EdgeEvaluator(SignalType type, EdgeFunction function, GraphShard graph) {
+        super(graph);
+        this.function = function;
+        payloadWordCount = type.getPayloadWordCount();
+        bounds = new Combiner[type.wordCount()];
+        Arrays.setAll(bounds, word -> type.combined() ? type.combiners().get(word) : Combiner.of(Reduction.SUM));
+        unsetWords = Arrays.stream(bounds)
+                .mapToLong(combiner -> combiner.reduction().getIdentity())
+                .toArray();
+    }
+
+    void setSendingTick(TickView sendingTick) {
+        view = sendingTick;
+        tick = sendingTick.getTick();
+    }
+
+    /** Delivers the signals of {@code workspace.edges}, without evaluating the edges into {@code skippedTargets}. */
+    void deliverBatch(Workspace workspace, @Nullable IndexSet skippedTargets, Inbox inbox) {
+        input = workspace.edges;
+        int[] positions = workspace.selectedPositions.resize(input.targetCount);
+        int[] rows = workspace.selectedRows.resize(input.targetCount);
+        int selectedCount = selectEdges(input, skippedTargets, positions, rows);
+        EdgeBatch output = workspace.evaluatedEdges;
+        for (int first = 0; first < selectedCount; first += OUTPUT_ROW_COUNT) {
+            output.reset(input.remote, OUTPUT_ROW_COUNT, unsetWords.length);
+            try {
+                evaluateEdges(positions, rows, first, Math.min(selectedCount, first + OUTPUT_ROW_COUNT), output);
+            } catch (Throwable failure) {
+                throw ModelException.wrapFailure(
+                        "The edge function failed for the signal from vertex id=" + getSourceId() + " to id="
+                                + getTargetId() + " in shard=" + graph.getShardIndex() + ", sent at tick=" + tick,
+                        failure);
+            }
+            inbox.deliverBatch(output);
+        }
+    }
+
+    private static int selectEdges(EdgeBatch batch, @Nullable IndexSet skippedTargets, int[] positions, int[] rows) {
+        int count = 0;
+        for (int rowIndex = 0; rowIndex < batch.rowCount; rowIndex++) {
+            int end = batch.rowStarts[rowIndex + 1];
+            for (int index = batch.rowStarts[rowIndex]; index < end; index++) {
+                positions[count] = index;
+                rows[count] = rowIndex;
+                count += skippedTargets == null ? 1 : 1 - skippedTargets.getBit(batch.targets[index]);
+            }
+        }
+        return count;
+    }
+
+    private void evaluateEdges(int[] positions, int[] rows, int first, int end, EdgeBatch output) {
+        outputWords = output.words;
+        for (int index = first; index < end; index++) {
+            position = positions[index];
+            row = rows[index];
+            outputOffset = output.rowCount * unsetWords.length;
+            System.arraycopy(unsetWords, 0, outputWords, outputOffset, unsetWords.length);
+            if (function.apply(this)) {
+                output.appendEdge(input.sources[row], input.targets[position]);
+            }
+        }
+    }
+
+    @Override
+    int getEdge() {
+        return input.firstEdges[row] + position - input.rowStarts[row];
+    }
+
+    @Override
+    public long getSourceId() {
+        return input.getSourceId(graph, row);
+    }
+
+    @Override
+    public long getTargetId() {
+        return graph.getVertexId(input.targets[position]);
+    }
+
+    @Override
+    public long drawLong(RandomStream stream) {
+        return stream.drawForEdge(getSourceId(), getTargetId(), position - findFirstParallelEdge(), tick);
+    }
+
+    @Override
+    public long getPayload(int wordIndex) {
+        return input.words[row * payloadWordCount + Objects.checkIndex(wordIndex, payloadWordCount)];
+    }
+
+    @Override
+    public void setWord(int wordIndex, long value) {
+        bounds[wordIndex].checkWord(value);
+        outputWords[outputOffset + wordIndex] = value;
+    }
+
+    @Override
+    public int getTick() {
+        return tick;
+    }
+
+    @Override
+    public boolean isActive(Trigger trigger) {
+        return Objects.requireNonNull(view).isActive(trigger);
+    }
+
+    @Override
+    public long getAggregate(Aggregate aggregate) {
+        return Objects.requireNonNull(view).getAggregate(aggregate);
+    }
+
+    /** Returns the first position of the current target in the current row, which is sorted. */
+    private int findFirstParallelEdge() {
+        int[] targets = input.targets;
+        if (position == 0 || targets[position - 1] != targets[position]) {
+            return position;
+        }
+        int target = targets[position];
+        return -IntArrays.binarySearch(
+                        targets, input.rowStarts[row], position, target, (element, key) -> element < key ? -1 : 1)
+                - 1;
+    }
+}

@@ -1,0 +1,146 @@
+package io.tickgraph.engine.signal;
+
+import io.tickgraph.api.SignalType;
+import io.tickgraph.engine.memory.ByteReader;
+import io.tickgraph.engine.memory.ByteWriter;
+import io.tickgraph.graph.GraphShard;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** The per-edge signals of one type. They are encoded as they are sent, into one buffer per destination shard. */
+public final class EdgeSender implements Sender {
+    private static final int RETAINED_BYTES = 1024;
+
+    private final SignalType type;
+    private final PayloadFormat format;
+    private final GraphShard graph;
+    private final OutEdgeList outEdges;
+
+    /** A record for this shard itself has the source vertex and the offset in its row instead of a group's. */
+    private final @Nullable ByteWriter[] records;
+
+    private final int[] recordCounts;
+    private final BitSet usedEdges = new BitSet();
+    private int usedEdgesVertex = -1;
+    private long signalCount;
+    private ByteWriter currentRecords = new ByteWriter();
+
+    EdgeSender(SignalType type, GraphShard graph, OutEdgeList outEdges) {
+        this.type = type;
+        this.graph = graph;
+        this.outEdges = outEdges;
+        format = new PayloadFormat(type);
+        records = new ByteWriter[graph.getShardCount()];
+        recordCounts = new int[graph.getShardCount()];
+    }
+
+    /** Starts a signal. The caller then appends all {@code payloadWordCount} words in order. */
+    public void beginSignal(int vertex, int edgeIndex, int payloadWordCount) {
+        format.checkWordCount(payloadWordCount);
+        int edge = outEdges.findEdge(vertex, edgeIndex);
+        markEdgeUsed(vertex, edgeIndex);
+        signalCount++;
+        if (edge < graph.getLocalEdgeCount()) {
+            beginRecord(graph.getShardIndex(), vertex, edge - graph.getLocalEdgeStart(vertex));
+        } else {
+            int entry = graph.getBoundaryEntry(graph.getBoundaryOffset(vertex), graph.getOutgoingEntryIndex(edge));
+            beginRecord(
+                    graph.getDestinationShard(entry),
+                    graph.getBoundaryIndex(entry),
+                    graph.getOutgoingGroupOffset(edge));
+        }
+    }
+
+    public void appendPayloadWord(int wordIndex, long value) {
+        currentRecords.writeFixed(format.checkWord(wordIndex, value), format.getWordBytes(wordIndex));
+    }
+
+    @Override
+    public void deliverLocalSignals(SignalChannel channel, Workspace workspace) {
+        channel.deliverEdgeRecords(
+                new ByteReader(copyLocalRecords()), graph.getShardIndex(), getLocalRecordCount(), workspace);
+    }
+
+    @Override
+    public void beginTick(Workspace workspace) {
+        clearRecords(graph.getShardIndex());
+        usedEdgesVertex = -1;
+        signalCount = 0;
+    }
+
+    @Override
+    public long finishTick(Workspace workspace) {
+        return signalCount;
+    }
+
+    @Override
+    public void encodeBatch(int destinationShard, ByteWriter output, Workspace workspace) {
+        if (recordCounts[destinationShard] > 0 && destinationShard != graph.getShardIndex()) {
+            SectionKind.writeHeader(output, type, SectionKind.EDGES, recordCounts[destinationShard]);
+            output.writeBytes(getRecords(destinationShard).copyBytes());
+            clearRecords(destinationShard);
+        }
+    }
+
+    @Override
+    public boolean needsNextTick() {
+        return getLocalRecordCount() > 0;
+    }
+
+    @Override
+    public void writeState(ByteWriter output) {
+        output.writeVarint(getLocalRecordCount());
+        output.writeBytes(copyLocalRecords());
+    }
+
+    @Override
+    public void restoreState(ByteReader input, Workspace workspace) {
+        for (int remaining = input.readCount(); remaining > 0; remaining--) {
+            beginRecord(graph.getShardIndex(), input.readCount(), input.readCount());
+            for (int word = 0; word < format.getWordCount(); word++) {
+                appendPayloadWord(word, input.readFixed(format.getWordBytes(word)));
+            }
+        }
+    }
+
+    private void markEdgeUsed(int vertex, int edgeIndex) {
+        if (vertex != usedEdgesVertex) {
+            usedEdges.clear();
+            usedEdgesVertex = vertex;
+        }
+        if (usedEdges.get(edgeIndex)) {
+            throw new IllegalStateException(
+                    "edgeIndex=" + edgeIndex + " already carries a signal of type '" + type.name() + "' in this tick");
+        }
+        usedEdges.set(edgeIndex);
+    }
+
+    private void beginRecord(int destinationShard, int sender, int edgeOffset) {
+        recordCounts[destinationShard]++;
+        currentRecords = getRecords(destinationShard);
+        currentRecords.writeVarint(sender);
+        currentRecords.writeVarint(edgeOffset);
+    }
+
+    private ByteWriter getRecords(int destinationShard) {
+        ByteWriter writer = records[destinationShard];
+        if (writer == null) {
+            writer = new ByteWriter();
+            records[destinationShard] = writer;
+        }
+        return writer;
+    }
+
+    private void clearRecords(int destinationShard) {
+        getRecords(destinationShard).clear(RETAINED_BYTES);
+        recordCounts[destinationShard] = 0;
+    }
+
+    private int getLocalRecordCount() {
+        return recordCounts[graph.getShardIndex()];
+    }
+
+    private byte[] copyLocalRecords() {
+        return getRecords(graph.getShardIndex()).copyBytes();
+    }
+}

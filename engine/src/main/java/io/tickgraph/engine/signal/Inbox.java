@@ -1,0 +1,159 @@
+package io.tickgraph.engine.signal;
+
+import io.tickgraph.api.SignalType;
+import io.tickgraph.engine.memory.ByteReader;
+import io.tickgraph.engine.memory.IndexList;
+import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.graph.GraphShard;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The signals of one type that the vertices of a shard receive in a tick, and the vertices' wake flags. */
+public final class Inbox {
+    /** With more than one signal per this many vertices, scanning all counts is cheaper than recording the targets. */
+    private static final int DENSE_RATIO = 32;
+
+    private final SignalType type;
+    private final int vertexCount;
+    private final SignalCounts counts;
+    private final WordAccumulator[] accumulators;
+    private final @Nullable SignalLists lists;
+    private final IndexSet nonWaking;
+
+    /** The vertices with a positive count. In dense mode it is complete only after {@link #openInbox}. */
+    private final IndexSet targets;
+
+    /** The targets that can read their signals. */
+    private final IndexSet recipients;
+
+    /** The vertices that cannot be recipients. */
+    private final IndexSet excluded;
+
+    private long signalCount;
+
+    Inbox(SignalType type, GraphShard graph, long maxDegree, NativeArena arena) {
+        this.type = type;
+        vertexCount = graph.getVertexCount();
+        counts = new SignalCounts(vertexCount);
+        accumulators = type.combiners().stream()
+                .map(combiner -> new WordAccumulator(combiner, maxDegree, vertexCount, arena))
+                .toArray(WordAccumulator[]::new);
+        lists = type.combined() ? null : new SignalLists(graph, type.wordCount(), arena);
+        nonWaking = new IndexSet(vertexCount);
+        targets = new IndexSet(vertexCount);
+        recipients = new IndexSet(vertexCount);
+        excluded = type.wakingOnly() ? nonWaking : new IndexSet(vertexCount);
+    }
+
+    public void setWakeFlag(int vertex, boolean wakes) {
+        if (wakes) {
+            nonWaking.remove(vertex);
+        } else {
+            nonWaking.add(vertex);
+        }
+    }
+
+    public int getSignalCount(int vertex) {
+        return counts.getCount(vertex) & -recipients.getBit(vertex);
+    }
+
+    public long getCombined(int vertex, int wordIndex) {
+        if (lists != null) {
+            throw new IllegalArgumentException("Signal type '" + type.name() + "' is uncombined; use getSignalWord");
+        }
+        return accumulators[wordIndex].getCombined(vertex, -recipients.getBit(vertex));
+    }
+
+    public long getSignalWord(int vertex, int signalIndex, int wordIndex) {
+        return getLists()
+                .getElement(
+                        vertex,
+                        getSignalCount(vertex),
+                        signalIndex,
+                        Objects.checkIndex(wordIndex, type.wordCount()) + 1);
+    }
+
+    public long getSignalSourceId(int vertex, int signalIndex) {
+        return getLists().getElement(vertex, getSignalCount(vertex), signalIndex, 0);
+    }
+
+    IndexSet getNonWaking() {
+        return nonWaking;
+    }
+
+    void deliverBatch(EdgeBatch batch) {
+        // This also checks the bounds of the targets, which the off-heap structures rely on.
+        counts.incrementAll(batch.targets, batch.targetCount);
+        signalCount += batch.targetCount;
+        if (!isDense()) {
+            for (int position = 0; position < batch.targetCount; position++) {
+                targets.add(batch.targets[position]);
+            }
+        }
+        for (int word = 0; word < accumulators.length; word++) {
+            accumulators[word].combineBatch(batch, word, accumulators.length);
+        }
+        if (lists != null) {
+            lists.appendBatch(batch);
+        }
+    }
+
+    /** Delivers a batch in which each edge stands for {@code multiplicity} signals that the sender has combined. */
+    void deliverPartial(EdgeBatch batch, int multiplicity) {
+        ByteReader.checkFormat(
+                PayloadFormat.combinesPayloads(type) && multiplicity > 0,
+                "a partial result is invalid for its signal type");
+        deliverBatch(batch);
+        for (int position = 0; position < batch.targetCount; position++) {
+            counts.addCount(batch.targets[position], multiplicity - 1);
+        }
+    }
+
+    /** Makes the delivered signals readable and adds the vertices that they wake to {@code activeVertices}. */
+    void openInbox(IndexSet activeVertices, IndexList scratch) {
+        if (isDense()) {
+            counts.collectNonZero(targets);
+        }
+        recipients.addDifference(targets, excluded);
+        activeVertices.addDifference(targets, nonWaking);
+        if (lists != null) {
+            targets.listMembers(scratch);
+            lists.groupByTarget(scratch, counts);
+        }
+    }
+
+    /** Ends the visibility of the signals. */
+    void closeInbox() {
+        recipients.clear();
+        if (lists != null) {
+            lists.clear();
+        }
+    }
+
+    /** Resets counts and words. It runs just before a delivery, which then finds them in the cache. */
+    void clearAccumulators(IndexList scratch) {
+        IndexList modified = null;
+        if (!isDense()) {
+            targets.listMembers(scratch);
+            modified = scratch;
+        }
+        counts.clearCounts(modified);
+        for (WordAccumulator accumulator : accumulators) {
+            accumulator.clearWords(modified);
+        }
+        targets.clear();
+        signalCount = 0;
+    }
+
+    private boolean isDense() {
+        return signalCount > vertexCount / DENSE_RATIO;
+    }
+
+    private SignalLists getLists() {
+        if (lists == null) {
+            throw new IllegalArgumentException("Signal type '" + type.name() + "' is combined; use getCombined");
+        }
+        return lists;
+    }
+}

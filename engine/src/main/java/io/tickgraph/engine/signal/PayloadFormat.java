@@ -1,0 +1,58 @@
+package io.tickgraph.engine.signal;
+
+import io.tickgraph.api.Combiner;
+import io.tickgraph.api.SignalType;
+
+/** The size and the valid range of each payload word of a signal type. */
+final class PayloadFormat {
+    private final SignalType type;
+    private final int[] wordBytes;
+
+    /** Unsigned. */
+    private final long[] maxValues;
+
+    PayloadFormat(SignalType type) {
+        this.type = type;
+        wordBytes = new int[type.getPayloadWordCount()];
+        maxValues = new long[wordBytes.length];
+        for (int word = 0; word < wordBytes.length; word++) {
+            wordBytes[word] = Math.min(Long.BYTES, type.payloadBytes() - word * Long.BYTES);
+            long widthLimit = -1L >>> (Long.SIZE - wordBytes[word] * Byte.SIZE);
+            long combinerLimit =
+                    combinesPayloads(type) ? type.combiners().get(word).maxValue() : Combiner.UNBOUNDED;
+            maxValues[word] = Long.compareUnsigned(widthLimit, combinerLimit) < 0 ? widthLimit : combinerLimit;
+        }
+    }
+
+    /** Returns whether the combiners of {@code type} apply directly to its payload words. */
+    static boolean combinesPayloads(SignalType type) {
+        return type.combined() && type.edgeFunction() == null;
+    }
+
+    int getWordCount() {
+        return wordBytes.length;
+    }
+
+    int getWordBytes(int wordIndex) {
+        return wordBytes[wordIndex];
+    }
+
+    void checkWordCount(int wordCount) {
+        if (wordCount != wordBytes.length) {
+            throw new IllegalArgumentException("Signal type '" + type.name() + "' requires " + wordBytes.length
+                    + " payload words, found " + wordCount);
+        }
+    }
+
+    long checkWord(int wordIndex, long value) {
+        if (Long.compareUnsigned(value, maxValues[wordIndex]) > 0) {
+            throw createRangeError(wordIndex, value);
+        }
+        return value;
+    }
+
+    private IllegalArgumentException createRangeError(int wordIndex, long value) {
+        return new IllegalArgumentException("Payload word " + wordIndex + " of signal type '" + type.name() + "' is "
+                + value + ", outside the declared range 0.." + maxValues[wordIndex]);
+    }
+}

@@ -1,0 +1,169 @@
+package io.tickgraph.engine.signal;
+
+import io.tickgraph.api.Edge;
+import io.tickgraph.api.SignalType;
+import io.tickgraph.api.TickView;
+import io.tickgraph.engine.BatchSet;
+import io.tickgraph.engine.memory.ByteReader;
+import io.tickgraph.engine.memory.ByteWriter;
+import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.engine.state.ShardState;
+import io.tickgraph.graph.GraphShard;
+import java.util.List;
+
+/**
+ * All signals of one shard. A tick calls {@link #receiveSignals}, {@link #openInboxes}, then model code, then
+ * {@link #finishTick} and {@link #encodeOutbox}.
+ */
+public final class ShardSignals {
+    private static final int RETAINED_OUTBOX_BYTES = 16 << 20;
+
+    private final GraphShard graph;
+    private final OutEdgeList outEdges;
+    private final Sender[] senders;
+    private final Inbox[] inboxes;
+    private final SignalChannel[] channels;
+
+    public ShardSignals(List<SignalType> types, ShardTopology topology, ShardState state, NativeArena arena) {
+        graph = topology.getGraph();
+        outEdges = new OutEdgeList(graph);
+        senders = new Sender[types.size()];
+        inboxes = new Inbox[types.size()];
+        channels = new SignalChannel[types.size()];
+        for (SignalType type : types) {
+            int index = type.index();
+            senders[index] = type.perEdge()
+                    ? new EdgeSender(type, graph, outEdges)
+                    : new BroadcastSender(type, topology, state, arena);
+            inboxes[index] = new Inbox(type, graph, topology.getMaxDegree(), arena);
+            channels[index] = new SignalChannel(type, graph, senders[index], inboxes[index]);
+        }
+    }
+
+    public Inbox getInbox(SignalType type) {
+        return inboxes[type.index()];
+    }
+
+    public BroadcastSender getBroadcastSender(SignalType type) {
+        if (senders[type.index()] instanceof BroadcastSender sender) {
+            return sender;
+        }
+        throw new IllegalArgumentException("Signal type '" + type.name() + "' is per-edge; use send");
+    }
+
+    public EdgeSender getEdgeSender(SignalType type) {
+        if (senders[type.index()] instanceof EdgeSender sender) {
+            return sender;
+        }
+        throw new IllegalArgumentException("Signal type '" + type.name() + "' is not per-edge; use broadcast");
+    }
+
+    /** Returns a cursor on one outgoing edge of {@code vertex}. */
+    public Edge getOutEdge(int vertex, int edgeIndex, int tick) {
+        outEdges.selectEdge(vertex, edgeIndex, tick);
+        return outEdges;
+    }
+
+    /** Delivers local signals ahead of the next tick. Uncombined types wait, since their memory grows with the signals. */
+    public void deliverLocalSignals(TickView sendingTick) {
+        for (SignalChannel channel : channels) {
+            if (channel.getType().combined()) {
+                channel.startDelivery(sendingTick, true, Workspace.getCurrent());
+            }
+        }
+    }
+
+    /**
+     * Delivers all signals of the previous tick and returns their number.
+     *
+     * @param wakeFlagsFinal false if model code runs before {@link #openInboxes}
+     */
+    public long receiveSignals(TickView sendingTick, BatchSet batches, boolean wakeFlagsFinal) {
+        Workspace workspace = Workspace.getCurrent();
+        for (SignalChannel channel : channels) {
+            if (!wakeFlagsFinal) {
+                channel.finishDelivery(); // An early delivery may have skipped targets; repeat it.
+            }
+            channel.startDelivery(sendingTick, wakeFlagsFinal, workspace);
+        }
+        for (int sourceShard = 0; sourceShard < graph.getShardCount(); sourceShard++) {
+            if (batches.getSizeBytes(sourceShard) > 0) {
+                deliverBatch(batches, sourceShard, workspace);
+            }
+        }
+        long appliedCount = 0;
+        for (int index = 0; index < channels.length; index++) {
+            appliedCount += channels[index].finishDelivery();
+            senders[index].beginTick(workspace);
+        }
+        return appliedCount;
+    }
+
+    /** Makes the delivered signals readable and adds the vertices that they wake to {@code activeVertices}. */
+    public void openInboxes(IndexSet activeVertices) {
+        for (Inbox inbox : inboxes) {
+            inbox.openInbox(activeVertices, Workspace.getCurrent().senders);
+        }
+    }
+
+    /** Returns the number of signals sent in this tick. */
+    public long finishTick() {
+        long sentCount = 0;
+        for (int index = 0; index < channels.length; index++) {
+            inboxes[index].closeInbox();
+            sentCount += senders[index].finishTick(Workspace.getCurrent());
+        }
+        return sentCount;
+    }
+
+    public BatchSet encodeOutbox() {
+        Workspace workspace = Workspace.getCurrent();
+        ByteWriter output = workspace.outbox;
+        output.clear(RETAINED_OUTBOX_BYTES);
+        int[] offsets = new int[graph.getShardCount() + 1];
+        for (int destinationShard = 0; destinationShard < graph.getShardCount(); destinationShard++) {
+            for (Sender sender : senders) {
+                sender.encodeBatch(destinationShard, output, workspace);
+            }
+            offsets[destinationShard + 1] = output.getSizeBytes();
+        }
+        return new BatchSet(output.copyBytes(), offsets);
+    }
+
+    /** Returns whether the shard must execute the next tick to deliver or to repeat a signal. */
+    public boolean needsNextTick() {
+        boolean needed = false;
+        for (Sender sender : senders) {
+            needed |= sender.needsNextTick();
+        }
+        return needed;
+    }
+
+    /** Writes the state that is not in columns. */
+    public void writeState(ByteWriter output) {
+        output.writeVarint(channels.length);
+        for (int index = 0; index < channels.length; index++) {
+            inboxes[index].getNonWaking().writeTo(output);
+            senders[index].writeState(output);
+        }
+    }
+
+    /** Reads what {@link #writeState} wrote for the same signal types or a prefix of them. */
+    public void restoreState(ByteReader input) {
+        int typeCount = input.readCount(channels.length);
+        for (int index = 0; index < typeCount; index++) {
+            inboxes[index].getNonWaking().readFrom(input, graph.getVertexCount());
+            senders[index].restoreState(input, Workspace.getCurrent());
+        }
+    }
+
+    private void deliverBatch(BatchSet batches, int sourceShard, Workspace workspace) {
+        var input = new ByteReader(batches.data(), batches.offsets()[sourceShard], batches.offsets()[sourceShard + 1]);
+        while (input.getRemainingBytes() > 0) {
+            int header = input.readCount(channels.length * SectionKind.CODE_COUNT - 1);
+            channels[header / SectionKind.CODE_COUNT].deliverSection(
+                    header % SectionKind.CODE_COUNT, input, sourceShard, workspace);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.tickgraph.engine.signal;
+
+import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.graph.GraphShard;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A graph shard with a numbering of its boundary entries. A <b>slot</b> is one entry of one boundary list; the slots of
+ * each destination shard are consecutive and start at a multiple of 64. Thread-safe and shared by runs.
+ */
+public final class ShardTopology {
+    private final GraphShard graph;
+    private final long maxDegree;
+    private final int[] firstSlots;
+    private final int slotCount;
+    private @Nullable FanInClasses fanInClasses;
+
+    /** {@code maxDegree} bounds the number of edges into any vertex of the whole graph. */
+    public ShardTopology(GraphShard graph, long maxDegree) {
+        this.graph = graph;
+        this.maxDegree = maxDegree;
+        firstSlots = new int[graph.getShardCount() + 1];
+        for (int shard = 0; shard < graph.getShardCount(); shard++) {
+            firstSlots[shard + 1] =
+                    firstSlots[shard] + IndexSet.countWords(graph.getBoundaryListSize(shard)) * Long.SIZE;
+        }
+        slotCount = firstSlots[graph.getShardCount()];
+    }
+
+    public GraphShard getGraph() {
+        return graph;
+    }
+
+    long getMaxDegree() {
+        return maxDegree;
+    }
+
+    int getSlotCount() {
+        return slotCount;
+    }
+
+    int getFirstSlot(int destinationShard) {
+        return firstSlots[destinationShard];
+    }
+
+    int getSlot(int boundaryEntry) {
+        return Objects.checkIndex(
+                firstSlots[graph.getDestinationShard(boundaryEntry)] + graph.getBoundaryIndex(boundaryEntry),
+                slotCount);
+    }
+
+    synchronized FanInClasses getFanInClasses() {
+        if (fanInClasses == null) {
+            fanInClasses = FanInClasses.findClasses(this);
+        }
+        return fanInClasses;
+    }
+}

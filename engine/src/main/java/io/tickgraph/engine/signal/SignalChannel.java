@@ -1,0 +1,183 @@
+package io.tickgraph.engine.signal;
+
+import io.tickgraph.api.EdgeFunction;
+import io.tickgraph.api.SignalType;
+import io.tickgraph.api.TickView;
+import io.tickgraph.engine.memory.ByteReader;
+import io.tickgraph.engine.memory.IndexList;
+import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.graph.GraphShard;
+import org.jspecify.annotations.Nullable;
+
+/** One signal type in one shard: expands the local sender's signals and decoded sections into the inbox. */
+final class SignalChannel {
+    private final SignalType type;
+    private final PayloadFormat format;
+    private final GraphShard graph;
+    private final Sender sender;
+    private final Inbox inbox;
+    private final @Nullable EdgeEvaluator evaluator;
+    private @Nullable IndexSet skippedTargets;
+    private boolean deliveryStarted;
+    private long appliedCount;
+
+    SignalChannel(SignalType type, GraphShard graph, Sender sender, Inbox inbox) {
+        this.type = type;
+        this.graph = graph;
+        this.sender = sender;
+        this.inbox = inbox;
+        format = new PayloadFormat(type);
+        EdgeFunction function = type.edgeFunction();
+        evaluator = function == null ? null : new EdgeEvaluator(type, function, graph);
+    }
+
+    SignalType getType() {
+        return type;
+    }
+
+    /** Clears the inbox and delivers the signals on local edges, unless that has already happened for this tick. */
+    void startDelivery(TickView sendingTick, boolean wakeFlagsFinal, Workspace workspace) {
+        if (evaluator != null) {
+            // Also after an early start: the shard may have slept since then.
+            evaluator.setSendingTick(sendingTick);
+        }
+        if (deliveryStarted) {
+            return;
+        }
+        deliveryStarted = true;
+        appliedCount = 0;
+        skippedTargets = type.wakingOnly() && wakeFlagsFinal ? inbox.getNonWaking() : null;
+
+        inbox.clearAccumulators(workspace.senders);
+        sender.deliverLocalSignals(this, workspace);
+    }
+
+    /** Ends a delivery and returns the number of signals that it applied. */
+    long finishDelivery() {
+        deliveryStarted = false;
+        return appliedCount;
+    }
+
+    /** Delivers {@code workspace.edges}, whose words are payloads. */
+    void deliverEdges(Workspace workspace) {
+        appliedCount += workspace.edges.targetCount;
+        if (evaluator == null) {
+            inbox.deliverBatch(workspace.edges);
+        } else {
+            evaluator.deliverBatch(workspace, skippedTargets, inbox);
+        }
+    }
+
+    /** Delivers the rest of a section whose {@link SectionKind} is {@code code}. */
+    void deliverSection(int code, ByteReader input, int sourceShard, Workspace workspace) {
+        switch (code) {
+            case SectionKind.GAPS, SectionKind.BITMAP, SectionKind.ALL ->
+                deliverBroadcasts(code, input, sourceShard, workspace);
+            case SectionKind.PARTIALS -> deliverPartials(input, sourceShard, workspace);
+            case SectionKind.EDGES -> deliverEdgeRecords(input, sourceShard, input.readCount(), workspace);
+            default ->
+                throw new IllegalArgumentException(
+                        "The batch from shard=" + sourceShard + " has the unknown section code " + code);
+        }
+    }
+
+    void deliverEdgeRecords(ByteReader input, int sourceShard, int recordCount, Workspace workspace) {
+        ByteReader.checkFormat(type.perEdge(), "a broadcast type has per-edge signals");
+        boolean remote = sourceShard != graph.getShardIndex();
+        EdgeBatch batch = workspace.edges;
+        for (int remaining = recordCount; remaining > 0; remaining -= batch.rowCount) {
+            batch.reset(remote, EdgeBatch.TARGET_ROW_COUNT, format.getWordCount());
+            while (batch.rowCount < Math.min(remaining, EdgeBatch.TARGET_ROW_COUNT)) {
+                readPayloads(
+                        input,
+                        batch,
+                        remote ? readIncomingEdge(input, sourceShard, batch) : readLocalEdge(input, batch),
+                        1);
+            }
+            deliverEdges(workspace);
+        }
+    }
+
+    private int readIncomingEdge(ByteReader input, int sourceShard, EdgeBatch batch) {
+        int group = readGroup(input, sourceShard);
+        int firstEdge = graph.getIncomingEdgeStart(group);
+        int offset = input.readCount(graph.getIncomingEdgeStart(group + 1) - firstEdge - 1);
+        return batch.appendEdge(group, graph.getIncomingTarget(firstEdge + offset));
+    }
+
+    private int readLocalEdge(ByteReader input, EdgeBatch batch) {
+        int vertex = input.readCount(graph.getVertexCount() - 1);
+        int offset = input.readCount(graph.getLocalDegree(vertex) - 1);
+        return batch.appendEdge(vertex, graph.getLocalTarget(graph.getRowOffset(vertex), offset));
+    }
+
+    private void deliverBroadcasts(int code, ByteReader input, int sourceShard, Workspace workspace) {
+        int groupCount = getGroupCount(sourceShard);
+        int senderCount = input.readCount(groupCount);
+        int[] groups =
+                readSenders(code, input, graph.getGroupStart(sourceShard), groupCount, senderCount, workspace.senders);
+        EdgeBatch batch = workspace.edges;
+        batch.reset(true, EdgeBatch.TARGET_ROW_COUNT, format.getWordCount());
+        for (int first = 0; first < senderCount; first += EdgeBatch.TARGET_ROW_COUNT) {
+            batch.loadRows(graph, groups, first, Math.min(EdgeBatch.TARGET_ROW_COUNT, senderCount - first));
+            readPayloads(input, batch, 0, batch.rowCount);
+            deliverEdges(workspace);
+        }
+    }
+
+    private static int[] readSenders(
+            int code, ByteReader input, int firstGroup, int groupCount, int senderCount, IndexList groups) {
+        if (code == SectionKind.BITMAP) {
+            groups.resize(0);
+            for (int offset = 0; offset < groupCount; offset += Long.SIZE) {
+                groups.appendBits(firstGroup + offset, input.readFixed(Long.BYTES));
+            }
+            ByteReader.checkFormat(
+                    senderCount > 0
+                            && groups.getSize() == senderCount
+                            && groups.getValues()[senderCount - 1] < firstGroup + groupCount,
+                    "a bitmap does not match its boundary list");
+            return groups.getValues();
+        }
+        int[] values = groups.resize(senderCount);
+        int nextIndex = 0;
+        for (int position = 0; position < senderCount; position++) {
+            nextIndex += code == SectionKind.GAPS ? input.readCount(groupCount - nextIndex - 1) : 0;
+            values[position] = firstGroup + nextIndex++;
+        }
+        return values;
+    }
+
+    private void deliverPartials(ByteReader input, int sourceShard, Workspace workspace) {
+        EdgeBatch batch = workspace.edges;
+        batch.reset(true, 1, type.wordCount());
+        int[] group = workspace.senders.resize(1);
+        for (int remaining = input.readCount(); remaining > 0; remaining--) {
+            group[0] = readGroup(input, sourceShard);
+            int multiplicity = input.readCount(getGroupCount(sourceShard));
+            for (int word = 0; word < type.wordCount(); word++) {
+                batch.words[word] = input.readFixed(Long.BYTES);
+            }
+            batch.loadRows(graph, group, 0, 1);
+            inbox.deliverPartial(batch, multiplicity);
+            appliedCount += (long) multiplicity * batch.targetCount;
+        }
+    }
+
+    private void readPayloads(ByteReader input, EdgeBatch batch, int firstRow, int rowCount) {
+        int wordCount = format.getWordCount();
+        int word = 0;
+        for (int position = firstRow * wordCount; position < (firstRow + rowCount) * wordCount; position++) {
+            batch.words[position] = input.readFixed(format.getWordBytes(word));
+            word = word + 1 == wordCount ? 0 : word + 1;
+        }
+    }
+
+    private int readGroup(ByteReader input, int sourceShard) {
+        return graph.getGroupStart(sourceShard) + input.readCount(getGroupCount(sourceShard) - 1);
+    }
+
+    private int getGroupCount(int sourceShard) {
+        return graph.getGroupStart(sourceShard + 1) - graph.getGroupStart(sourceShard);
+    }
+}

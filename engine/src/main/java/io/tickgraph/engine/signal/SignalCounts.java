@@ -1,0 +1,80 @@
+package io.tickgraph.engine.signal;
+
+import io.tickgraph.engine.memory.IndexList;
+import io.tickgraph.engine.memory.IndexSet;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The exact number of signals per vertex, in one byte each so that the array stays in the cache. A byte that would
+ * overflow moves {@link #CARRY} to a hash map instead; only a byte of at least that value can have an entry there.
+ */
+final class SignalCounts {
+    private static final VarHandle LONG_VIEW =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int CARRY = 128;
+    private static final long LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
+
+    /** Multiplication by this moves the high bit of byte {@code i} to bit {@code 56 + i}. */
+    private static final long GATHER_FACTOR = 0x0002040810204081L;
+
+    private final byte[] counts;
+    private final Int2IntOpenHashMap carries = new Int2IntOpenHashMap();
+
+    SignalCounts(int vertexCount) {
+        counts = new byte[IndexSet.countWords(vertexCount) * Long.SIZE];
+    }
+
+    int getCount(int vertex) {
+        byte count = counts[vertex];
+        return count >= 0 ? count : Byte.toUnsignedInt(count) + carries.get(vertex);
+    }
+
+    void incrementAll(int[] vertices, int vertexCount) {
+        byte[] bytes = counts;
+        for (int index = 0; index < vertexCount; index++) {
+            int vertex = vertices[index];
+            if (++bytes[vertex] == 0) {
+                bytes[vertex] = (byte) CARRY;
+                carries.addTo(vertex, CARRY);
+            }
+        }
+    }
+
+    void addCount(int vertex, int addend) {
+        int count = Math.addExact(getCount(vertex), addend);
+        counts[vertex] = (byte) Math.min(count, CARRY);
+        if (count >= CARRY) {
+            carries.put(vertex, count - CARRY);
+        }
+    }
+
+    /** Adds every vertex with a positive count to {@code vertices}, reading eight counts at a time. */
+    void collectNonZero(IndexSet vertices) {
+        for (int wordIndex = 0; wordIndex < vertices.getWordCount(); wordIndex++) {
+            long bits = 0;
+            for (int offset = 0; offset < Long.SIZE; offset += Long.BYTES) {
+                long bytes = (long) LONG_VIEW.get(counts, wordIndex * Long.SIZE + offset);
+                long highBits = (((bytes & LOW_BITS) + LOW_BITS) | bytes) & ~LOW_BITS;
+                bits |= ((highBits * GATHER_FACTOR) >>> (Long.SIZE - Byte.SIZE)) << offset;
+            }
+            vertices.addWord(wordIndex, bits);
+        }
+    }
+
+    /** Sets all counts to zero. {@code vertices} has every vertex with a positive count, or is null. */
+    void clearCounts(@Nullable IndexList vertices) {
+        carries.clear();
+        if (vertices == null) {
+            Arrays.fill(counts, (byte) 0);
+            return;
+        }
+        for (int index = 0; index < vertices.getSize(); index++) {
+            counts[vertices.getValues()[index]] = 0;
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package io.tickgraph.engine.signal;
+
+import io.tickgraph.api.Combiner;
+import io.tickgraph.api.Reduction;
+import io.tickgraph.engine.memory.IndexList;
+import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.engine.memory.NativeMemory;
+import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
+
+/** One combined word per vertex, in 32 bits if the bounds permit. The encoding maps the combiner's identity to zero. */
+final class WordAccumulator {
+    private static final long MAX_NARROW_VALUE = (1L << Integer.SIZE) - 2;
+
+    private final Reduction reduction;
+    private final int sizeShift;
+
+    /** For a minimum or maximum, a value just beyond the valid words. A word is stored as its distance from it. */
+    private final long origin;
+
+    private final long address;
+    private final long sizeBytes;
+
+    WordAccumulator(Combiner combiner, long maxDegree, int vertexCount, NativeArena arena) {
+        reduction = combiner.reduction();
+        long operandCount = reduction == Reduction.SUM ? Math.max(1, maxDegree) : 1;
+        boolean narrow = combiner.isBounded() && combiner.maxValue() <= MAX_NARROW_VALUE / operandCount;
+        sizeShift = NativeMemory.computeSizeShift(narrow ? Integer.BYTES : Long.BYTES);
+        long narrowOrigin = reduction == Reduction.MIN ? combiner.maxValue() + 1 : -1;
+        origin = narrow ? narrowOrigin : reduction.getIdentity();
+        sizeBytes = (long) vertexCount << sizeShift;
+        address = arena.allocateZeroed(sizeBytes);
+    }
+
+    /** Returns the combined word; the identity if {@code visibilityMask} is 0 instead of -1. */
+    long getCombined(int vertex, long visibilityMask) {
+        long stored = NativeMemory.getUnsigned(getAddress(vertex), sizeShift) & visibilityMask;
+        if (reduction == Reduction.SUM || reduction == Reduction.OR) {
+            return stored;
+        }
+        if (stored == 0) {
+            return reduction.getIdentity();
+        }
+        return reduction == Reduction.MIN ? origin - stored : origin + stored;
+    }
+
+    /** Combines word {@code wordIndex} of each row into the row's targets, which must be valid vertices. */
+    void combineBatch(EdgeBatch batch, int wordIndex, int wordCount) {
+        int[] targets = batch.targets;
+        for (int row = 0; row < batch.rowCount; row++) {
+            long operand = encodeWord(batch.words[row * wordCount + wordIndex]);
+            int end = batch.getRowStart(row + 1);
+            for (int position = batch.getRowStart(row); position < end; position++) {
+                long target = getAddress(targets[position]);
+                NativeMemory.putTruncated(
+                        target, sizeShift, combineEncoded(NativeMemory.getUnsigned(target, sizeShift), operand));
+            }
+        }
+    }
+
+    /** Resets the words of {@code vertices}, or all words if it is null. */
+    void clearWords(@Nullable IndexList vertices) {
+        if (vertices == null) {
+            UnsafeApi.setMemory(address, sizeBytes, (byte) 0);
+            return;
+        }
+        for (int index = 0; index < vertices.getSize(); index++) {
+            NativeMemory.putTruncated(getAddress(vertices.getValues()[index]), sizeShift, 0);
+        }
+    }
+
+    private long encodeWord(long word) {
+        if (reduction == Reduction.MIN) {
+            return origin - Math.min(word, origin);
+        }
+        return reduction == Reduction.MAX ? Math.max(word, origin) - origin : word;
+    }
+
+    private long combineEncoded(long left, long right) {
+        if (reduction == Reduction.SUM) {
+            return left + right;
+        }
+        return reduction == Reduction.OR
+                ? left | right
+                : Math.max(left ^ Long.MIN_VALUE, right ^ Long.MIN_VALUE) ^ Long.MIN_VALUE;
+    }
+
+    private long getAddress(int vertex) {
+        return address + ((long) vertex << sizeShift);
+    }
+}

@@ -1,0 +1,33 @@
+package io.tickgraph.engine.shard;
+
+import io.tickgraph.api.CounterTable;
+import io.tickgraph.api.RowTable;
+import io.tickgraph.engine.results.OutputSink;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The output of one tick, independent of how it is split over shards. */
+record RecordedOutput(Map<String, List<String>> rowsByVertex, Map<String, Long> deltasByCell) implements OutputSink {
+    RecordedOutput() {
+        this(new TreeMap<>(), new TreeMap<>());
+    }
+
+    @Override
+    public void acceptRow(int tick, RowTable table, long vertexId, long[] values) {
+        rowsByVertex
+                .computeIfAbsent(tick + table.name() + vertexId, _ -> new ArrayList<>())
+                .add(Arrays.toString(values));
+    }
+
+    @Override
+    public void acceptCounterDeltas(int tick, CounterTable table, long[] groupValues, long[] deltas) {
+        for (int index = 0; index < deltas.length; index++) {
+            String cell = tick + table.name() + Arrays.toString(groupValues) + index;
+            deltasByCell.merge(cell, deltas[index], Long::sum);
+            deltasByCell.remove(cell, 0L);
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package io.tickgraph.engine.shard;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.engine.local.LocalRun;
+import io.tickgraph.engine.local.TickTotals;
+import io.tickgraph.engine.output.OutputDecoder;
+import io.tickgraph.engine.reference.ReferenceEngine;
+import io.tickgraph.engine.reference.TickSummary;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares the sharded engine with the reference engine, and with itself across shardings, captures and forks. */
+final class ReferenceEquivalenceTest {
+    private static final int TICK_COUNT = 40;
+    private static final int[] VERTEX_COUNTS = {3, 40, 300, 70, 1200};
+    private static final int[] SHARD_COUNTS = {2, 1, 7, 19};
+    private static final int[] RARITIES = {4, 60, 1};
+
+    @TempDir
+    Path directory;
+
+    /** {@code -Dseed=S} selects one seed; {@code -DseedCount=N} selects the first N. */
+    static IntStream generateSeeds() {
+        Integer seed = Integer.getInteger("seed");
+        return seed == null ? IntStream.range(0, Integer.getInteger("seedCount", 25)) : IntStream.of(seed);
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void matchesReferenceWithEveryFeature(int seed) throws IOException {
+        assertMatchesReference(seed, formatModelTable(seed));
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void matchesReferenceWithSignalAudit(int seed) throws IOException {
+        var random = new SplittableRandom(seed);
+        assertMatchesReference(
+                seed,
+                "name = 'signal-audit'\nperiod = %s\nstride = %s\nrelay_permille = 90\ncombine = %s\nhistory_words = %s"
+                        .formatted(
+                                random.nextBoolean() ? 1 : 13,
+                                random.nextBoolean() ? 1 : 29,
+                                random.nextBoolean(),
+                                random.nextInt(3) * 150));
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void changedForkIsIndependentOfSharding(int seed) throws IOException {
+        assertEquals(computeForkDigests(seed, 1), computeForkDigests(seed, 2 + seed % 4));
+    }
+
+    private void assertMatchesReference(int seed, String modelTable) throws IOException {
+        var random = new SplittableRandom(seed);
+        int forkTick = random.nextInt(TICK_COUNT);
+        try (TestGraph graph = createGraph(seed, SHARD_COUNTS[seed % SHARD_COUNTS.length])) {
+            ModelDefinition model = graph.loadModel(seed, modelTable);
+            ShardProgram program = graph.createProgram(model);
+            try (var reference = new ReferenceEngine(graph.graph(), model, 1);
+                    LocalRun run = graph.startRun(model);
+                    LocalRun restored = graph.startRun(model)) {
+                long previousSentCount = 0;
+                for (int tick = 0; tick < TICK_COUNT; tick++) {
+                    TickTotals actual = run.executeNextTick();
+                    assertTickMatches(reference, model, actual);
+                    assertEquals(previousSentCount, actual.signalsApplied(), "signalsApplied at tick=" + tick);
+                    previousSentCount = actual.signalsSent();
+                    // The first tick of a fork wakes every shard.
+                    boolean includeShardCount = tick != forkTick + 1;
+                    assertEquals(
+                            describeTick(actual, includeShardCount),
+                            describeTick(restored.executeNextTick(), includeShardCount));
+                    reloadRandomShards(restored, program, graph.shardFiles().size(), random);
+                    if (tick == forkTick) {
+                        restored.continueAsFork(program);
+                    }
+                }
+                for (int shard = 0; shard < graph.shardFiles().size(); shard++) {
+                    assertEquals(
+                            run.getExecutor(shard).computeFullDigest(),
+                            restored.getExecutor(shard).computeFullDigest());
+                }
+            }
+        }
+    }
+
+    private static void assertTickMatches(ReferenceEngine reference, ModelDefinition model, TickTotals actual) {
+        TickSummary expected = reference.executeTick();
+        assertArrayEquals(expected.counters(), actual.counters(), "counters at tick=" + actual.tick());
+        assertEquals(expected.digest(), actual.digest(), "digest at tick=" + actual.tick());
+        assertEquals(expected.signalsSent(), actual.signalsSent(), "signalsSent at tick=" + actual.tick());
+        var expectedOutput = new RecordedOutput();
+        reference.writeOutput(expectedOutput);
+        var actualOutput = new RecordedOutput();
+        actual.outputs().forEach(output -> OutputDecoder.decodeOutput(model, actual.tick(), output, actualOutput));
+        assertEquals(expectedOutput, actualOutput);
+    }
+
+    private static List<Object> describeTick(TickTotals totals, boolean includeShardCount) {
+        return List.of(
+                totals.tick(),
+                totals.digest(),
+                Arrays.toString(totals.counters()),
+                totals.signalsSent(),
+                totals.signalsApplied(),
+                totals.batchBytes(),
+                includeShardCount ? totals.executedShardCount() : -1,
+                totals.outputs().stream().map(HexFormat.of()::formatHex).toList());
+    }
+
+    private static void reloadRandomShards(
+            LocalRun run, ShardProgram program, int shardCount, SplittableRandom random) {
+        for (int shard = 0; shard < shardCount; shard++) {
+            while (random.nextBoolean()) {
+                if (random.nextInt(4) == 0) {
+                    run.reloadShard(shard, program);
+                } else {
+                    run.getExecutor(shard).prepareNextTick();
+                }
+            }
+        }
+    }
+
+    private List<Long> computeForkDigests(int seed, int shardCount) throws IOException {
+        var digests = new ArrayList<Long>();
+        try (TestGraph graph = createGraph(seed, shardCount);
+                LocalRun run = graph.startRun(graph.loadModel(seed, formatModelTable(seed)))) {
+            int forkTick = seed % 17;
+            for (int tick = 0; tick < forkTick + 4; tick++) {
+                digests.add(run.executeNextTick().digest());
+                if (tick == forkTick) {
+                    run.continueAsFork(graph.createProgram(
+                            graph.loadModel(seed + 1L, formatModelTable(seed) + "\nextended = true")));
+                }
+                assertEquals(
+                        digests.getLast(),
+                        IntStream.range(0, shardCount)
+                                .mapToLong(shard -> run.getExecutor(shard).computeFullDigest())
+                                .sum());
+            }
+        }
+        return digests;
+    }
+
+    private TestGraph createGraph(int seed, int shardCount) throws IOException {
+        return TestGraph.createRandom(directory, seed, VERTEX_COUNTS[seed % VERTEX_COUNTS.length], shardCount);
+    }
+
+    private static String formatModelTable(int seed) {
+        return "name = '" + EveryFeatureModel.class.getName() + "'\nrarity = " + RARITIES[seed % RARITIES.length];
+    }
+}
