@@ -28,6 +28,7 @@ public final class ModelBuilder {
     private final List<RandomStream> randomStreams = new ArrayList<>();
     private final List<RowTable> rowTables = new ArrayList<>();
     private final List<CounterTable> counterTables = new ArrayList<>();
+    private final List<Parameter> requiredVertexIds = new ArrayList<>();
 
     ModelBuilder(Parameter parameters, GraphSchema graph, long seed) {
         this.parameters = parameters;
@@ -46,6 +47,13 @@ public final class ModelBuilder {
 
     public long getSeed() {
         return seed;
+    }
+
+    /** Returns the vertex id in {@code parameter}. The scenario is refused if the graph has no such vertex. */
+    public long requireVertexId(Parameter parameter) {
+        long id = parameter.asLongIn(0, Long.MAX_VALUE);
+        requiredVertexIds.add(parameter);
+        return id;
     }
 
     public Field addField(String name, FieldType type) {
@@ -96,14 +104,19 @@ public final class ModelBuilder {
     }
 
     public Sample addSample(String name, long count, Predicate<VertexView> predicate) {
+        return registerSample(name, count, predicate, deriveKey("sample:" + name));
+    }
+
+    /** Declares a sample ranked by {@code order}. Samples with the same order and predicate are nested. */
+    public Sample addSample(String name, long count, Predicate<VertexView> predicate, RandomStream order) {
+        return registerSample(name, count, predicate, order.key());
+    }
+
+    private Sample registerSample(String name, long count, Predicate<VertexView> predicate, long key) {
         if (count < 0) {
             throw new InvalidInputException("Sample '" + name + "' requires count >= 0, found " + count);
         }
-        return register(
-                "sample",
-                name,
-                samples,
-                index -> new Sample(index, name, count, predicate, deriveKey("sample:" + name)));
+        return register("sample", name, samples, index -> new Sample(index, name, count, predicate, key));
     }
 
     /** Declares the random values of one purpose. Use a separate stream for each decision. */
@@ -158,7 +171,8 @@ public final class ModelBuilder {
                 List.copyOf(samples),
                 List.copyOf(randomStreams),
                 List.copyOf(rowTables),
-                List.copyOf(counterTables));
+                List.copyOf(counterTables),
+                List.copyOf(requiredVertexIds));
     }
 
     private <T> T register(String kind, String name, List<T> declarations, IntFunction<T> factory) {

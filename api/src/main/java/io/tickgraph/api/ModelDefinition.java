@@ -2,6 +2,7 @@ package io.tickgraph.api;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /** A configured model, as an engine executes it. In each list, an element's {@code index()} is its position. */
 public record ModelDefinition(
@@ -15,11 +16,21 @@ public record ModelDefinition(
         List<Sample> samples,
         List<RandomStream> randomStreams,
         List<RowTable> rowTables,
-        List<CounterTable> counterTables) {
+        List<CounterTable> counterTables,
+        List<Parameter> requiredVertexIds) {
     /** Configures {@code model}. {@code parameters} is the scenario's {@code [model]} table. */
     public static ModelDefinition configure(Model model, Parameter parameters, GraphSchema graph, long seed) {
         var builder = new ModelBuilder(parameters, graph, seed);
         return builder.build(model.configure(builder));
+    }
+
+    /** Throws {@link InvalidInputException} unless the graph has each id of {@link ModelBuilder#requireVertexId}. */
+    public void checkVertexIds(LongPredicate isInGraph) {
+        for (Parameter id : requiredVertexIds) {
+            if (!isInGraph.test(id.asLong())) {
+                throw id.createError("the graph has no vertex with id " + id.asLong());
+            }
+        }
     }
 
     /**

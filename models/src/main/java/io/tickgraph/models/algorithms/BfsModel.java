@@ -13,7 +13,7 @@ public final class BfsModel implements Model {
 
     @Override
     public VertexProgram configure(ModelBuilder builder) {
-        long sourceId = builder.getParameters().get("source").asLongIn(0, Long.MAX_VALUE);
+        long sourceId = builder.requireVertexId(builder.getParameters().get("source"));
         return MinimumPropagation.declareProgram(builder, "depth", 1, id -> id == sourceId ? 0 : Long.MAX_VALUE);
     }
 }

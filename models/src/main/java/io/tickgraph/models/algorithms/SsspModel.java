@@ -31,7 +31,7 @@ public final class SsspModel implements Model {
                         builder.getGraph().findEdgeAttribute("weight").orElse(null)))
                 .buildCombined(Combiner.of(Reduction.MIN));
         return new Program(
-                builder.getParameters().get("source").asLongIn(0, Long.MAX_VALUE),
+                builder.requireVertexId(builder.getParameters().get("source")),
                 builder.addField("distance", FieldType.DOUBLE),
                 signal,
                 builder.addCounter("updated"));

@@ -31,6 +31,7 @@ final class SeedParser {
     /** By {@code where} table, the number of people that earlier entries took from the shared random order. */
     private final Map<String, Long> countOffsets = new HashMap<>();
 
+    private final Map<String, RandomStream> orders = new HashMap<>();
     private double fractionOffset;
 
     private SeedParser(ModelBuilder builder, String streamName) {
@@ -115,7 +116,7 @@ final class SeedParser {
 
     private Predicate<Vertex> parseIds(Parameter parameter) {
         long[] ids = parameter.asList().stream()
-                .mapToLong(id -> id.asLongIn(0, Long.MAX_VALUE))
+                .mapToLong(builder::requireVertexId)
                 .sorted()
                 .distinct()
                 .toArray();
@@ -136,8 +137,15 @@ final class SeedParser {
         long[] excludedIds =
                 listedIds.stream().mapToLong(Long::longValue).sorted().toArray();
         Predicate<VertexView> eligible = filter.and(person -> Arrays.binarySearch(excludedIds, person.getId()) < 0);
-        Sample selected = builder.addSample(stream.name() + "." + index, count, eligible);
-        return person -> person.isInSample(selected);
+        RandomStream order =
+                orders.computeIfAbsent(filterKey, key -> builder.addRandomStream(stream.name() + ".order" + key));
+        String name = stream.name() + "." + index;
+        Sample selected = builder.addSample(name, offset + count, eligible, order);
+        if (offset == 0) {
+            return person -> person.isInSample(selected);
+        }
+        Sample taken = builder.addSample(name + ".taken", offset, eligible, order);
+        return person -> person.isInSample(selected) && !person.isInSample(taken);
     }
 
     /** Entries take consecutive intervals, modulo 1, of one uniform value per person. */
