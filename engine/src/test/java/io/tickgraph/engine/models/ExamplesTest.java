@@ -1,0 +1,75 @@
+package io.tickgraph.engine.models;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.api.Model;
+import io.tickgraph.engine.scenario.Scenario;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ExamplesTest extends ModelTestBase {
+    static final Path EXAMPLES = Path.of("../examples");
+
+    @ParameterizedTest
+    @CsvSource({
+        "endemic, R",
+        "wavefront, R",
+        "realistic, R",
+        "cross-engine, R",
+        "dense, updated",
+        "hub, updated",
+        "heavy, updated"
+    })
+    void runsScenario(String name, String counterName) throws IOException {
+        ModelRun run = ModelRun.runScenario(
+                generateRegionalGraph(10_000),
+                Scenario.readFile(EXAMPLES.resolve(name + ".toml"), List.of("ticks=41")));
+        assertTrue(run.getFinalCount(counterName) > 200, counterName + "=" + run.getFinalCount(counterName));
+    }
+
+    @Test
+    void compilesCustomModelAgainstApiAlone() throws Exception {
+        Path project = EXAMPLES.resolve("custom-model");
+        String classes = directory.resolve("classes").toString();
+        Path api = Path.of(
+                Model.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+        Path jar = Files.createDirectory(directory.resolve("target")).resolve("adoption.jar");
+        runTool(
+                "javac",
+                "-cp",
+                api.toString(),
+                "-d",
+                classes,
+                project.resolve("src/main/java/org/example/adoption/AdoptionModel.java")
+                        .toString());
+        runTool(
+                "jar",
+                "cf",
+                jar.toString(),
+                "-C",
+                classes,
+                ".",
+                "-C",
+                project.resolve("src/main/resources").toString(),
+                ".");
+        Path scenario = Files.copy(project.resolve("scenario.toml"), directory.resolve("scenario.toml"));
+
+        long[] adopters = ModelRun.runScenario(generateRegionalGraph(10_000), Scenario.readFile(scenario, List.of()))
+                .getSeries("adopters");
+
+        assertBinomial(10_000, 0.02, adopters[0]);
+        assertEquals(adopters[0], adopters[1]);
+        assertTrue(adopters[100] > 9000 && adopters[100] <= 10_000, "adopters=" + adopters[100]);
+    }
+
+    private static void runTool(String name, String... arguments) {
+        assertEquals(0, ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments));
+    }
+}

@@ -1,0 +1,117 @@
+package io.tickgraph.engine.models;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.tickgraph.graph.Attribute;
+import io.tickgraph.graph.Graph;
+import io.tickgraph.graph.GraphSchema;
+import io.tickgraph.graph.GraphWriter;
+import io.tickgraph.graph.ShardWriter;
+import io.tickgraph.graph.generate.GeneratorSpec;
+import io.tickgraph.graph.generate.GraphGenerator;
+import io.tickgraph.graph.generate.Profile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Creates graphs and closes them after each test. A vertex has {@code age = id % 100} and {@code sex} f if its id is even. */
+abstract class ModelTestBase {
+    static final int HOME = 0;
+    static final int SCHOOL = 1;
+
+    private static final int SHARD_COUNT = 3;
+
+    record TestEdge(long source, long target, int layer, double weight) {
+        TestEdge(long source, long target) {
+            this(source, target, HOME, 1);
+        }
+    }
+
+    @TempDir
+    Path directory;
+
+    private final List<Graph> graphs = new ArrayList<>();
+
+    @AfterEach
+    void closeGraphs() {
+        graphs.forEach(Graph::close);
+    }
+
+    /** Returns uniformly random edges, alternately on both layers. */
+    static List<TestEdge> generateRandomEdges(int vertexCount, int edgeCount) {
+        var random = new SplittableRandom(1);
+        return IntStream.range(0, edgeCount)
+                .mapToObj(index -> new TestEdge(random.nextInt(vertexCount), random.nextInt(vertexCount), index % 2, 1))
+                .toList();
+    }
+
+    /** Asserts that {@code count} is within 4 standard deviations of the binomial mean; exact for probability 0 or 1. */
+    static void assertBinomial(int trialCount, double probability, long count) {
+        assertEquals(
+                trialCount * probability, (double) count, 4 * Math.sqrt(trialCount * probability * (1 - probability)));
+    }
+
+    Graph createGraph(int vertexCount, List<TestEdge> edges) throws IOException {
+        return createGraph(LongStream.range(0, vertexCount).toArray(), edges, false);
+    }
+
+    /** The graph has a {@code weight} attribute if any weight differs from 1. */
+    Graph createGraph(long[] vertexIds, List<TestEdge> edges, boolean directed) throws IOException {
+        int attributeCount = edges.stream().allMatch(edge -> edge.weight() == 1) ? 1 : 2;
+        var schema = new GraphSchema(
+                directed,
+                List.of(Attribute.ofInteger("age"), Attribute.ofCategories("sex", List.of("f", "m"))),
+                List.of(Attribute.ofCategories("layer", List.of("home", "school")), Attribute.ofFloat("weight"))
+                        .subList(0, attributeCount));
+        GraphWriter.writeGraph(getNextGraphPath(), schema, SHARD_COUNT, 1, (shard, output) -> {
+            long[] ids = Arrays.stream(vertexIds)
+                    .filter(id -> id % SHARD_COUNT == shard)
+                    .sorted()
+                    .toArray();
+            var writer = new ShardWriter(schema, shard, SHARD_COUNT, ids);
+            for (int vertex = 0; vertex < ids.length; vertex++) {
+                writer.setVertexAttribute(0, vertex, ids[vertex] % 100);
+                writer.setVertexAttribute(1, vertex, ids[vertex] % 2);
+            }
+            for (TestEdge edge : edges) {
+                int sourceShard = (int) (edge.source() % SHARD_COUNT);
+                int targetShard = (int) (edge.target() % SHARD_COUNT);
+                if (sourceShard == shard || targetShard == shard) {
+                    long[] values = {edge.layer(), Double.doubleToLongBits(edge.weight())};
+                    writer.addEdge(
+                            edge.source(),
+                            sourceShard,
+                            edge.target(),
+                            targetShard,
+                            Arrays.copyOf(values, attributeCount));
+                }
+            }
+            return writer.writeTo(output);
+        });
+        return openNextGraph();
+    }
+
+    Graph generateRegionalGraph(int vertexCount) throws IOException {
+        String unweighted =
+                GeneratorSpec.of(Profile.REGIONAL, vertexCount, SHARD_COUNT, 1).toJson();
+        new GraphGenerator(GeneratorSpec.parse(unweighted.replace("\"weighted\":false", "\"weighted\":true")))
+                .writeGraph(getNextGraphPath());
+        return openNextGraph();
+    }
+
+    private Path getNextGraphPath() {
+        return directory.resolve("graph-" + graphs.size());
+    }
+
+    private Graph openNextGraph() {
+        graphs.add(Graph.open(getNextGraphPath()));
+        return graphs.getLast();
+    }
+}
