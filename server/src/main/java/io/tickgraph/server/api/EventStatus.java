@@ -1,0 +1,10 @@
+package io.tickgraph.server.api;
+
+/**
+ * A takeover, replay, migration, pause or other event of a run.
+ *
+ * @param time ISO 8601, in UTC
+ * @param shard -1 if the event concerns the whole run
+ */
+public record EventStatus(
+        String time, String type, int shard, int fromTick, int toTick, String worker, String detail) {}

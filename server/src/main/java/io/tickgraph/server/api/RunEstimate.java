@@ -1,0 +1,40 @@
+package io.tickgraph.server.api;
+
+import io.tickgraph.protocol.state.GraphRecord;
+import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.storage.BlobRef;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * The resources that a run needs. Output rows are not included, because their number depends on the simulation.
+ *
+ * @param memoryBytes for all executors, topology included
+ * @param diskBytesPerCopy for one copy of the graph, checkpoints, logs and snapshots; a cluster keeps up to three
+ */
+public record RunEstimate(
+        int shardCount,
+        long graphBytes,
+        long stateBytes,
+        long memoryBytes,
+        long largestShardMemoryBytes,
+        long diskBytesPerCopy) {
+    public static RunEstimate create(GraphRecord graph, RunSpec spec) {
+        long graphBytes = graph.shards().stream().mapToLong(BlobRef::sizeBytes).sum();
+        long stateBytes = Arrays.stream(spec.stateBytes()).sum();
+        long replicaBytes = IntStream.range(0, spec.getShardCount())
+                .mapToLong(spec::getReplicaDiskBytes)
+                .sum();
+        long snapshotCount = 1
+                + spec.snapshotTicks().stream()
+                        .filter(tick -> tick < spec.finalTick())
+                        .count();
+        return new RunEstimate(
+                spec.getShardCount(),
+                graphBytes,
+                stateBytes,
+                spec.getRequiredMemoryBytes(),
+                Arrays.stream(spec.memoryBytes()).max().orElse(0),
+                graphBytes + replicaBytes + snapshotCount * stateBytes);
+    }
+}

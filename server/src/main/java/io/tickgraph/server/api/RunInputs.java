@@ -1,0 +1,16 @@
+package io.tickgraph.server.api;
+
+import io.tickgraph.storage.BlobRef;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What determines the results of a run.
+ *
+ * @param segments one for a plain run; for a fork, its ancestors' followed by its own
+ */
+public record RunInputs(String graphId, List<Segment> segments) {
+    /** The scenario that governs the ticks from {@code firstTick} up to the next segment. */
+    public record Segment(
+            int firstTick, String scenarioJson, @Nullable BlobRef modelJar) {}
+}

@@ -1,0 +1,25 @@
+package io.tickgraph.server.api;
+
+import io.tickgraph.storage.BlobRef;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of a submission, a fork or an estimate.
+ *
+ * @param requestId chosen by the client; a repeated request with the same id returns the existing run
+ * @param graphId absent in a fork
+ * @param scenarioToml a scenario that refers to no file; excludes {@code scenarioJson}
+ * @param scenarioJson a resolved scenario; a fork without either form takes its parent's
+ * @param overrides {@code KEY=VALUE} arguments, applied in order
+ * @param modelJar an uploaded blob, if the scenario has a model jar
+ * @param tick in a fork, the last tick that it shares with its parent
+ */
+public record RunRequest(
+        @Nullable String requestId,
+        @Nullable String graphId,
+        @Nullable String scenarioToml,
+        @Nullable String scenarioJson,
+        @Nullable List<String> overrides,
+        @Nullable BlobRef modelJar,
+        @Nullable Integer tick) {}

@@ -1,0 +1,35 @@
+package io.tickgraph.server.api;
+
+import io.tickgraph.engine.Engine;
+import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.protocol.state.GraphRecord;
+import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.storage.BlobRef;
+import java.util.List;
+import java.util.Optional;
+
+/** Converts a user's inputs to their form in the commit log. */
+public final class RunSpecs {
+    private RunSpecs() {}
+
+    public static GraphRecord createGraphRecord(GraphManifest manifest) {
+        List<BlobRef> shards = manifest.shards().stream()
+                .map(shard -> new BlobRef(shard.sha256(), shard.sizeBytes()))
+                .toList();
+        return new GraphRecord(manifest.graphId(), manifest.toJson(), shards);
+    }
+
+    /** Configures the model, which validates {@code scenario}. {@code modelJar} is empty for a built-in model. */
+    public static RunSpec createSpec(Engine engine, GraphRecord graph, Scenario scenario, byte[] modelJar) {
+        ShardProgram program = engine.loadProgram(scenario.toJson(), graph.manifestJson(), modelJar);
+        var schedule =
+                new RunSpec.Schedule(scenario.getTickCount(), scenario.getSnapshotTicks(), scenario.verifiesAll());
+        return RunSpec.create(graph, scenario.toJson(), findJarBlob(scenario, modelJar), program, schedule);
+    }
+
+    public static Optional<BlobRef> findJarBlob(Scenario scenario, byte[] modelJar) {
+        return scenario.getModelJarSha256().map(sha256 -> new BlobRef(sha256, modelJar.length));
+    }
+}

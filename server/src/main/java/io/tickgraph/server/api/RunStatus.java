@@ -1,0 +1,26 @@
+package io.tickgraph.server.api;
+
+import io.tickgraph.protocol.state.RunState;
+
+/**
+ * The state of a run.
+ *
+ * @param reason why the run is paused or has failed; otherwise empty
+ * @param committedTick -1 before tick 0
+ * @param coordinator the process that coordinates the run, or last did; empty while it is queued
+ * @param replicaCount the copies of each shard; below 3 if the cluster had fewer machines at submission
+ * @param forkTick the last tick that a fork shares with its parent; -1 in any other run
+ */
+public record RunStatus(
+        long runId,
+        RunState state,
+        String reason,
+        int committedTick,
+        int finalTick,
+        String coordinator,
+        String requestId,
+        String graphId,
+        int shardCount,
+        int replicaCount,
+        int forkTick,
+        String submittedAt) {}

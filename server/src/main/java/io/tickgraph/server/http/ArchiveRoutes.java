@@ -1,0 +1,105 @@
+package io.tickgraph.server.http;
+
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.FailedDependencyResponse;
+import io.javalin.http.InternalServerErrorResponse;
+import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.Lifecycle;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.protocol.state.Submission;
+import io.tickgraph.server.api.OutputStatus;
+import io.tickgraph.server.api.SnapshotStatus;
+import io.tickgraph.storage.BlobRef;
+import java.util.List;
+import java.util.Optional;
+
+/** Lists the blobs of snapshots and outputs. The leader recomputes lost blobs, so clients poll until they are ready. */
+final class ArchiveRoutes {
+    private final ClusterGateway cluster;
+    private final ClusterBlobs blobs;
+
+    ArchiveRoutes(ClusterGateway cluster, ClusterBlobs blobs) {
+        this.cluster = cluster;
+        this.blobs = blobs;
+    }
+
+    void registerRoutes(RoutesConfig routes) {
+        routes.post(Requests.RUN_PATH + "/snapshots/{tick}", context -> context.json(requestSnapshot(context)));
+        routes.get(Requests.RUN_PATH + "/outputs", context -> context.json(listOutputs(context)));
+    }
+
+    private SnapshotStatus requestSnapshot(Context context) {
+        ClusterState state = cluster.readState();
+        RunRecord run = Requests.requireRun(state, Requests.parseRunId(context));
+        int tick = Requests.requireCommittedTick(run, Requests.parseLong("tick", context.pathParam("tick")));
+        Archive.Snapshot snapshot = run.archive().findSnapshot(tick).orElse(null);
+        if (snapshot != null) {
+            String reason = describeMissing(snapshot.shards());
+            return reason.isEmpty()
+                    ? new SnapshotStatus(tick, true, tick, "", snapshot.shards())
+                    : createPending(tick, -1, reason);
+        }
+        Lifecycle lifecycle = run.lifecycle();
+        if (tick == run.getSpec().finalTick() && lifecycle.isLive() && lifecycle.getState() != RunState.PAUSED) {
+            return createPending(tick, -1, ""); // The run is storing its final state.
+        }
+        return findRecomputation(state, run, tick)
+                .or(() -> findRecomputation(
+                        cluster.propose(Command.Recompute.createForSnapshot(run.id(), tick)), run, tick))
+                .map(internal -> createPending(
+                        tick, internal.getCommittedTick(), internal.lifecycle().getReason()))
+                .orElseGet(() -> createPending(tick, -1, ""));
+    }
+
+    private OutputStatus listOutputs(Context context) {
+        ClusterState state = cluster.readState();
+        RunRecord run = Requests.requireRun(state, Requests.parseRunId(context));
+        List<Archive.OutputPart> parts = run.archive().outputParts();
+        String reason =
+                describeMissing(parts.stream().map(Archive.OutputPart::blob).toList());
+        RunState phase = run.lifecycle().phase();
+        boolean isSealing = (phase == RunState.COMPLETED || phase == RunState.CANCELLED)
+                && run.getOutputTick() < run.getCommittedTick();
+        boolean isReady = reason.isEmpty() && !isSealing;
+        if (!isReady && phase == RunState.FAILED) {
+            throw new FailedDependencyResponse(reason + ", and the outputs of a failed run are not recomputed");
+        }
+        if (!isReady) {
+            state.getRecomputations(run.id()).forEach(ArchiveRoutes::checkNotFailed);
+        }
+        return new OutputStatus(isReady, reason, run.getOutputTick(), parts);
+    }
+
+    private String describeMissing(List<BlobRef> required) {
+        int missingCount = blobs.findMissing(required).size();
+        return missingCount == 0 ? "" : "No live worker holds " + missingCount + " of " + required.size() + " files";
+    }
+
+    private static SnapshotStatus createPending(int tick, int recomputedTick, String reason) {
+        return new SnapshotStatus(tick, false, recomputedTick, reason, List.of());
+    }
+
+    /** Returns the internal run that produces the snapshot at {@code tick}, or the one at the fork's tick that it needs. */
+    private static Optional<RunRecord> findRecomputation(ClusterState state, RunRecord target, int tick) {
+        int forkTick = RunViews.getForkTick(target.getSpec().getSpecAt(tick));
+        Optional<RunRecord> recomputation = state.getRecomputations(target.id()).stream()
+                .filter(run -> run.submission().hasGoal(Submission.Goal.SNAPSHOT))
+                .filter(run ->
+                        run.getSpec().finalTick() == tick || run.getSpec().finalTick() == forkTick)
+                .findFirst();
+        recomputation.ifPresent(ArchiveRoutes::checkNotFailed);
+        return recomputation;
+    }
+
+    private static void checkNotFailed(RunRecord recomputation) {
+        if (recomputation.lifecycle().phase() == RunState.FAILED) {
+            throw new InternalServerErrorResponse(
+                    "Cannot recompute tick " + recomputation.getSpec().finalTick() + ": "
+                            + recomputation.lifecycle().getReason());
+        }
+    }
+}

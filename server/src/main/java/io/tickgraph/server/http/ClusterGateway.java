@@ -1,0 +1,92 @@
+package io.tickgraph.server.http;
+
+import io.javalin.http.ServiceUnavailableResponse;
+import io.tickgraph.protocol.coordinator.ClusterService;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Command;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Blocking access to the {@link ClusterService} for request threads. A method that cannot confirm its result throws 503. */
+final class ClusterGateway {
+    private static final Duration READ_TIMEOUT = Duration.ofMillis(1500);
+    private static final Duration PROPOSAL_TIMEOUT = Duration.ofSeconds(10);
+    private static final int MAX_FENCED_ATTEMPTS = 16;
+
+    private final Executor eventLoop;
+    private final ClusterService service;
+
+    ClusterGateway(Executor eventLoop, ClusterService service) {
+        this.eventLoop = eventLoop;
+        this.service = service;
+    }
+
+    /** Returns a state that includes every command committed before this call. */
+    ClusterState readState() {
+        return awaitState(
+                READ_TIMEOUT,
+                service::readState,
+                "This coordinator cannot confirm that its state is current: it reaches no quorum");
+    }
+
+    ClusterState propose(Command command) {
+        return awaitState(
+                PROPOSAL_TIMEOUT,
+                callback -> service.propose(command, callback),
+                "This coordinator cannot confirm that the change was committed; repeat the request");
+    }
+
+    /**
+     * Proposes a command that must not take effect after a later deletion, pause, resumption or drain. Without that
+     * fence, a request that a stopped coordinator held could undo what its client did after retrying elsewhere.
+     *
+     * @param clientSequence the fence that the client chose; without one, this method reads its own and retries
+     * @param isApplied whether a state has the effect of the command
+     * @param createCommand validates the request against a current state, and replicates the blobs that it refers to
+     * @return a state that satisfies {@code isApplied}
+     */
+    ClusterState proposeFenced(
+            OptionalLong clientSequence,
+            Predicate<ClusterState> isApplied,
+            Function<ClusterState, Command> createCommand) {
+        int attemptCount = clientSequence.isPresent() ? 1 : MAX_FENCED_ATTEMPTS;
+        ClusterState state = readState();
+        for (int attempt = 0; !isApplied.test(state); attempt++) {
+            if (attempt == attemptCount) {
+                throw new ServiceUnavailableResponse("A concurrent change preceded this one; repeat the request");
+            }
+            long sequence = Math.min(state.sequence(), clientSequence.orElse(Long.MAX_VALUE));
+            state = propose(new Command.UnlessDeletedSince(sequence, createCommand.apply(state)));
+        }
+        return state;
+    }
+
+    /** Evaluates {@code getter} on the event loop. */
+    <T> T queryService(Function<ClusterService, T> getter) {
+        return this.<T>awaitCallback(READ_TIMEOUT, callback -> callback.accept(getter.apply(service)))
+                .orElseThrow(() -> new ServiceUnavailableResponse(
+                        "This coordinator's event loop did not respond within " + READ_TIMEOUT.toMillis() + " ms"));
+    }
+
+    /** Starts {@code operation} on the event loop, and returns what it passes to its callback within {@code timeout}. */
+    <T> Optional<T> awaitCallback(Duration timeout, Consumer<Consumer<T>> operation) {
+        var result = new CompletableFuture<Optional<T>>();
+        eventLoop.execute(() -> operation.accept(value -> result.complete(Optional.of(value))));
+        return result.completeOnTimeout(Optional.empty(), timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
+    }
+
+    private ClusterState awaitState(
+            Duration timeout, Consumer<Consumer<Optional<ClusterState>>> operation, String failure) {
+        return awaitCallback(timeout, operation)
+                .flatMap(state -> state)
+                .orElseThrow(() -> new ServiceUnavailableResponse(failure));
+    }
+}

@@ -1,0 +1,122 @@
+package io.tickgraph.server.http;
+
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
+import io.javalin.http.NotFoundResponse;
+import io.javalin.http.ServiceUnavailableResponse;
+import io.tickgraph.protocol.WorkerCapacity;
+import io.tickgraph.protocol.coordinator.ClusterService;
+import io.tickgraph.protocol.directory.WorkerView;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.server.api.ClusterStatus;
+import io.tickgraph.server.api.DrainStatus;
+import io.tickgraph.server.api.Readiness;
+import io.tickgraph.storage.BlobRef;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Membership, draining, health and metrics. */
+final class ClusterRoutes {
+    private static final String DRAIN_PATH = "/api/v1/workers/{worker}/drain";
+
+    private final ClusterGateway cluster;
+
+    ClusterRoutes(ClusterGateway cluster) {
+        this.cluster = cluster;
+    }
+
+    void registerRoutes(RoutesConfig routes) {
+        routes.get("/api/v1/cluster", context -> context.json(describeCluster(cluster.readState())));
+        routes.get(DRAIN_PATH, this::describeDrain);
+        routes.post(DRAIN_PATH, context -> setDrained(context, true));
+        routes.delete(DRAIN_PATH, context -> setDrained(context, false));
+        routes.get("/health/live", context -> context.json(Map.of()));
+        routes.get(
+                "/health/ready",
+                context -> context.json(new Readiness(cluster.readState().sequence())));
+        routes.get("/metrics", this::writeMetrics);
+    }
+
+    private void writeMetrics(Context context) throws IOException {
+        var report = new MetricsReport();
+        report.addProcessMetrics();
+        try {
+            ClusterState state = cluster.readState();
+            report.addClusterMetrics(state, describeCluster(state));
+            report.addQuorumMetric(true);
+        } catch (ServiceUnavailableResponse noQuorum) {
+            report.addQuorumMetric(false);
+        }
+        report.writeTo(context.contentType(MetricsReport.CONTENT_TYPE).outputStream());
+    }
+
+    private void describeDrain(Context context) {
+        String name = context.pathParam("worker");
+        ClusterState state = cluster.readState();
+        var loads = new WorkerLoads(state);
+        List<BlobRef> referenced = Stream.concat(
+                        state.getInputBlobGroups().stream(), state.getDerivedBlobGroups().stream())
+                .flatMap(List::stream)
+                .toList();
+        context.json(new DrainStatus(
+                state.drainedWorkerNames().contains(name),
+                loads.getShardCount(name),
+                loads.getReplicaCount(name),
+                cluster.queryService(service -> service.getBlobCatalog().isFullyReplicated(referenced))));
+    }
+
+    private void setDrained(Context context, boolean isDrained) {
+        String name = context.pathParam("worker");
+        boolean isKnown = cluster.readState().drainedWorkerNames().contains(name)
+                || cluster.queryService(ClusterService::getWorkers).stream()
+                        .anyMatch(worker -> worker.identity().name().equals(name));
+        if (!isKnown) {
+            throw new NotFoundResponse("No worker is named '" + name + "'");
+        }
+        cluster.proposeFenced(
+                Requests.findClientSequence(context),
+                state -> state.drainedWorkerNames().contains(name) == isDrained,
+                _ -> new Command.SetDrained(name, isDrained));
+        context.status(HttpStatus.NO_CONTENT);
+    }
+
+    private ClusterStatus describeCluster(ClusterState state) {
+        String leader = cluster.queryService(ClusterService::getLeaderName)
+                .orElseThrow(() -> new ServiceUnavailableResponse("A leader election is in progress"));
+        List<ClusterStatus.Coordinator> coordinators = cluster.queryService(ClusterService::getCoordinators).stream()
+                .map(identity -> new ClusterStatus.Coordinator(identity.name(), identity.machine(), identity.address()))
+                .toList();
+        var loads = new WorkerLoads(state);
+        List<ClusterStatus.Worker> liveWorkers = new ArrayList<>();
+        List<ClusterStatus.Worker> unreachableWorkers = new ArrayList<>();
+        for (WorkerView view : cluster.queryService(ClusterService::getWorkers)) {
+            String name = view.identity().name();
+            var worker = new ClusterStatus.Worker(
+                    name,
+                    view.identity().machine(),
+                    view.identity().address(),
+                    state.drainedWorkerNames().contains(name),
+                    loads.getShardCount(name),
+                    loads.getReplicaCount(name),
+                    describeCapacity(view.capacity()));
+            (view.isLive() ? liveWorkers : unreachableWorkers).add(worker);
+        }
+        return new ClusterStatus(leader, coordinators, liveWorkers, unreachableWorkers);
+    }
+
+    private static ClusterStatus.Capacity describeCapacity(WorkerCapacity capacity) {
+        return new ClusterStatus.Capacity(
+                capacity.coreCount(),
+                capacity.machineMemoryBytes(),
+                capacity.memoryLimitBytes(),
+                capacity.getUsedMemoryBytes(),
+                capacity.freeDiskBytes(),
+                capacity.checkpointBytesPerSecond(),
+                capacity.checkpointBytesWritten());
+    }
+}

@@ -1,0 +1,101 @@
+package io.tickgraph.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.ConflictResponse;
+import io.javalin.http.ContentType;
+import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
+import io.javalin.http.NotFoundResponse;
+import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.GraphRecord;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.server.api.GraphStatus;
+import io.tickgraph.server.api.RunSpecs;
+import java.io.IOException;
+import java.util.List;
+
+/** Registration, listing and deletion of graphs. */
+final class GraphRoutes {
+    private final ClusterGateway cluster;
+    private final ClusterBlobs blobs;
+
+    GraphRoutes(ClusterGateway cluster, ClusterBlobs blobs) {
+        this.cluster = cluster;
+        this.blobs = blobs;
+    }
+
+    void registerRoutes(RoutesConfig routes) {
+        routes.get("/api/v1/graphs", this::listGraphs);
+        routes.post("/api/v1/graphs", this::registerGraph);
+        routes.get("/api/v1/graphs/{graph}", this::getManifest);
+        routes.delete("/api/v1/graphs/{graph}", this::deleteGraph);
+    }
+
+    static GraphRecord requireGraph(ClusterState state, String graphId) {
+        return state.findGraph(graphId)
+                .orElseThrow(() -> new NotFoundResponse("Graph " + graphId + " is not registered"));
+    }
+
+    private void listGraphs(Context context) {
+        ClusterState state = cluster.readState();
+        context.json(state.graphs().stream()
+                .map(graph -> describeGraph(state, GraphManifest.parse(graph.manifestJson())))
+                .toList());
+    }
+
+    private void getManifest(Context context) {
+        GraphRecord graph = requireGraph(cluster.readState(), context.pathParam("graph"));
+        context.contentType(ContentType.APPLICATION_JSON)
+                .result(graph.manifestJson().getBytes(UTF_8));
+    }
+
+    private void registerGraph(Context context) throws IOException {
+        GraphManifest manifest = GraphManifest.parse(new String(Requests.readBody(context), UTF_8));
+        GraphRecord graph = RunSpecs.createGraphRecord(manifest);
+        ClusterState result = cluster.proposeFenced(
+                Requests.findClientSequence(context),
+                state -> state.findGraph(graph.id()).isPresent(),
+                _ -> {
+                    blobs.replicateBlobs(graph.shards());
+                    return new Command.RegisterGraph(graph);
+                });
+        context.json(describeGraph(result, manifest));
+    }
+
+    private void deleteGraph(Context context) {
+        String graphId = context.pathParam("graph");
+        cluster.proposeFenced(
+                Requests.findClientSequence(context),
+                state -> state.findGraph(graphId).isEmpty(),
+                state -> {
+                    List<Long> runIds = listRunIds(state, graphId);
+                    if (!runIds.isEmpty()) {
+                        throw new ConflictResponse(
+                                "Graph " + graphId + " is used by the runs " + runIds + ". Delete them first.");
+                    }
+                    return new Command.DeleteGraph(graphId);
+                });
+        context.status(HttpStatus.NO_CONTENT);
+    }
+
+    private static GraphStatus describeGraph(ClusterState state, GraphManifest manifest) {
+        return new GraphStatus(
+                manifest.graphId(),
+                manifest.vertexCount(),
+                manifest.edgeCount(),
+                manifest.shardCount(),
+                manifest.computeSizeBytes(),
+                listRunIds(state, manifest.graphId()).size());
+    }
+
+    private static List<Long> listRunIds(ClusterState state, String graphId) {
+        return RunViews.listVisibleRuns(state).stream()
+                .filter(run -> run.getSpec().graphId().equals(graphId))
+                .map(RunRecord::id)
+                .toList();
+    }
+}

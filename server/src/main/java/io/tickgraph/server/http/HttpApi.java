@@ -1,0 +1,142 @@
+package io.tickgraph.server.http;
+
+import io.javalin.Javalin;
+import io.javalin.compression.CompressionStrategy;
+import io.javalin.config.JavalinConfig;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.Header;
+import io.javalin.http.HttpResponseException;
+import io.javalin.http.HttpStatus;
+import io.javalin.http.UnauthorizedResponse;
+import io.javalin.json.JavalinJackson;
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.engine.Engine;
+import io.tickgraph.protocol.coordinator.ClusterService;
+import io.tickgraph.server.api.ApiError;
+import io.tickgraph.server.api.ApiJson;
+import io.tickgraph.server.security.ClusterCredentials;
+import io.tickgraph.server.security.Tls;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The HTTP server of a coordinator: listener, authentication and error responses. See docs/http-api.md. */
+public final class HttpApi implements AutoCloseable {
+    static final int MAX_JSON_BODY_BYTES = 64 << 20;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(HttpApi.class);
+    private static final String BEARER_PREFIX = "Bearer ";
+
+    private final Javalin server;
+
+    /** The listener's settings. A {@code port} of 0 selects a free one. */
+    public record Options(String bindHost, int port, boolean usesTls, ClusterCredentials credentials) {
+        public Options {
+            if (!usesTls && Tls.isRequiredFor(bindHost)) {
+                throw new InvalidInputException(
+                        "The HTTP API requires TLS on " + bindHost + ", which is not a loopback address");
+            }
+        }
+    }
+
+    private HttpApi(Javalin server) {
+        this.server = server;
+    }
+
+    /** Starts serving. {@code eventLoop} runs tasks on the thread that owns {@code service}. */
+    public static HttpApi start(Options options, Executor eventLoop, ClusterService service, Engine engine) {
+        var cluster = new ClusterGateway(eventLoop, service);
+        var blobs = new ClusterBlobs(eventLoop, service, cluster);
+        return new HttpApi(Javalin.start(config -> {
+            configureServer(config, options);
+            config.routes.before(context -> authenticateRequest(context, options.credentials()));
+            registerErrorHandlers(config.routes);
+            new ClusterRoutes(cluster).registerRoutes(config.routes);
+            new BlobRoutes(blobs).registerRoutes(config.routes);
+            new GraphRoutes(cluster, blobs).registerRoutes(config.routes);
+            new SubmissionRoutes(cluster, blobs, engine).registerRoutes(config.routes);
+            new RunRoutes(cluster, engine).registerRoutes(config.routes);
+            new ArchiveRoutes(cluster, blobs).registerRoutes(config.routes);
+        }));
+    }
+
+    public int getPort() {
+        return server.port();
+    }
+
+    @Override
+    public void close() {
+        server.stop();
+    }
+
+    private static void configureServer(JavalinConfig config, Options options) {
+        config.startup.showJavalinBanner = false;
+        config.startup.showOldJavalinVersionWarning = false;
+        config.startup.startupWatcherEnabled = false;
+        config.http.compressionStrategy = CompressionStrategy.NONE;
+        config.http.prefer405over404 = true;
+        config.jsonMapper(new JavalinJackson(ApiJson.MAPPER, false));
+        config.jetty.addConnector((server, http) -> createConnector(server, http, options));
+    }
+
+    private static ServerConnector createConnector(Server server, HttpConfiguration http, Options options) {
+        ServerConnector connector;
+        if (options.usesTls()) {
+            var tls = new SslContextFactory.Server();
+            tls.setSslContext(Tls.createProcessContext(options.credentials()));
+            // There is one certificate, and the client checks it against the host name.
+            http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
+            connector = new ServerConnector(server, tls, new HttpConnectionFactory(http));
+        } else {
+            connector = new ServerConnector(server, new HttpConnectionFactory(http));
+        }
+        connector.setHost(options.bindHost());
+        connector.setPort(options.port());
+        return connector;
+    }
+
+    private static void authenticateRequest(Context context, ClusterCredentials credentials) {
+        // A cached response could show a committed tick that goes backward.
+        context.header(Header.CACHE_CONTROL, "no-store").header(Header.X_CONTENT_TYPE_OPTIONS, "nosniff");
+        String authorization = context.header(Header.AUTHORIZATION);
+        if (authorization == null
+                || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+                || !credentials.matchesApiToken(authorization.substring(BEARER_PREFIX.length()))) {
+            context.header(Header.WWW_AUTHENTICATE, "Bearer");
+            throw new UnauthorizedResponse("The bearer token is missing or is not the token of this cluster");
+        }
+    }
+
+    private static void registerErrorHandlers(RoutesConfig routes) {
+        routes.exception(
+                HttpResponseException.class,
+                (exception, context) ->
+                        sendError(context, HttpStatus.forStatus(exception.getStatus()), exception.getMessage()));
+        routes.exception(
+                InvalidInputException.class,
+                (exception, context) -> sendError(context, HttpStatus.BAD_REQUEST, exception.getMessage()));
+        routes.exception(
+                IOException.class,
+                (exception, context) -> sendError(context, HttpStatus.SERVICE_UNAVAILABLE, exception.getMessage()));
+        routes.exception(Exception.class, (exception, context) -> {
+            LOGGER.error("{} {} failed", context.method(), context.path(), exception);
+            sendError(context, HttpStatus.INTERNAL_SERVER_ERROR, "Internal error: " + exception);
+        });
+    }
+
+    private static void sendError(Context context, HttpStatus status, @Nullable String message) {
+        if (!context.res().isCommitted()) {
+            context.status(status).json(new ApiError(Objects.requireNonNullElse(message, status.getMessage())));
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package io.tickgraph.server.http;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.protocol.state.TickTimings;
+import io.tickgraph.server.api.ClusterStatus;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+
+/** The response to one Prometheus scrape. It is derived from the current state, so deleted runs leave no series. */
+final class MetricsReport {
+    static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+    private static final String NAME_PREFIX = "tickgraph_";
+    private static final Map<String, ToDoubleFunction<TickTimings>> PHASE_NANOS = Map.of(
+            "exchange",
+            TickTimings::exchangeNanos,
+            "compute",
+            TickTimings::computeNanos,
+            "encode",
+            TickTimings::encodeNanos,
+            "barrier",
+            TickTimings::barrierNanos,
+            "log",
+            TickTimings::logNanos,
+            "commit",
+            TickTimings::commitNanos);
+
+    private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+
+    void addQuorumMetric(boolean hasQuorum) {
+        new Series<>(List.of(hasQuorum), _ -> Labels.EMPTY)
+                .addGauge("quorum", "1 if this coordinator reaches a quorum", value -> value ? 1 : 0);
+    }
+
+    void addProcessMetrics() {
+        var process = new Series<>(List.of(Runtime.getRuntime()), _ -> Labels.EMPTY);
+        process.addGauge("coordinator_heap_bytes", "Used heap of this coordinator", runtime ->
+                (double) (runtime.totalMemory() - runtime.freeMemory()));
+        Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+        process.addCounter("coordinator_cpu_seconds", "CPU time of this coordinator", _ -> cpuTime.toNanos() / 1e9);
+    }
+
+    void addClusterMetrics(ClusterState state, ClusterStatus status) {
+        var cluster = new Series<>(List.of(status), _ -> Labels.EMPTY);
+        cluster.addGauge(
+                "coordinators", "Live coordinators", _ -> status.coordinators().size());
+        cluster.addGauge("workers", "Live workers", _ -> status.workers().size());
+        cluster.addGauge(
+                "unreachable_workers",
+                "Workers without heartbeats",
+                _ -> status.unreachableWorkers().size());
+        cluster.addCounter("commit_log_commands", "Commands applied", _ -> (double) state.sequence());
+        addWorkerMetrics(status.workers());
+        addRunMetrics(RunViews.listVisibleRuns(state));
+    }
+
+    void writeTo(OutputStream output) throws IOException {
+        PrometheusTextFormatWriter.create().write(output, snapshots.build());
+    }
+
+    private void addWorkerMetrics(List<ClusterStatus.Worker> liveWorkers) {
+        var workers =
+                new Series<>(liveWorkers, worker -> Labels.of("worker", worker.name(), "machine", worker.machine()));
+        workers.addGauge("worker_shards", "Shards that the worker executes", ClusterStatus.Worker::shardCount);
+        workers.addGauge("worker_memory_used_bytes", "Memory reserved by executors", worker ->
+                (double) worker.capacity().usedMemoryBytes());
+        workers.addGauge("worker_memory_limit_bytes", "Memory available to executors", worker ->
+                (double) worker.capacity().memoryLimitBytes());
+        workers.addGauge("worker_disk_free_bytes", "Free disk space", worker ->
+                (double) worker.capacity().freeDiskBytes());
+        workers.addCounter("worker_checkpoint_bytes", "Checkpoint bytes written", worker ->
+                (double) worker.capacity().checkpointBytesWritten());
+    }
+
+    private void addRunMetrics(List<RunRecord> allRuns) {
+        new Series<>(List.of(RunState.values()), state -> Labels.of("state", state.name()))
+                .addGauge("runs", "Runs in each state", state -> (double) allRuns.stream()
+                        .filter(run -> run.lifecycle().getState() == state)
+                        .count());
+        var runs = new Series<>(
+                allRuns.stream()
+                        .filter(run -> !run.lifecycle().phase().isTerminal())
+                        .toList(),
+                run -> Labels.of("run", Long.toString(run.id())));
+        runs.addGauge("run_committed_tick", "Last committed tick", RunRecord::getCommittedTick);
+        runs.addGauge(
+                "run_final_tick",
+                "Last tick of the scenario",
+                run -> run.getSpec().finalTick());
+        runs.addCounter(
+                "run_takeovers",
+                "Shard takeovers after failures",
+                run -> Arrays.stream(run.activity().recoveryCounts()).sum());
+        PHASE_NANOS.forEach((phase, nanos) -> runs.addCounter(
+                "run_" + phase + "_seconds",
+                "Time in the " + phase + " phase, summed over ticks",
+                run -> nanos.applyAsDouble(run.activity().timings()) / 1e9));
+    }
+
+    /** Adds metrics that have one sample per element of {@code subjects}. */
+    private final class Series<T> {
+        private final List<T> subjects;
+        private final Function<T, Labels> labels;
+
+        Series(List<T> subjects, Function<T, Labels> labels) {
+            this.subjects = subjects;
+            this.labels = labels;
+        }
+
+        void addGauge(String name, String help, ToDoubleFunction<T> value) {
+            GaugeSnapshot.Builder gauge =
+                    GaugeSnapshot.builder().name(NAME_PREFIX + name).help(help);
+            for (T subject : subjects) {
+                gauge.dataPoint(GaugeDataPointSnapshot.builder()
+                        .labels(labels.apply(subject))
+                        .value(value.applyAsDouble(subject))
+                        .build());
+            }
+            snapshots.metricSnapshot(gauge.build());
+        }
+
+        void addCounter(String name, String help, ToDoubleFunction<T> value) {
+            CounterSnapshot.Builder counter =
+                    CounterSnapshot.builder().name(NAME_PREFIX + name).help(help);
+            for (T subject : subjects) {
+                counter.dataPoint(CounterDataPointSnapshot.builder()
+                        .labels(labels.apply(subject))
+                        .value(value.applyAsDouble(subject))
+                        .build());
+            }
+            snapshots.metricSnapshot(counter.build());
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package io.tickgraph.server.http;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
+import io.javalin.http.ContentTooLargeResponse;
+import io.javalin.http.Context;
+import io.javalin.http.NotFoundResponse;
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.server.api.ApiJson;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and validates the parts of a request. */
+final class Requests {
+    static final String RUN_PATH = "/api/v1/runs/{run}";
+
+    private Requests() {}
+
+    static byte[] readBody(Context context) throws IOException {
+        if (context.req().getContentLengthLong() <= HttpApi.MAX_JSON_BODY_BYTES) {
+            byte[] body = context.bodyInputStream().readNBytes(HttpApi.MAX_JSON_BODY_BYTES + 1);
+            if (body.length <= HttpApi.MAX_JSON_BODY_BYTES) {
+                return body;
+            }
+        }
+        throw new ContentTooLargeResponse("The request body exceeds " + HttpApi.MAX_JSON_BODY_BYTES + " bytes");
+    }
+
+    static <T> T parseBody(Context context, Class<T> type) throws IOException {
+        String cause;
+        try {
+            T value = ApiJson.MAPPER.readValue(readBody(context), type);
+            if (value != null) {
+                return value;
+            }
+            cause = "expected a JSON object";
+        } catch (UnrecognizedPropertyException exception) {
+            cause = "unknown key '" + exception.getPropertyName() + "', expected one of "
+                    + exception.getKnownPropertyIds();
+        } catch (ValueInstantiationException exception) {
+            cause = Objects.requireNonNullElse(exception.getCause(), exception).getMessage();
+        } catch (JsonProcessingException exception) {
+            cause = exception.getOriginalMessage();
+        }
+        throw new InvalidInputException("Invalid request body: " + cause);
+    }
+
+    static <T> T requireKey(String key, @Nullable T value) {
+        if (value == null) {
+            throw new InvalidInputException("The request lacks '" + key + "'");
+        }
+        return value;
+    }
+
+    static OptionalLong findQueryLong(Context context, String name) {
+        String text = context.queryParam(name);
+        return text == null ? OptionalLong.empty() : OptionalLong.of(parseLong(name, text));
+    }
+
+    static long parseLong(String name, @Nullable String text) {
+        try {
+            return Long.parseLong(requireKey(name, text));
+        } catch (NumberFormatException exception) {
+            throw new InvalidInputException("'" + name + "' must be an integer, found '" + text + "'", exception);
+        }
+    }
+
+    static int clampToInt(long value) {
+        return Math.clamp(value, Integer.MIN_VALUE, Integer.MAX_VALUE);
+    }
+
+    /** Returns the commit-log sequence that the client had read when it sent the request. */
+    static OptionalLong findClientSequence(Context context) {
+        return findQueryLong(context, "sequence");
+    }
+
+    static long parseRunId(Context context) {
+        try {
+            return Long.parseLong(context.pathParam("run"));
+        } catch (NumberFormatException exception) {
+            throw createRunNotFound(context.pathParam("run"));
+        }
+    }
+
+    static RunRecord requireRun(ClusterState state, long runId) {
+        return state.findRun(runId)
+                .filter(run -> !run.isInternal())
+                .orElseThrow(() -> createRunNotFound(Long.toString(runId)));
+    }
+
+    static int requireCommittedTick(RunRecord run, long tick) {
+        if (tick < 0 || tick > run.getCommittedTick()) {
+            throw new InvalidInputException(
+                    "tick=" + tick + " is not a committed tick of run " + run.id() + ", which has committed "
+                            + (run.getCommittedTick() < 0 ? "none" : "0.." + run.getCommittedTick()));
+        }
+        return (int) tick;
+    }
+
+    private static NotFoundResponse createRunNotFound(String runId) {
+        return new NotFoundResponse("Run " + runId + " does not exist");
+    }
+}

@@ -1,0 +1,103 @@
+package io.tickgraph.server.http;
+
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.engine.Engine;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.Lifecycle;
+import io.tickgraph.protocol.state.RunRecord;
+import java.util.function.Function;
+
+/** Status and control of existing runs. */
+final class RunRoutes {
+    private final ClusterGateway cluster;
+    private final Engine engine;
+
+    RunRoutes(ClusterGateway cluster, Engine engine) {
+        this.cluster = cluster;
+        this.engine = engine;
+    }
+
+    void registerRoutes(RoutesConfig routes) {
+        routes.get("/api/v1/runs", this::listRuns);
+        registerView(routes, "", RunViews::describeRun);
+        registerView(routes, "/inputs", RunViews::describeInputs);
+        registerView(routes, "/shards", RunViews::describeShards);
+        registerView(routes, "/events", RunViews::describeEvents);
+        registerView(routes, "/timings", run -> run.activity().timings());
+        routes.get(Requests.RUN_PATH + "/ticks", this::listTicks);
+        routes.post(Requests.RUN_PATH + "/pause", context -> setPaused(context, true));
+        routes.post(Requests.RUN_PATH + "/resume", context -> setPaused(context, false));
+        routes.post(Requests.RUN_PATH + "/cancel", this::cancelRun);
+        routes.delete(Requests.RUN_PATH, this::deleteRun);
+        routes.post(Requests.RUN_PATH + "/shards/{shard}/bit-flip", this::injectBitFlip);
+    }
+
+    private void registerView(RoutesConfig routes, String suffix, Function<RunRecord, Object> view) {
+        routes.get(Requests.RUN_PATH + suffix, context -> context.json(view.apply(readRun(context))));
+    }
+
+    private RunRecord readRun(Context context) {
+        long runId = Requests.parseRunId(context);
+        return Requests.requireRun(cluster.readState(), runId);
+    }
+
+    private void listRuns(Context context) {
+        context.json(RunViews.listVisibleRuns(cluster.readState()).stream()
+                .map(RunViews::describeRun)
+                .toList());
+    }
+
+    private void listTicks(Context context) {
+        int fromTick =
+                Requests.clampToInt(Requests.findQueryLong(context, "from").orElse(0));
+        int toTick = Requests.clampToInt(Requests.findQueryLong(context, "to").orElse(Long.MAX_VALUE));
+        context.writeJsonStream(RunViews.streamTicks(readRun(context), engine, fromTick, toTick));
+    }
+
+    private void setPaused(Context context, boolean isPaused) {
+        long runId = Requests.parseRunId(context);
+        ClusterState result = cluster.proposeFenced(
+                Requests.findClientSequence(context),
+                state -> {
+                    Lifecycle lifecycle = Requests.requireRun(state, runId).lifecycle();
+                    return lifecycle.phase().isTerminal() || lifecycle.isPausedByUser() == isPaused;
+                },
+                _ -> new Command.SetPaused(runId, isPaused));
+        context.json(RunViews.describeRun(Requests.requireRun(result, runId)));
+    }
+
+    private void cancelRun(Context context) {
+        long runId = readRun(context).id();
+        context.json(RunViews.describeRun(Requests.requireRun(cluster.propose(new Command.CancelRun(runId)), runId)));
+    }
+
+    private void injectBitFlip(Context context) {
+        RunRecord run = readRun(context);
+        long shard = Requests.parseLong("shard", context.pathParam("shard"));
+        long bitIndex = Requests.findQueryLong(context, "bit").orElse(0);
+        if (shard < 0 || shard >= run.getSpec().getShardCount() || bitIndex < 0) {
+            throw new InvalidInputException("Expected 0 <= shard < "
+                    + run.getSpec().getShardCount() + " and bit >= 0, found shard=" + shard + " and bit=" + bitIndex);
+        }
+        context.status(cluster.<HttpStatus>queryService(service -> {
+            service.injectBitFlip(run.id(), (int) shard, bitIndex);
+            return HttpStatus.ACCEPTED;
+        }));
+    }
+
+    private void deleteRun(Context context) {
+        long runId = Requests.parseRunId(context);
+        ClusterState state = cluster.readState();
+        boolean isDeleted =
+                runId > 0 && runId < state.nextRunId() && state.findRun(runId).isEmpty();
+        if (!isDeleted) {
+            cluster.propose(
+                    new Command.DeleteRun(Requests.requireRun(state, runId).id()));
+        }
+        context.status(HttpStatus.NO_CONTENT);
+    }
+}

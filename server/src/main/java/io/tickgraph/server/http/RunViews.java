@@ -1,0 +1,138 @@
+package io.tickgraph.server.http;
+
+import io.tickgraph.engine.Engine;
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.state.Activity;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.protocol.state.Submission;
+import io.tickgraph.protocol.state.TickSummary;
+import io.tickgraph.server.api.CommittedTick;
+import io.tickgraph.server.api.EventStatus;
+import io.tickgraph.server.api.RunInputs;
+import io.tickgraph.server.api.RunStatus;
+import io.tickgraph.server.api.ShardStatus;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Derives the responses about a run from its record in the commit log. */
+final class RunViews {
+    private static final int TICKS_PER_PAGE = 1024;
+
+    private RunViews() {}
+
+    static List<RunRecord> listVisibleRuns(ClusterState state) {
+        return state.runs().stream().filter(run -> !run.isInternal()).toList();
+    }
+
+    static int getForkTick(RunSpec spec) {
+        return spec.origin().map(RunSpec.Origin::tick).orElse(-1);
+    }
+
+    static RunStatus describeRun(RunRecord run) {
+        RunSpec spec = run.getSpec();
+        Submission submission = run.submission();
+        return new RunStatus(
+                run.id(),
+                run.lifecycle().getState(),
+                run.lifecycle().getReason(),
+                run.getCommittedTick(),
+                spec.finalTick(),
+                run.ownership().coordinator().map(NodeIdentity::name).orElse(""),
+                submission.requestId(),
+                spec.graphId(),
+                spec.getShardCount(),
+                submission.replicaCount(),
+                getForkTick(spec),
+                Instant.ofEpochMilli(submission.epochMillis()).toString());
+    }
+
+    static RunInputs describeInputs(RunRecord run) {
+        return new RunInputs(
+                run.getSpec().graphId(),
+                indexSpecsByFirstTick(run).entrySet().stream()
+                        .map(entry -> new RunInputs.Segment(
+                                entry.getKey(),
+                                entry.getValue().scenarioJson(),
+                                entry.getValue().modelJar().orElse(null)))
+                        .toList());
+    }
+
+    static List<ShardStatus> describeShards(RunRecord run) {
+        Activity activity = run.activity();
+        var unplaced = new Activity.ShardLayout("", List.of(), -1);
+        return IntStream.range(0, run.getSpec().getShardCount())
+                .mapToObj(shard -> {
+                    Activity.ShardLayout layout = activity.shards().isEmpty()
+                            ? unplaced
+                            : activity.shards().get(shard);
+                    return new ShardStatus(
+                            shard,
+                            layout.worker(),
+                            layout.replicas(),
+                            run.isSleeping(shard),
+                            layout.checkpointTick(),
+                            activity.recoveryCounts()[shard]);
+                })
+                .toList();
+    }
+
+    static List<EventStatus> describeEvents(RunRecord run) {
+        return run.activity().events().stream()
+                .map(event -> new EventStatus(
+                        Instant.ofEpochMilli(event.epochMillis()).toString(),
+                        event.type().name().toLowerCase(Locale.ROOT),
+                        event.shard(),
+                        event.fromTick(),
+                        event.toTick(),
+                        event.worker(),
+                        event.detail()))
+                .toList();
+    }
+
+    /** Returns the committed ticks in {@code fromTick..toTick} inclusive, which it decodes one page at a time. */
+    static Stream<CommittedTick> streamTicks(RunRecord run, Engine engine, int fromTick, int toTick) {
+        NavigableMap<Integer, List<String>> counterNames = new TreeMap<>();
+        indexSpecsByFirstTick(run)
+                .forEach((firstTick, spec) -> counterNames.put(
+                        firstTick, engine.decodeGlobalPlan(spec.globalPlan()).getCounterNames()));
+        int lastTick = Math.min(toTick, run.getCommittedTick());
+        return Stream.iterate(Math.max(0, fromTick), tick -> tick <= lastTick, tick -> tick + TICKS_PER_PAGE)
+                .flatMap(tick ->
+                        run.progress().history().getRange(tick, Math.min(lastTick, tick + TICKS_PER_PAGE - 1)).stream())
+                .map(summary -> describeTick(
+                        summary,
+                        Objects.requireNonNull(counterNames.floorEntry(summary.tick()))
+                                .getValue()));
+    }
+
+    private static CommittedTick describeTick(TickSummary summary, List<String> counterNames) {
+        Map<String, Long> counters = CommittedTick.nameCounters(counterNames, summary.counters());
+        return new CommittedTick(
+                summary.tick(),
+                HexFormat.of().toHexDigits(summary.digest()),
+                counters,
+                summary.signalsSent(),
+                summary.signalsApplied(),
+                summary.executedShardCount());
+    }
+
+    private static NavigableMap<Integer, RunSpec> indexSpecsByFirstTick(RunRecord run) {
+        NavigableMap<Integer, RunSpec> specs = new TreeMap<>();
+        for (RunSpec spec = run.getSpec();
+                spec != null;
+                spec = spec.origin().map(RunSpec.Origin::spec).orElse(null)) {
+            specs.put(getForkTick(spec) + 1, spec);
+        }
+        return specs;
+    }
+}
