@@ -28,13 +28,22 @@ public final class OutputTables implements OutputSink, AutoCloseable {
     private @Nullable ScratchDatabase database;
 
     public OutputTables(Path outputDirectory, ModelDefinition model, List<OutputFormat> formats) throws IOException {
+        this(outputDirectory, model.rowTables(), model.counterTables(), formats);
+    }
+
+    OutputTables(
+            Path outputDirectory,
+            List<RowTable> rowDeclarations,
+            List<CounterTable> counterDeclarations,
+            List<OutputFormat> formats)
+            throws IOException {
         this.outputDirectory = outputDirectory;
         this.formats = formats;
         try {
-            for (RowTable table : model.rowTables()) {
+            for (RowTable table : rowDeclarations) {
                 rowTables.put(table.name(), new RowResultTable(getDatabase(), table));
             }
-            for (CounterTable table : model.counterTables()) {
+            for (CounterTable table : counterDeclarations) {
                 counterTables.put(table.name(), new CounterResultTable(getDatabase(), table));
             }
         } catch (SQLException exception) {

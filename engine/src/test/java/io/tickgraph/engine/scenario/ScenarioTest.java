@@ -1,0 +1,164 @@
+package io.tickgraph.engine.scenario;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.api.GraphSchema;
+import io.tickgraph.api.InvalidInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ScenarioTest {
+    static final GraphSchema GRAPH = new GraphSchema(10, 10, false, 4, List.of(), List.of());
+
+    private static final String EPIDEMIC = """
+            seed = 42
+            ticks = 10
+
+            [model]
+            name = "epidemic"
+            states = ["S", "I"]
+            transmissions = [
+              { from = "S", to = "I", contact = "I", probability = 0.02 },
+            ]
+            seeds = [{ tick = 0, state = "I", ids = [9223372036854775807] }]
+            """;
+
+    @TempDir
+    Path directory;
+
+    static void assertRefused(String expectedMessage, Executable action) {
+        String message = assertThrows(InvalidInputException.class, action).toString();
+        assertTrue(message.contains(expectedMessage), message);
+    }
+
+    @Test
+    void jsonIsCanonicalAndRoundTrips() {
+        var minimal = Scenario.parseToml("ticks = 5\nmodel = { stride = 2, name = 'signal-audit' }");
+        var explicit = Scenario.parseToml(
+                "verify = 'sampled'\r\nticks = 5 # c\r\nseed = 0\r\n[model]\r\nname = 'signal-audit'\r\nstride = 0x2");
+        assertEquals(minimal.toJson(), explicit.toJson());
+        String json = Scenario.parseToml(EPIDEMIC).toJson();
+        assertTrue(json.contains("\"ids\":[9223372036854775807]"), json);
+        assertEquals(json, Scenario.parseJson(json).toJson());
+        assertRefused("reads only 1", () -> Scenario.parseJson(json.replace("_version\":1", "_version\":2")));
+    }
+
+    @Test
+    void overridesEqualEditsBeforeAndAfterResolution() {
+        var overrides = List.of("ticks=20", "verify=all", "model.transmissions[0].probability=0.5", "model.states.2=R");
+        String expected = Scenario.parseToml("verify = 'all'\n"
+                        + EPIDEMIC.replace("= 10", "= 20")
+                                .replace("0.02", "0.5")
+                                .replace("\"I\"]", "\"I\", \"R\"]"))
+                .toJson();
+        assertEquals(
+                expected,
+                Scenario.parseToml(EPIDEMIC, "s.toml", null, overrides).toJson());
+        assertEquals(
+                expected,
+                Scenario.parseJson(Scenario.parseToml(EPIDEMIC).toJson())
+                        .withOverrides(overrides)
+                        .toJson());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ticks =     | tikcs =      | s.toml:2: unknown key 'tikcs'. Did you mean 'ticks'?
+            [model]     | [Model]      | s.toml:4: unknown key 'Model'. Did you mean 'model'?
+            = 10        | = -1         | s.toml:2: ticks: expected an integer in 0..1000000000, found -1
+            = 10        | = "10"       | s.toml:2: ticks: expected an integer, found the string "10"
+            = 10        | = 2027-01-01 | s.toml:2: found the date or time 2027-01-01
+            0.02        | 0,02         | s.toml:8: invalid TOML
+            0.02        | nan          | s.toml:8: expected a finite number
+            0.02        | 1.5          | s.toml:8: model.transmissions[0].probability:
+            probability | probabilty   | s.toml:8: found the key 'probabilty'. Did you mean 'probability'?
+            seeds       | seedz        | s.toml:10: unknown key 'model.seedz'. Did you mean 'seeds'?
+            epidemic    | epidemc      | s.toml:5: model.name: unknown model 'epidemc'. Did you mean 'epidemic'?
+            """)
+    void refusesInvalidFileWithLineAndCause(String original, String replacement, String expectedMessage) {
+        assertRefused(
+                expectedMessage,
+                () -> loadModel(
+                        Scenario.parseToml(EPIDEMIC.replace(original, replacement), "s.toml", null, List.of())));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ticks             | expected KEY=VALUE
+            tick=3            | --set tick=3: unknown key 'tick'. Did you mean 'ticks'?
+            ticks=3#4         | found the string "3#4"
+            ticks.x=3         | ticks is neither a table nor an array
+            model.states.3=R  | expected an index in 0..2
+            model.states=['S' | invalid TOML
+            model.verify=all  | Move the top-level key 'verify'
+            verify=al         | Did you mean 'all'?
+            model.a_file=x    | cannot refer to files
+            model.jar=x       | cannot refer to files
+            """)
+    void refusesInvalidOverride(String override, String expectedMessage) {
+        assertRefused(
+                expectedMessage, () -> loadModel(Scenario.parseToml(EPIDEMIC).withOverrides(List.of(override))));
+    }
+
+    @Test
+    void inlinesReferencedJsonAndIgnoresItsUnusedKeys() throws IOException {
+        Path disease = Files.writeString(directory.resolve("disease.json"), """
+                {"ann:label": null, "initialState": "S", "transmissibility": 1.0, "transitions": [],
+                 "transmissions": [], "states": [{"id": "S", "infectivity": 0, "susceptibility": 1, "note": 1}]}
+                """);
+        Path file = Files.writeString(
+                directory.resolve("s.toml"),
+                "\uFEFFticks = 1\n[model]\nname = 'epidemic'\nepihiper_file = 'disease.json'");
+        String json = Scenario.readFile(file, List.of("model.epihiper.transmissibility=0.25"))
+                .toJson();
+        Files.delete(disease);
+
+        assertTrue(json.contains("\"transmissibility\":0.25") && !json.contains("disease.json"), json);
+        Scenario resolved = Scenario.parseJson(json);
+        loadModel(resolved);
+        assertRefused(
+                "Did you mean 'transmissibility'?",
+                () -> loadModel(resolved.withOverrides(List.of("model.epihiper.transmisibility=1"))));
+        assertRefused("s.toml:4: model.epihiper_file: Cannot read", () -> Scenario.readFile(file, List.of()));
+    }
+
+    @Test
+    void refusesExcessiveNestingAndSize() {
+        assertRefused("scenario:1", () -> Scenario.parseToml("a = " + "[".repeat(100_000)));
+        assertRefused("scenario:1", () -> Scenario.parseToml("a.".repeat(100_000) + "a = 1"));
+        assertRefused("nested deeper", () -> Scenario.parseJson("[".repeat(100_000)));
+        assertRefused("16 MiB", () -> Scenario.parseToml(" ".repeat(ScenarioFiles.MAX_TEXT_BYTES + 1)));
+    }
+
+    @Test
+    void mutatedTextIsAcceptedOrRefusedAsInvalidInput() {
+        var random = new Random(1);
+        String json = Scenario.parseToml(EPIDEMIC).toJson();
+        int refusalCount = 0;
+        for (int iteration = 0; iteration < 2000; iteration++) {
+            boolean isJson = iteration % 2 == 0;
+            var text = new StringBuilder(isJson ? json : EPIDEMIC);
+            text.setCharAt(random.nextInt(text.length()), (char) random.nextInt(128));
+            try {
+                loadModel(isJson ? Scenario.parseJson(text.toString()) : Scenario.parseToml(text.toString()));
+            } catch (InvalidInputException expected) {
+                refusalCount++;
+            }
+        }
+        assertTrue(refusalCount > 1000 && refusalCount < 2000, "refusalCount=" + refusalCount);
+    }
+
+    private static void loadModel(Scenario scenario) {
+        ModelLoader.loadModel(scenario, GRAPH, new byte[0]);
+    }
+}
