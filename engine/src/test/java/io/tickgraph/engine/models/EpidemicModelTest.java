@@ -211,6 +211,14 @@ class EpidemicModelTest extends ModelTestBase {
     }
 
     @Test
+    void failsAtTickZeroIfTooFewPeopleMatchSeed() {
+        var error = assertThrows(
+                RuntimeException.class,
+                () -> runWithoutEdges(0, "seeds = [{tick=9, state='I', count=101, where={age=3}}]"));
+        assertTrue(error.toString().contains("at least 101 people who match 'where', found 100"), error.toString());
+    }
+
+    @Test
     void supportsHundredsOfStates() throws IOException {
         List<String> states =
                 IntStream.range(0, 450).mapToObj(index -> "'X" + index + "'").toList();

@@ -19,6 +19,7 @@ record EpidemicProgram(
         implements VertexProgram {
     @Override
     public void initialize(Vertex person) {
+        events.seeding().checkSampleSizes(person);
         person.setLong(fields.state(), initialState);
         person.addToCounter(outputs.occupancy()[initialState], 1);
         infection.contagion().initializeSignals(person, initialState);

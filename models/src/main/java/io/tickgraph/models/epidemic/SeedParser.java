@@ -32,6 +32,7 @@ final class SeedParser {
     private final Map<String, Long> countOffsets = new HashMap<>();
 
     private final Map<String, RandomStream> orders = new HashMap<>();
+    private final List<Seeding.SizeRequirement> sizeRequirements = new ArrayList<>();
     private double fractionOffset;
 
     private SeedParser(ModelBuilder builder, String streamName) {
@@ -54,16 +55,20 @@ final class SeedParser {
             }
         }
         var seedsByTick = new ArrayList<Seeding.Seed[]>();
+        var sizeRequirements = new ArrayList<Seeding.SizeRequirement>();
         entriesByTick.forEach((tick, tickEntries) -> {
             if (tick > 0) {
                 builder.addTrigger("seeds." + tick, createWakeRule(tick, tick));
             }
-            seedsByTick.add(new SeedParser(builder, "seeds." + tick).parseEntries(tickEntries, states));
+            var parser = new SeedParser(builder, "seeds." + tick);
+            seedsByTick.add(parser.parseEntries(tickEntries, states));
+            sizeRequirements.addAll(parser.sizeRequirements);
         });
         return new Seeding(
                 entriesByTick.keySet().stream().mapToInt(Integer::intValue).toArray(),
                 seedsByTick.toArray(Seeding.Seed[][]::new),
-                periodicSeeds.toArray(Seeding.Seed[]::new));
+                periodicSeeds.toArray(Seeding.Seed[]::new),
+                sizeRequirements.toArray(Seeding.SizeRequirement[]::new));
     }
 
     private static Predicate<Vertex> parsePeriodic(ModelBuilder builder, Parameter entry, int firstTick, String name) {
@@ -141,6 +146,11 @@ final class SeedParser {
                 orders.computeIfAbsent(filterKey, key -> builder.addRandomStream(stream.name() + ".order" + key));
         String name = stream.name() + "." + index;
         Sample selected = builder.addSample(name, offset + count, eligible, order);
+        if (entry.get("where").isPresent()) {
+            var error = entry.get("count")
+                    .createError("expected at least " + selected.count() + " people who match 'where'");
+            sizeRequirements.add(new Seeding.SizeRequirement(selected, String.valueOf(error.getMessage())));
+        }
         if (offset == 0) {
             return person -> person.isInSample(selected);
         }
