@@ -1,5 +1,8 @@
 package io.tickgraph.cli;
 
+import io.tickgraph.cli.cluster.ClusterCommand;
+import io.tickgraph.cli.cluster.CoordinatorCommand;
+import io.tickgraph.cli.cluster.WorkerCommand;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,6 +21,9 @@ final class Subcommands {
         commands.add(ReferenceCommand.class);
 
         // Cluster administration
+        commands.add(ClusterCommand.class);
+        commands.add(CoordinatorCommand.class);
+        commands.add(WorkerCommand.class);
 
         // Shell integration
         commands.add(CompletionCommand.class);

@@ -105,6 +105,13 @@ final class Member implements AutoCloseable {
                 .setServerId(RaftPeerId.valueOf(id))
                 .setGroup(RaftGroup.valueOf(groupId, MemberIds.toPeers(voterIds)))
                 .setOption(option)
+                .setThreadGroup(new ThreadGroup(id) {
+                    @Override
+                    public void uncaughtException(Thread thread, Throwable cause) {
+                        LOG.warn("Thread {} failed", thread.getName(), cause);
+                        recordFailure(cause);
+                    }
+                })
                 .setStateMachine(stateMachine)
                 .setProperties(RatisProperties.createProperties(
                         directory, settings.snapshotIntervalEntries(), maxElectionTimeout))

@@ -2,11 +2,14 @@ package io.tickgraph.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.tickgraph.api.InvalidInputException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -27,6 +30,13 @@ public record ClusterCredentials(
         String processKeyPem) {
     /** A name in every process certificate. Verify it instead of a worker's host, which no certificate lists. */
     public static final String PEER_HOST_NAME = "process.tickgraph.invalid";
+
+    public ClusterCredentials {
+        if (Stream.of(apiToken, peerSecret, caCertificatePem, processCertificatePem, processKeyPem)
+                .anyMatch(value -> value == null || value.isBlank())) {
+            throw new InvalidInputException("The credentials are incomplete");
+        }
+    }
 
     /** Generates the credentials of a new cluster and discards the key of its CA. */
     public static ClusterCredentials generate(Collection<String> coordinatorHosts) {
@@ -53,14 +63,17 @@ public record ClusterCredentials(
         return MessageDigest.isEqual(computeProof(challenge), proof);
     }
 
+    @JsonIgnore
     public X509Certificate getCaCertificate() {
         return Pem.decodeCertificate(caCertificatePem);
     }
 
+    @JsonIgnore
     public X509Certificate getProcessCertificate() {
         return Pem.decodeCertificate(processCertificatePem);
     }
 
+    @JsonIgnore
     public PrivateKey getProcessKey() {
         return Pem.decodeKey(processKeyPem);
     }

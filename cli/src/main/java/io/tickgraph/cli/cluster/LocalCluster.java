@@ -1,0 +1,156 @@
+package io.tickgraph.cli.cluster;
+
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.server.config.ClusterFile;
+import io.tickgraph.server.security.PrivateFiles;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** A cluster of real processes on this machine's loopback interface, with all its files in one directory. */
+public final class LocalCluster {
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(6);
+    private static final Duration KILL_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+    private final Path directory;
+
+    private interface LockedAction<T> {
+        T run(Path realDirectory) throws IOException, InterruptedException;
+    }
+
+    public LocalCluster(Path directory) {
+        this.directory = directory;
+    }
+
+    public Path getClusterFilePath() {
+        return directory.resolve(ClusterFile.FILE_NAME);
+    }
+
+    /** Calls {@link #start(LocalClusterOptions, List)} for all processes. */
+    public ClusterFile start(LocalClusterOptions options) throws IOException {
+        return start(options, List.of());
+    }
+
+    /**
+     * Creates the cluster and waits until it is ready or, if it exists, launches its stopped processes and returns.
+     * The worker options apply to the workers that this call adds or, if it adds none, to those that it launches.
+     *
+     * @param processNames the processes to launch; empty for all
+     */
+    public ClusterFile start(LocalClusterOptions options, List<String> processNames) throws IOException {
+        if (!processNames.isEmpty()) {
+            checkExists();
+        }
+        PrivateFiles.createDirectory(directory);
+        return runLocked(realDirectory -> {
+            try (var launcher = new LocalLauncher(realDirectory)) {
+                ClusterFile clusterFile = launcher.launchProcesses(options, processNames);
+                if (!launcher.isBootstrapped()) {
+                    try {
+                        launcher.bootstrap(START_TIMEOUT, () -> checkProcessesAlive(clusterFile));
+                        waitUntilReady();
+                    } catch (IOException | RuntimeException exception) {
+                        stopProcesses(realDirectory);
+                        throw exception;
+                    }
+                }
+                return clusterFile;
+            }
+        });
+    }
+
+    /** Waits until every coordinator answers and sees every worker. Fails at once if a process has exited. */
+    public void waitUntilReady() throws IOException {
+        ClusterFile clusterFile = ClusterFile.read(getClusterFilePath());
+        boolean isReady = waitUntil(START_TIMEOUT, () -> {
+            checkProcessesAlive(clusterFile);
+            return ReadinessProbe.findObstacle(clusterFile).isEmpty();
+        });
+        if (!isReady) {
+            throw new IOException("The cluster in " + directory + " is not ready after " + START_TIMEOUT.toSeconds()
+                    + " s. " + ReadinessProbe.findObstacle(clusterFile).orElse(""));
+        }
+    }
+
+    /** Stops all processes and waits for their exit. The data stays. */
+    public void stop() throws IOException {
+        if (Files.isDirectory(directory)) {
+            runLocked(LocalCluster::stopProcesses);
+        }
+    }
+
+    void checkExists() {
+        if (!Files.exists(directory.resolve(LocalLayout.FILE_NAME))) {
+            throw new InvalidInputException(
+                    directory + " holds no local cluster: " + LocalLayout.FILE_NAME + " is missing");
+        }
+    }
+
+    private <T> T runLocked(LockedAction<T> action) throws IOException {
+        try (FileChannel lockFile = FileChannel.open(
+                        directory.resolve("launcher.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                FileLock _ = lockFile.lock()) {
+            return action.run(directory.toRealPath());
+        } catch (InterruptedException exception) {
+            throw convertInterrupt();
+        }
+    }
+
+    private void checkProcessesAlive(ClusterFile clusterFile) {
+        for (ClusterFile.ProcessEntry process : clusterFile.processes()) {
+            if (ProcessHandle.of(process.pid()).isEmpty()) {
+                throw new UncheckedIOException(new IOException(
+                        process.name() + " exited; see " + LocalProcess.getLogFile(directory, process.name())));
+            }
+        }
+    }
+
+    /** Returns the number of stopped processes. */
+    private static int stopProcesses(Path realDirectory) throws IOException {
+        Collection<ProcessHandle> processes =
+                LocalProcess.findRunningProcesses(realDirectory).values();
+        // A zombie, which stays in a container without an init process, is alive but has no command line.
+        BooleanSupplier haveExited = () -> processes.stream()
+                .noneMatch(process ->
+                        process.isAlive() && process.info().commandLine().isPresent());
+        processes.forEach(ProcessHandle::destroy);
+        if (!waitUntil(STOP_TIMEOUT, haveExited)) {
+            processes.forEach(ProcessHandle::destroyForcibly); // A paused process does not handle SIGTERM.
+            if (!waitUntil(KILL_TIMEOUT, haveExited)) {
+                throw new IOException("Cannot stop " + LocalProcess.findRunningProcesses(realDirectory));
+            }
+        }
+        return processes.size();
+    }
+
+    private static boolean waitUntil(Duration timeout, BooleanSupplier condition) throws InterruptedIOException {
+        long startNanos = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                return false;
+            }
+            try {
+                Thread.sleep(POLL_INTERVAL);
+            } catch (InterruptedException exception) {
+                throw convertInterrupt();
+            }
+        }
+        return true;
+    }
+
+    private static InterruptedIOException convertInterrupt() {
+        Thread.currentThread().interrupt();
+        return new InterruptedIOException("Interrupted while waiting for the local cluster");
+    }
+}

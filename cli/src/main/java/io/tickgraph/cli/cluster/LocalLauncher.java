@@ -1,0 +1,153 @@
+package io.tickgraph.cli.cluster;
+
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.server.config.ClusterConfig;
+import io.tickgraph.server.config.ClusterFile;
+import io.tickgraph.server.config.CoordinatorEndpoint;
+import io.tickgraph.server.config.JsonFiles;
+import io.tickgraph.server.config.PortBlock;
+import io.tickgraph.server.raft.CommitLogBootstrap;
+import io.tickgraph.server.security.ClusterCredentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One execution of {@code cluster start}: updates the files of a local cluster and launches processes. */
+final class LocalLauncher implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalLauncher.class);
+    private static final Duration PORT_RELEASE_DELAY = Duration.ofSeconds(1);
+
+    private final Path directory;
+    private final Path layoutFile;
+    private final Path configFile;
+    private final Path clusterFile;
+    private @Nullable PortBlock reservedPorts;
+
+    /** The caller holds the lock of {@code directory}. */
+    LocalLauncher(Path directory) {
+        this.directory = directory;
+        layoutFile = directory.resolve(LocalLayout.FILE_NAME);
+        configFile = directory.resolve(ClusterConfig.FILE_NAME);
+        clusterFile = directory.resolve(ClusterFile.FILE_NAME);
+    }
+
+    ClusterFile launchProcesses(LocalClusterOptions options, List<String> requestedNames)
+            throws IOException, InterruptedException {
+        LocalLayout previousLayout = readLayout(options);
+        LocalLayout layout = previousLayout.addWorkers(options);
+        List<String> allNames =
+                layout.listProcesses(directory).stream().map(LocalProcess::name).toList();
+        for (String name : requestedNames) {
+            if (!allNames.contains(name)) {
+                throw new InvalidInputException("--process " + name + " is not one of " + allNames);
+            }
+        }
+        Map<String, Long> pids = readPids();
+        Map<String, ProcessHandle> runningProcesses = LocalProcess.findRunningProcesses(directory);
+        runningProcesses.forEach((name, handle) -> pids.put(name, handle.pid()));
+        // A process that has never run is always launched, so that every entry of cluster.json has a real pid.
+        List<String> launchedNames = allNames.stream()
+                .filter(name -> !runningProcesses.containsKey(name))
+                .filter(name -> requestedNames.isEmpty() || requestedNames.contains(name) || !pids.containsKey(name))
+                .toList();
+        if (layout.equals(previousLayout) && !options.workerOptions().equals(WorkerOptions.DEFAULTS)) {
+            layout = layout.overrideOptions(launchedNames, options.workerOptions());
+            if (!layout.equals(layout.overrideOptions(
+                    requestedNames.isEmpty() ? allNames : requestedNames, options.workerOptions()))) {
+                LOG.warn(
+                        "Running workers keep their options. To change them, stop the workers and repeat this command");
+            }
+        }
+        JsonFiles.writeRecord(layoutFile, layout);
+        ClusterConfig config = runningProcesses.isEmpty() ? reservePorts(layout) : ClusterConfig.read(configFile);
+        var entries = new ArrayList<ClusterFile.ProcessEntry>();
+        for (LocalProcess process : layout.listProcesses(directory)) {
+            entries.add(process.toEntry(
+                    launchedNames.contains(process.name())
+                            ? process.launch().pid()
+                            : Objects.requireNonNull(pids.get(process.name()))));
+        }
+        ClusterFile result = config.toClusterFile(entries);
+        result.write(clusterFile);
+        return result;
+    }
+
+    boolean isBootstrapped() {
+        return LocalLayout.read(layoutFile).bootstrapped();
+    }
+
+    void bootstrap(Duration timeout, Runnable onPoll) throws IOException, InterruptedException {
+        ClusterConfig config = ClusterConfig.read(configFile);
+        CommitLogBootstrap.createCommitLog(config.mapVoterAddresses(), config.credentials(), timeout, onPoll);
+        JsonFiles.writeRecord(layoutFile, LocalLayout.read(layoutFile).markBootstrapped());
+    }
+
+    @Override
+    public void close() {
+        if (reservedPorts != null) {
+            reservedPorts.close();
+        }
+    }
+
+    private LocalLayout readLayout(LocalClusterOptions options) {
+        if (Files.exists(layoutFile)) {
+            return LocalLayout.read(layoutFile);
+        }
+        if (Files.exists(configFile) || Files.exists(clusterFile)) {
+            throw new InvalidInputException(directory + " holds a cluster's files but no " + LocalLayout.FILE_NAME
+                    + ", so 'cluster start' did not create it. Choose another directory");
+        }
+        return LocalLayout.createWithoutWorkers(options);
+    }
+
+    private Map<String, Long> readPids() {
+        var pids = new HashMap<String, Long>();
+        if (Files.exists(clusterFile)) {
+            ClusterFile.read(clusterFile).processes().forEach(process -> pids.put(process.name(), process.pid()));
+        }
+        return pids;
+    }
+
+    /** A stopped cluster keeps its ports, unless another program has taken one of them. */
+    private ClusterConfig reservePorts(LocalLayout layout) throws IOException, InterruptedException {
+        ClusterCredentials credentials;
+        if (layout.bootstrapped() || Files.exists(configFile)) {
+            ClusterConfig config = ClusterConfig.read(configFile);
+            int firstPort = config.coordinators().getFirst().port();
+            reservedPorts = PortBlock.tryReserve(firstPort).orElse(null);
+            if (reservedPorts == null) {
+                Thread.sleep(PORT_RELEASE_DELAY); // A killed process releases its ports last.
+                reservedPorts = PortBlock.tryReserve(firstPort).orElse(null);
+            }
+            if (reservedPorts != null) {
+                return config;
+            }
+            LOG.warn("The ports from {} are in use; moving the cluster to other ports", firstPort);
+            credentials = config.credentials();
+        } else {
+            credentials = ClusterCredentials.generate(List.of());
+        }
+        reservedPorts = PortBlock.reserve();
+        int firstPort = reservedPorts.getFirstPort();
+        List<CoordinatorEndpoint> coordinators = IntStream.range(0, layout.coordinatorCount())
+                .mapToObj(index -> new CoordinatorEndpoint(
+                        CoordinatorEndpoint.getDefaultName(index),
+                        "127.0.0.1",
+                        firstPort + index * CoordinatorEndpoint.PORT_COUNT,
+                        true))
+                .toList();
+        var config = new ClusterConfig(credentials, coordinators);
+        config.write(configFile);
+        return config;
+    }
+}

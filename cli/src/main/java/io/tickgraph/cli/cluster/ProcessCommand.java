@@ -1,0 +1,56 @@
+package io.tickgraph.cli.cluster;
+
+import io.tickgraph.server.config.ClusterConfig;
+import io.tickgraph.server.process.ProcessOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A command that runs one cluster process in the foreground. */
+abstract class ProcessCommand implements Callable<Integer> {
+    /** With this system property the command only prints its JVM options, which bin/tickgraph then applies. */
+    private static final String PRINT_OPTIONS_PROPERTY = "tickgraph.printJvmOptions";
+
+    @Mixin
+    private ConfigOption configOption;
+
+    @Option(
+            names = "--data-directory",
+            required = true,
+            paramLabel = "DIR",
+            description = "A directory on a local disk, for this process only. Created if missing.")
+    private Path dataDirectory;
+
+    @Option(
+            names = "--bind",
+            paramLabel = "ADDRESS",
+            description = "The interface to listen on, such as 0.0.0.0. Default: that of the process's host.")
+    private @Nullable String bindHost;
+
+    abstract List<String> listJvmOptions();
+
+    abstract void runProcess(ClusterConfig config) throws IOException, InterruptedException;
+
+    @Override
+    public final Integer call() throws IOException, InterruptedException {
+        if (Boolean.getBoolean(PRINT_OPTIONS_PROPERTY)) {
+            listJvmOptions().forEach(option -> System.out.println("jvm-option " + option));
+        } else {
+            runProcess(configOption.readConfig());
+        }
+        return 0;
+    }
+
+    final Path getDataDirectory() {
+        return dataDirectory.toAbsolutePath().normalize();
+    }
+
+    final ProcessOptions createOptions(ClusterConfig config, String name, String machine, String host, int port) {
+        return new ProcessOptions(config, getDataDirectory(), name, machine, host, Optional.ofNullable(bindHost), port);
+    }
+}

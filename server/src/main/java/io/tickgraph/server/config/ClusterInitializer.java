@@ -1,0 +1,82 @@
+package io.tickgraph.server.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.server.security.CertificateAuthority;
+import io.tickgraph.server.security.ClusterCredentials;
+import io.tickgraph.server.security.PrivateFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Writes the administration directory of a cluster of real machines. */
+public final class ClusterInitializer {
+    public static final String CA_CERTIFICATE_FILE_NAME = "ca.pem";
+    public static final String CA_KEY_FILE_NAME = "ca-key.json";
+
+    private ClusterInitializer() {}
+
+    /**
+     * Creates the credentials in {@code directory} or, if it has them, changes only the coordinator list and the
+     * certificate that names the coordinators' hosts.
+     *
+     * @return whether the cluster is new
+     */
+    public static boolean writeDirectory(Path directory, List<CoordinatorEndpoint> coordinators) throws IOException {
+        ClusterConfig.checkCoordinators(coordinators);
+        Path configFile = directory.resolve(ClusterConfig.FILE_NAME);
+        Path keyFile = directory.resolve(CA_KEY_FILE_NAME);
+        Path clusterFile = directory.resolve(ClusterFile.FILE_NAME);
+        Path certificateFile = directory.resolve(CA_CERTIFICATE_FILE_NAME);
+        List<String> hosts =
+                coordinators.stream().map(CoordinatorEndpoint::host).toList();
+        boolean isNew = !Files.exists(configFile);
+        ClusterCredentials credentials;
+        if (isNew) {
+            for (Path file : List.of(keyFile, clusterFile, certificateFile)) {
+                if (Files.exists(file)) {
+                    throw new InvalidInputException(file + " exists without " + ClusterConfig.FILE_NAME
+                            + " and would be overwritten; choose another directory");
+                }
+            }
+            CertificateAuthority authority = CertificateAuthority.generate();
+            credentials = authority.issueCredentials(hosts);
+            PrivateFiles.createDirectory(directory);
+            JsonFiles.writeRecord(keyFile, authority);
+        } else {
+            ClusterConfig previous = ClusterConfig.read(configFile);
+            checkChange(previous, new ClusterConfig(previous.credentials(), coordinators));
+            var authority = JsonFiles.readRecord(keyFile, CertificateAuthority.class, "certificate_pem", "key_pem");
+            if (authority.clusterId() != previous.credentials().clusterId()) {
+                throw new InvalidInputException(keyFile + " and " + configFile + " belong to different clusters");
+            }
+            credentials = authority.issueCredentials(
+                    previous.credentials().apiToken(), previous.credentials().peerSecret(), hosts);
+        }
+        var config = new ClusterConfig(credentials, coordinators);
+        config.write(configFile);
+        config.toClusterFile(List.of()).write(clusterFile);
+        PrivateFiles.writeAtomically(
+                certificateFile, credentials.caCertificatePem().getBytes(UTF_8));
+        return isNew;
+    }
+
+    private static void checkChange(ClusterConfig previous, ClusterConfig next) {
+        Map<String, HostAndPort> previousVoters = new TreeMap<>(previous.mapVoterAddresses());
+        Map<String, HostAndPort> nextVoters = new TreeMap<>(next.mapVoterAddresses());
+        if (!previousVoters.keySet().equals(nextVoters.keySet())) {
+            throw new InvalidInputException("The voters of this cluster are " + previousVoters.keySet() + ", not "
+                    + nextVoters.keySet() + ". Their hosts can change, but their names and number cannot");
+        }
+        nextVoters.forEach((name, address) -> {
+            if (!address.equals(previousVoters.get(name)) && previousVoters.containsValue(address)) {
+                throw new InvalidInputException(address.host() + " already runs another voter than " + name
+                        + ". Keep the order of the coordinators, or name them with NAME=HOST");
+            }
+        });
+    }
+}

@@ -1,0 +1,121 @@
+package io.tickgraph.server.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.server.security.PrivateFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The data directory of one process: locked, and stamped with the format version, cluster id and role. */
+final class DataDirectory implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+    private static final int FORMAT_VERSION = 1;
+    private static final Duration LOCK_RETRY_DELAY = Duration.ofMillis(50);
+
+    private final Path root;
+    private final FileChannel lockChannel;
+    private final List<Optional<Object>> fileKeys;
+
+    private DataDirectory(Path root, FileChannel lockChannel) throws IOException {
+        this.root = root;
+        this.lockChannel = lockChannel;
+        PrivateFiles.createDirectory(getStorePath());
+        fileKeys = readFileKeys();
+    }
+
+    /** Opens or creates {@code root}. {@code lockTimeout} covers the exit of a process that was just killed. */
+    static DataDirectory open(Path root, long clusterId, String role, Duration lockTimeout)
+            throws IOException, InterruptedException {
+        PrivateFiles.createDirectory(root);
+        FileChannel lockChannel =
+                FileChannel.open(getLockPath(root), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            for (long retryCount = lockTimeout.dividedBy(LOCK_RETRY_DELAY);
+                    lockChannel.tryLock() == null;
+                    retryCount--) {
+                if (retryCount <= 0) {
+                    throw new InvalidInputException("Another process is using the data directory " + root);
+                }
+                Thread.sleep(LOCK_RETRY_DELAY);
+            }
+            checkOrWriteStamp(root, "format_version=" + FORMAT_VERSION + " cluster_id=" + clusterId + " role=" + role);
+            return new DataDirectory(root, lockChannel);
+        } catch (IOException | InterruptedException | RuntimeException exception) {
+            lockChannel.close();
+            throw exception;
+        }
+    }
+
+    /** Returns the directory of blobs, logs and checkpoints. */
+    Path getStorePath() {
+        return root.resolve("store");
+    }
+
+    Path getCommitLogPath() {
+        return root.resolve("commit-log");
+    }
+
+    /** Returns false if the directory was deleted, emptied, replaced or unmounted after it was opened. */
+    boolean isIntact() {
+        try {
+            return readFileKeys().equals(fileKeys);
+        } catch (IOException exception) {
+            return false;
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockChannel.close();
+    }
+
+    private static Path getLockPath(Path root) {
+        return root.resolve("tickgraph.lock");
+    }
+
+    private List<Optional<Object>> readFileKeys() throws IOException {
+        var keys = new ArrayList<Optional<Object>>();
+        for (Path path : List.of(getLockPath(root), getStorePath())) {
+            keys.add(Optional.ofNullable(
+                    Files.readAttributes(path, BasicFileAttributes.class).fileKey()));
+        }
+        return keys;
+    }
+
+    /** The stamp is one line of text, followed by a line with its checksum. */
+    private static void checkOrWriteStamp(Path root, String expectedStamp) throws IOException {
+        Path file = root.resolve("tickgraph.stamp");
+        if (Files.exists(file)) {
+            String content = new String(Files.readAllBytes(file), UTF_8);
+            String stamp = content.lines().findFirst().orElse("");
+            if (content.equals(appendChecksum(stamp))) {
+                if (stamp.equals(expectedStamp)) {
+                    return;
+                }
+                throw new InvalidInputException("The data directory " + root + " has " + stamp
+                        + ", but this process needs " + expectedStamp + ". Choose another directory");
+            }
+            // Refusing to start would turn one corrupt block into a lost machine. The other files are verified on use.
+            LOG.warn("Rewriting {}, which is corrupt", file);
+        }
+        PrivateFiles.writeAtomically(file, appendChecksum(expectedStamp).getBytes(UTF_8));
+    }
+
+    private static String appendChecksum(String stamp) {
+        var checksum = new CRC32C();
+        checksum.update(stamp.getBytes(UTF_8));
+        return stamp + "\ncrc32c=" + Long.toHexString(checksum.getValue()) + "\n";
+    }
+}

@@ -1,0 +1,160 @@
+package io.tickgraph.server.process;
+
+import io.tickgraph.engine.Engine;
+import io.tickgraph.engine.shard.ShardedEngine;
+import io.tickgraph.protocol.Messages;
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.coordinator.Coordinator;
+import io.tickgraph.protocol.coordinator.CoordinatorSettings;
+import io.tickgraph.protocol.state.ClusterStateMachine;
+import io.tickgraph.protocol.worker.Worker;
+import io.tickgraph.protocol.worker.WorkerSettings;
+import io.tickgraph.server.config.ClusterFile;
+import io.tickgraph.server.http.HttpApi;
+import io.tickgraph.server.raft.RaftSettings;
+import io.tickgraph.server.raft.RatisCommitLog;
+import io.tickgraph.server.security.ClusterCredentials;
+import io.tickgraph.server.security.Tls;
+import io.tickgraph.server.transport.NodeRuntime;
+import io.tickgraph.storage.LocalDisk;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Assembles a coordinator or worker in this JVM. The process terminates on any failure that it cannot repair. */
+public final class ServerProcess {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerProcess.class);
+    private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration DIRECTORY_CHECK_INTERVAL = Duration.ofMillis(250);
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
+
+    private final ProcessOptions options;
+    private final ClusterCredentials credentials;
+    private final String role;
+    private final String bindHost;
+    private final DataDirectory dataDirectory;
+    private final NodeRuntime runtime;
+    private final NodeIdentity identity;
+    private final Engine engine = new ShardedEngine();
+    /** In closing order, the reverse of the order of creation. */
+    private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
+
+    private ServerProcess(ProcessOptions options, String role, int computeThreadCount)
+            throws IOException, InterruptedException {
+        this.options = options;
+        this.role = role;
+        credentials = options.config().credentials();
+        bindHost = LocalHost.chooseBindHost(options.host(), options.bindHost());
+        dataDirectory =
+                addResource(DataDirectory.open(options.dataDirectory(), credentials.clusterId(), role, LOCK_TIMEOUT));
+        runtime = addResource(new NodeRuntime(
+                new NodeRuntime.Options(options.host(), bindHost, options.port(), credentials, computeThreadCount),
+                Messages.CODEC));
+        identity = new NodeIdentity(
+                options.name(), options.machine(), runtime.getAddress(), new SecureRandom().nextLong());
+    }
+
+    /** Runs a worker until the JVM exits. */
+    public static void runWorker(ProcessOptions options, WorkerLimits limits) throws IOException, InterruptedException {
+        var process = new ServerProcess(options, ClusterFile.ProcessEntry.WORKER, limits.threadCount());
+        process.startWorker(limits);
+        process.superviseProcess();
+    }
+
+    /** Runs a coordinator until the JVM exits. */
+    public static void runCoordinator(ProcessOptions options, int apiPort) throws IOException, InterruptedException {
+        var process = new ServerProcess(options, ClusterFile.ProcessEntry.COORDINATOR, 1);
+        process.startCoordinator(apiPort);
+        process.superviseProcess();
+    }
+
+    private void startWorker(WorkerLimits limits) throws IOException {
+        var settings = new WorkerSettings(
+                identity,
+                credentials.clusterId(),
+                options.config().listTransportAddresses(),
+                limits.threadCount(),
+                getExecutorBytes(limits.machineMemoryBytes()),
+                getExecutorBytes(limits.memoryBytes()),
+                limits.checkpointBytesPerSecond(),
+                limits.allowsFaultInjection());
+        LOG.info("{}", limits);
+        runtime.start(
+                new Worker(runtime, new LocalDisk(dataDirectory.getStorePath(), limits.diskBytes()), engine, settings));
+    }
+
+    /** The remaining quarter is for the JVM and its heap. */
+    private static long getExecutorBytes(long memoryBytes) {
+        return memoryBytes - memoryBytes / 4;
+    }
+
+    private void startCoordinator(int apiPort) throws IOException {
+        var raftSettings = new RaftSettings(
+                options.name(),
+                bindHost,
+                options.config().mapVoterAddresses(),
+                dataDirectory.getCommitLogPath(),
+                credentials,
+                RaftSettings.DEFAULT_SNAPSHOT_INTERVAL_ENTRIES);
+        var commitLog =
+                addResource(new RatisCommitLog<>(raftSettings, new ClusterStateMachine(), runtime, runtime::halt));
+        var coordinator = new Coordinator(
+                runtime,
+                new LocalDisk(dataDirectory.getStorePath()),
+                engine,
+                commitLog,
+                new CoordinatorSettings(identity, options.config().listTransportAddresses()));
+        runtime.start(coordinator);
+        var apiOptions = new HttpApi.Options(bindHost, apiPort, Tls.isRequiredFor(options.host()), credentials);
+        addResource(HttpApi.start(apiOptions, runtime, coordinator, engine));
+    }
+
+    private <T extends AutoCloseable> T addResource(T resource) {
+        resources.addFirst(resource);
+        return resource;
+    }
+
+    private void superviseProcess() throws InterruptedException {
+        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
+            LOG.error("Uncaught exception", failure);
+            runtime.halt("Thread " + thread.getName() + " failed: " + failure);
+        });
+        Runtime.getRuntime().addShutdownHook(new Thread(this::stopProcess, "shutdown"));
+        LOG.info(
+                "Started {} {} on machine {} at {}, pid={}, data in {}",
+                role,
+                identity.name(),
+                identity.machine(),
+                identity.address(),
+                ProcessHandle.current().pid(),
+                options.dataDirectory());
+        // Writes to deleted files succeed, so without this check the process would confirm data that no longer exists.
+        while (dataDirectory.isIntact()) {
+            Thread.sleep(DIRECTORY_CHECK_INTERVAL);
+        }
+        runtime.halt("The data directory " + options.dataDirectory() + " was deleted or replaced");
+    }
+
+    /** Everything confirmed is already durable, so the JVM exits after the timeout even if a resource is still open. */
+    private void stopProcess() {
+        LOG.info("Stopping {} {}", role, identity.name());
+        Thread closer = Thread.ofPlatform().name("close-resources").daemon().start(() -> {
+            for (AutoCloseable resource : resources) {
+                try {
+                    resource.close();
+                } catch (Exception exception) {
+                    LOG.warn("Cannot close {}", resource.getClass().getSimpleName(), exception);
+                }
+            }
+        });
+        try {
+            closer.join(SHUTDOWN_TIMEOUT);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}
