@@ -26,6 +26,7 @@ public final class OutputTables implements OutputSink, AutoCloseable {
     private final Map<String, RowResultTable> rowTables = new HashMap<>();
     private final Map<String, CounterResultTable> counterTables = new HashMap<>();
     private @Nullable ScratchDatabase database;
+    private boolean hasCompleteTransitions = true;
 
     public OutputTables(Path outputDirectory, ModelDefinition model, List<OutputFormat> formats) throws IOException {
         this(outputDirectory, model.rowTables(), model.counterTables(), formats);
@@ -50,6 +51,12 @@ public final class OutputTables implements OutputSink, AutoCloseable {
             close();
             throw ScratchDatabase.convertException(exception);
         }
+    }
+
+    /** Declares an ancestor of a fork. Rt is written only if every ancestor recorded the transition list. */
+    public void addAncestor(ModelDefinition ancestor) {
+        hasCompleteTransitions &=
+                ancestor.rowTables().stream().anyMatch(table -> table.name().equals(ReproductionTable.SOURCE_NAME));
     }
 
     @Override
@@ -94,6 +101,7 @@ public final class OutputTables implements OutputSink, AutoCloseable {
                 writeTable(entry.getKey(), entry.getValue(), lastTick);
             }
             if (transitions != null
+                    && hasCompleteTransitions
                     && transitions.listColumns().equals(ReproductionTable.SOURCE_COLUMNS)
                     && !tables.containsKey(ReproductionTable.NAME)) {
                 writeTable(ReproductionTable.NAME, new ReproductionTable(getDatabase(), transitions), lastTick);

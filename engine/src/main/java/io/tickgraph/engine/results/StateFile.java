@@ -1,8 +1,13 @@
 package io.tickgraph.engine.results;
 
 import io.tickgraph.api.Field;
+import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.results.TableColumn.SqlType;
+import io.tickgraph.engine.state.CaptureReader;
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -17,12 +22,33 @@ public final class StateFile {
 
     /** Merges {@code views} into {@code file}: as Parquet if its extension is {@code .parquet}, otherwise as CSV. */
     public static void write(Path file, List<Field> fields, List<? extends StateView> views) throws IOException {
+        writeMerged(file, fields, views.stream().map(StateCursor::of).toList());
+    }
+
+    /** Like {@link #write}, for files that each hold one shard's state capture with vertex ids. */
+    public static void mergeCaptures(Path file, ModelDefinition model, List<Path> captureFiles) throws IOException {
+        var inputs = new ArrayList<InputStream>();
+        try {
+            var cursors = new ArrayList<StateCursor>();
+            for (Path captureFile : captureFiles) {
+                inputs.add(new BufferedInputStream(Files.newInputStream(captureFile)));
+                cursors.add(StateCursor.of(new CaptureReader(inputs.getLast())));
+            }
+            writeMerged(file, model.fields(), cursors);
+        } finally {
+            for (InputStream input : inputs) {
+                input.close();
+            }
+        }
+    }
+
+    private static void writeMerged(Path file, List<Field> fields, List<StateCursor> cursors) throws IOException {
         var columns = new ArrayList<>(List.of(TableColumn.ofLong("id")));
         fields.forEach(field -> columns.add(new TableColumn(field.name(), getSqlType(field))));
         boolean isParquet = file.toString().toLowerCase(Locale.ROOT).endsWith(".parquet");
         try (var csvFile = new PendingFile(isParquet ? Path.of(file + ".csv") : file)) {
             try (var csv = new CsvWriter(csvFile.getPartialPath(), TableColumn.listNames(columns))) {
-                writeRows(csv, fields, views);
+                writeRows(csv, fields, cursors);
             }
             if (!isParquet) {
                 csvFile.commit();
@@ -36,25 +62,23 @@ public final class StateFile {
         }
     }
 
-    private static void writeRows(CsvWriter csv, List<Field> fields, List<? extends StateView> views)
-            throws IOException {
-        record Position(StateView view, int index, long vertexId) {}
+    private static void writeRows(CsvWriter csv, List<Field> fields, List<StateCursor> cursors) throws IOException {
+        record Position(StateCursor cursor, long vertexId) {}
         List<List<String>> encodedLabels = fields.stream()
                 .map(field -> field.labels().stream().map(CsvWriter::encodeText).toList())
                 .toList();
         var queue = new PriorityQueue<>(Comparator.comparingLong(Position::vertexId));
-        views.stream()
-                .filter(view -> view.getVertexCount() > 0)
-                .forEach(view -> queue.add(new Position(view, 0, view.getVertexId(0))));
+        for (StateCursor cursor : cursors) {
+            queue.add(new Position(cursor, cursor.readNextId()));
+        }
         long previousId = -1;
         while (!queue.isEmpty()) {
             Position position = queue.remove();
-            StateView view = position.view();
+            StateCursor cursor = position.cursor();
             long limitId = queue.isEmpty() ? Long.MAX_VALUE : queue.element().vertexId();
-            for (int index = position.index(); index < view.getVertexCount(); index++) {
-                long id = view.getVertexId(index);
+            for (long id = position.vertexId(); id != StateCursor.END; id = cursor.readNextId()) {
                 if (id > limitId) {
-                    queue.add(new Position(view, index, id));
+                    queue.add(new Position(cursor, id));
                     break;
                 }
                 if (id <= previousId) {
@@ -63,7 +87,7 @@ public final class StateFile {
                 previousId = id;
                 csv.writeLong(id);
                 for (Field field : fields) {
-                    writeField(csv, field, encodedLabels.get(field.index()), view.getFieldBits(index, field.index()));
+                    writeField(csv, field, encodedLabels.get(field.index()), cursor.getFieldBits(field.index()));
                 }
                 csv.endRow();
             }
