@@ -74,62 +74,63 @@ final class Channel {
         if (outbox.hasSentSignals()) {
             ranges.runRanges((rangeIndex, _, _) -> {
                 SentSignals sent = outbox.getSentSignals(rangeIndex);
-                deliverEdgeSignals(rangeIndex, sent.edgeSignals());
-                deliverBroadcasts(rangeIndex, sent, sendingTick);
+                EdgeFunction function = type.edgeFunction();
+                if (type.perEdge()) {
+                    deliverEdgeSignals(rangeIndex, sent.edgeSignals());
+                } else if (function != null) {
+                    applyEdgeFunction(rangeIndex, sent, function, sendingTick);
+                } else {
+                    deliverBroadcasts(rangeIndex, sent);
+                }
             });
         }
     }
 
     private void deliverEdgeSignals(int rangeIndex, LongList signals) {
-        long[] words = new long[type.wordCount()];
-        for (int offset = 0; offset < signals.size(); offset += 2 + words.length) {
+        for (int offset = 0; offset < signals.size(); offset += 2 + type.wordCount()) {
             int target = (int) signals.get(offset + 1);
-            if (getDeliveryFlag(target) != 0) {
-                signals.copyTo(offset + 2, words);
-                getInbox().addSignal(rangeIndex, signals.get(offset), target, words);
+            if (acceptsSignals(target)) {
+                getInbox().addSignal(rangeIndex, signals.get(offset), target, signals.getBuffer(), offset + 2);
             }
         }
     }
 
-    private void deliverBroadcasts(int rangeIndex, SentSignals sent, TickView sendingTick) {
+    private void deliverBroadcasts(int rangeIndex, SentSignals sent) {
+        int[] broadcasters = sent.broadcasters();
+        var edges = new NeighborList(graph);
+        for (int first = 0; first < broadcasters.length; first += NeighborList.MAX_SOURCE_COUNT) {
+            int end = Math.min(broadcasters.length, first + NeighborList.MAX_SOURCE_COUNT);
+            edges.loadEdges(Arrays.copyOfRange(broadcasters, first, end));
+            if (type.wakingOnly()) {
+                edges.retainTargets(wakeFlags);
+            }
+            Inbox destination = getInbox();
+            long[] payloads = sent.payloads().getBuffer();
+            edges.prefetchCounts(destination);
+            for (int index = 0; index < edges.size(); index++) {
+                int offset = (first + edges.getSourceIndex(index)) * type.wordCount();
+                destination.addSignal(rangeIndex, edges.getSourceId(index), edges.getTarget(index), payloads, offset);
+            }
+        }
+    }
+
+    private void applyEdgeFunction(int rangeIndex, SentSignals sent, EdgeFunction function, TickView sendingTick) {
         long[] payload = new long[type.getPayloadWordCount()];
         var source = new GraphCursor(graph);
         var edge = new EdgeSignalCursor(source, sendingTick, type, payload);
-        EdgeFunction function = type.edgeFunction();
         for (int index = 0; index < sent.broadcasters().length; index++) {
-            source.prefetchEdges(sent.broadcasters(), index);
             source.selectVertex(sent.broadcasters()[index]);
             sent.payloads().copyTo(index * payload.length, payload);
-            if (function == null) {
-                deliverPayload(rangeIndex, source, payload);
-                continue;
-            }
             for (int edgeIndex = 0, degree = source.getOutDegree(); edgeIndex < degree; edgeIndex++) {
                 edge.selectEdge(edgeIndex);
-                if (getDeliveryFlag(edge.getTarget()) != 0 && edge.applyFunction(function)) {
-                    getInbox().addSignal(rangeIndex, source.getId(), edge.getTarget(), edge.getWords());
+                if (acceptsSignals(edge.getTarget()) && edge.applyFunction(function)) {
+                    getInbox().addSignal(rangeIndex, source.getId(), edge.getTarget(), edge.getWords(), 0);
                 }
             }
         }
     }
 
-    private void deliverPayload(int rangeIndex, GraphCursor source, long[] payload) {
-        int[] targets = source.loadTargets();
-        int recipientCount = 0;
-        for (int index = 0, degree = source.getOutDegree(); index < degree; index++) {
-            int target = targets[index];
-            targets[recipientCount] = target;
-            recipientCount += getDeliveryFlag(target);
-        }
-        long sourceId = source.getId();
-        Inbox destination = getInbox();
-        for (int index = 0; index < recipientCount; index++) {
-            destination.addSignal(rangeIndex, sourceId, targets[index], payload);
-        }
-    }
-
-    /** Returns 0 if {@link SignalType#wakingOnly} drops the signals to {@code target}, otherwise 1. */
-    private int getDeliveryFlag(int target) {
-        return type.wakingOnly() ? wakeFlags[target] : 1;
+    private boolean acceptsSignals(int target) {
+        return !type.wakingOnly() || wakeFlags[target] != 0;
     }
 }

@@ -53,6 +53,10 @@ final class FlatGraph {
         return sections;
     }
 
+    boolean containsId(long id) {
+        return sections.stream().anyMatch(section -> section.file().findVertex(id) >= 0);
+    }
+
     Section findSection(int vertex) {
         return Objects.requireNonNull(sectionsByStart.floorEntry(vertex)).getValue();
     }

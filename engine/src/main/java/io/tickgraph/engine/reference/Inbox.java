@@ -40,18 +40,21 @@ final class Inbox {
         signalLists[rangeIndex] = new LongList();
     }
 
-    void addSignal(int rangeIndex, long sourceId, int target, long[] words) {
+    /** Adds the signal whose words start at {@code words[offset]}. */
+    void addSignal(int rangeIndex, long sourceId, int target, long[] words, int offset) {
         INTS.getAndAdd(counts, target, 1);
         if (type.combined()) {
             for (int word = 0; word < reductions.length; word++) {
-                combineWord(combinedWords[word], target, reductions[word], words[word]);
+                combineWord(combinedWords[word], target, reductions[word], words[offset + word]);
             }
         } else {
             LongList signals = signalLists[rangeIndex];
             long address = ((long) rangeIndex << Integer.SIZE) | signals.size();
             signals.add((long) LONGS.getAndSet(latestSignals, target, address));
             signals.add(sourceId);
-            signals.addAll(words);
+            for (int word = 0; word < type.wordCount(); word++) {
+                signals.add(words[offset + word]);
+            }
         }
     }
 

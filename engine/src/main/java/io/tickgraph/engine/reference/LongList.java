@@ -22,10 +22,9 @@ final class LongList {
         elements[size++] = value;
     }
 
-    void addAll(long[] values) {
-        for (long value : values) {
-            add(value);
-        }
+    /** Returns the backing array, which starts with the elements. */
+    long[] getBuffer() {
+        return elements;
     }
 
     /** Fills {@code destination} with the elements from {@code index} on. */

@@ -59,7 +59,9 @@ final class Outbox {
         LongList signals = edgeSignalsByRange[rangeIndex];
         signals.add(sourceId);
         signals.add(target);
-        signals.addAll(payload);
+        for (long word : payload) {
+            signals.add(word);
+        }
     }
 
     /** Fixes the signals of the current tick as {@link #getSentSignals}, and returns their number. */

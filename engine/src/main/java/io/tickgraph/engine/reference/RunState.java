@@ -24,6 +24,7 @@ record RunState(
     /** Creates the state before tick 0, or that of a fork, which takes over the storage of {@code parent}. */
     static RunState create(
             FlatGraph graph, ModelDefinition model, @Nullable RunState parent, VertexRanges ranges, Arena arena) {
+        model.checkVertexIds(graph::containsId);
         int vertexCount = graph.getVertexCount();
         BitsColumn[] fields = model.fields().stream()
                 .map(field -> parent != null && field.index() < parent.fields.length
