@@ -70,7 +70,7 @@ abstract class ModelTestBase {
                 List.of(Attribute.ofInteger("age"), Attribute.ofCategories("sex", List.of("f", "m"))),
                 List.of(Attribute.ofCategories("layer", List.of("home", "school")), Attribute.ofFloat("weight"))
                         .subList(0, attributeCount));
-        GraphWriter.writeGraph(getNextGraphPath(), schema, SHARD_COUNT, 1, (shard, output) -> {
+        GraphWriter.writeGraph(getGraphPath(graphs.size()), schema, SHARD_COUNT, 1, (shard, output) -> {
             long[] ids = Arrays.stream(vertexIds)
                     .filter(id -> id % SHARD_COUNT == shard)
                     .sorted()
@@ -102,16 +102,16 @@ abstract class ModelTestBase {
         String unweighted =
                 GeneratorSpec.of(Profile.REGIONAL, vertexCount, SHARD_COUNT, 1).toJson();
         new GraphGenerator(GeneratorSpec.parse(unweighted.replace("\"weighted\":false", "\"weighted\":true")))
-                .writeGraph(getNextGraphPath());
+                .writeGraph(getGraphPath(graphs.size()));
         return openNextGraph();
     }
 
-    private Path getNextGraphPath() {
-        return directory.resolve("graph-" + graphs.size());
+    Path getGraphPath(int index) {
+        return directory.resolve("graph-" + index);
     }
 
     private Graph openNextGraph() {
-        graphs.add(Graph.open(getNextGraphPath()));
+        graphs.add(Graph.open(getGraphPath(graphs.size())));
         return graphs.getLast();
     }
 }
