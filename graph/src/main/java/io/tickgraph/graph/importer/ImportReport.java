@@ -4,6 +4,7 @@ import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.ShardStatistics;
 import io.tickgraph.graph.table.Row;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -64,8 +65,7 @@ public record ImportReport(
     private static Optional<String> describeSimilarLabels(Attribute attribute) {
         Map<String, String> labelsByKey = new HashMap<>();
         for (String label : attribute.categories()) {
-            String key = java.text.Normalizer.normalize(
-                            label.endsWith(".") ? label : label + ".", java.text.Normalizer.Form.NFKC)
+            String key = Normalizer.normalize(label.endsWith(".") ? label : label + ".", Normalizer.Form.NFKC)
                     .toLowerCase(Locale.ROOT);
             String similarLabel = labelsByKey.put(key, label);
             if (similarLabel != null) {

@@ -5,6 +5,8 @@ import io.tickgraph.graph.GraphSchema;
 import io.tickgraph.graph.spill.Endpoints;
 import io.tickgraph.graph.spill.RecordStore;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -23,8 +25,7 @@ record ParsedGraph(
         long selfLoopCount,
         boolean listsBothDirections,
         boolean hasDescendingEdge) {
-    private static final java.lang.invoke.VarHandle INT_ELEMENT =
-            java.lang.invoke.MethodHandles.arrayElementVarHandle(int[].class);
+    private static final VarHandle INT_ELEMENT = MethodHandles.arrayElementVarHandle(int[].class);
 
     /** Rewrites the records with final vertex indexes and category codes. */
     static ParsedGraph renumberRecords(

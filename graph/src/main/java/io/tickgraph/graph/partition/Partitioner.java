@@ -17,8 +17,13 @@ import java.util.stream.IntStream;
  * recursively, then rebalance and refine. The result is a function of the multiset of edges.
  */
 public final class Partitioner {
-    /** The limit on a shard's loads, relative to the mean. See journal/partitioning.md for all constants. */
-    private static final double SHARD_CAPACITY = 1.15;
+    /** The range of the limit on a shard's loads, in percent of the mean. journal/partitioning.md has the measurements. */
+    private static final int MIN_CAPACITY_PERCENT = 110;
+
+    private static final int MAX_CAPACITY_PERCENT = 130;
+
+    /** The mean excess per shard that rebalancing may move. Each percent that it moves cuts about 1% of the edges. */
+    private static final double MAX_MEAN_EXCESS = 0.025;
 
     /** Clusters may exceed a shard, so that a large community is found whole and then loses only its excess. */
     private static final double CLUSTER_CAPACITY = 2;
@@ -34,11 +39,14 @@ public final class Partitioner {
     /** Coarsening ends when clustering leaves more than this fraction of the nodes. */
     private static final double MAX_COARSENING_RATIO = 0.95;
 
+    /** The shard of each node of a level, and the capacity that all levels use. */
+    private record Partition(int[] shards, Capacity capacity) {}
+
     private final RecordStore edges;
     private final int[] degrees;
     private final int shardCount;
     private final SpillDirectory spillDirectory;
-    private final Capacity shardCapacity;
+
     private final Capacity clusterCapacity;
 
     /**
@@ -53,9 +61,8 @@ public final class Partitioner {
         this.shardCount = shardCount;
         this.spillDirectory = spillDirectory;
         long degreeSum = Math.max(1, Arrays.stream(degrees).asLongStream().sum());
-        shardCapacity =
-                new Capacity(degrees.length / (double) shardCount, degreeSum / (double) shardCount, SHARD_CAPACITY);
-        clusterCapacity = shardCapacity.withFactor(CLUSTER_CAPACITY);
+        clusterCapacity =
+                new Capacity(degrees.length / (double) shardCount, degreeSum / (double) shardCount, CLUSTER_CAPACITY);
     }
 
     /** Returns the shard of each vertex. */
@@ -106,7 +113,7 @@ public final class Partitioner {
             }
         });
         try (LevelGraph graph = builder.buildGraph()) {
-            return partitionLevel(graph);
+            return partitionLevel(graph).shards();
         }
     }
 
@@ -118,23 +125,42 @@ public final class Partitioner {
         return loads;
     }
 
-    private int[] partitionLevel(LevelGraph graph) throws IOException {
+    private Partition partitionLevel(LevelGraph graph) throws IOException {
         int[] clusters = IntStream.range(0, graph.getNodeCount()).toArray();
         new LabelPropagation(graph, clusters, clusters.length, clusterCapacity, CLUSTER_SIZE_PENALTY + 1.0 / shardCount)
                 .runRounds(CLUSTERING_ROUND_COUNT, CLUSTERING_MIN_MOVED_FRACTION);
         int clusterCount = compactLabels(clusters);
         int[] shards;
+        Capacity shardCapacity;
         if (clusterCount > MAX_COARSENING_RATIO * clusters.length) {
-            shards = InitialPartitioner.assignShards(graph, shardCount, shardCapacity);
+            shards = InitialPartitioner.assignShards(graph, shardCount, clusterCapacity);
+            shardCapacity = chooseCapacity(graph.getLoads().sumByLabel(shards, shardCount));
         } else {
             try (LevelGraph coarseGraph = graph.contractNodes(clusters, clusterCount, spillDirectory)) {
-                shards = projectShards(clusters, partitionLevel(coarseGraph));
+                Partition coarsePartition = partitionLevel(coarseGraph);
+                shards = projectShards(clusters, coarsePartition.shards());
+                shardCapacity = coarsePartition.capacity();
             }
         }
         new Rebalancer(graph, shards, shardCount, shardCapacity).rebalanceShards();
         new LabelPropagation(graph, shards, shardCount, shardCapacity, 0)
                 .runRounds(REFINEMENT_ROUND_COUNT, REFINEMENT_MIN_MOVED_FRACTION);
-        return shards;
+        return new Partition(shards, shardCapacity);
+    }
+
+    /** Returns the lowest capacity that the initial partition can reach by moving a small part of the graph. */
+    private Capacity chooseCapacity(Loads shardLoads) {
+        for (int percent = MIN_CAPACITY_PERCENT; ; percent++) {
+            Capacity capacity = clusterCapacity.withFactor(percent / 100.0);
+            double excess = 0;
+            for (int shard = 0; shard < shardCount; shard++) {
+                excess += capacity.computeExcess(
+                        shardLoads.vertexCounts()[shard], shardLoads.degreeSums()[shard]);
+            }
+            if (excess <= MAX_MEAN_EXCESS * shardCount || percent == MAX_CAPACITY_PERCENT) {
+                return capacity;
+            }
+        }
     }
 
     /** Replaces each element of {@code clusters} with the shard of that cluster, and returns the array. */

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntToDoubleFunction;
 
 /** Moves nodes out of shards that exceed their capacity, starting with those that add the fewest cut edges per load. */
 final class Rebalancer {
@@ -64,9 +65,8 @@ final class Rebalancer {
                 capacity.admitsLoad(shardLoads.vertexCounts()[shard], 0) ? 0 : 1 / capacity.meanVertexCount();
         double degreeBenefit =
                 capacity.admitsLoad(0, shardLoads.degreeSums()[shard]) ? 0 : 1 / capacity.meanDegreeSum();
-        java.util.function.IntToDoubleFunction benefit =
-                node -> vertexBenefit * nodeLoads.vertexCounts()[node]
-                        + degreeBenefit * nodeLoads.degreeSums()[node];
+        IntToDoubleFunction benefit = node -> vertexBenefit * nodeLoads.vertexCounts()[node]
+                + degreeBenefit * nodeLoads.degreeSums()[node];
         int[] candidates = members.intStream()
                 .filter(node -> benefit.applyAsDouble(node) > 0)
                 .toArray();

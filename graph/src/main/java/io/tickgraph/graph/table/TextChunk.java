@@ -3,6 +3,7 @@ package io.tickgraph.graph.table;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
 
 /**
  * Consecutive records of a text file. A record is a line, or several lines joined by a quoted field.
@@ -10,6 +11,9 @@ import java.nio.charset.StandardCharsets;
  * @param boundaries three entries per record: start offset, end offset, and line number minus {@code firstLineNumber}
  */
 record TextChunk(String linePrefix, byte[] bytes, IntArrayList boundaries, long firstLineNumber) {
+    /** Spreadsheet error values, such as #N/A and #REF!, start like a comment but are invalid data. */
+    private static final Pattern SPREADSHEET_ERROR = Pattern.compile(" *#(N/A|[A-Z/0]+[!?])");
+
     int getRecordCount() {
         return boundaries.size() / 3;
     }
@@ -25,7 +29,8 @@ record TextChunk(String linePrefix, byte[] bytes, IntArrayList boundaries, long 
 
     boolean isComment(int recordIndex) {
         int start = boundaries.getInt(3 * recordIndex);
-        return startsComment(bytes, start, boundaries.getInt(3 * recordIndex + 1));
+        return startsComment(bytes, start, boundaries.getInt(3 * recordIndex + 1))
+                && !SPREADSHEET_ERROR.matcher(getText(recordIndex)).lookingAt();
     }
 
     /** Returns whether the record in {@code start..end} begins with {@code #} or {@code %}. */

@@ -2,16 +2,15 @@ package io.tickgraph.graph.table;
 
 import io.tickgraph.api.InvalidInputException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.BufferedInputStream;
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.ZipException;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the record boundaries of a plain or gzipped UTF-8 file, so that other threads can parse its chunks. */
@@ -33,10 +32,16 @@ final class TextChunkReader implements Closeable {
         boolean isCompressed = InputFiles.isGzip(file);
         InputStream stream = Files.newInputStream(file);
         try {
-            input = isCompressed ? new GZIPInputStream(stream, 1 << 16) : stream;
+            // The JDK's GZIPInputStream treats a corrupt header of a later member as the end of the file.
+            input = isCompressed
+                    ? GzipCompressorInputStream.builder()
+                            .setInputStream(new BufferedInputStream(stream, 1 << 16))
+                            .setDecompressConcatenated(true)
+                            .get()
+                    : stream;
         } catch (IOException exception) {
             stream.close();
-            throw createGzipError(exception);
+            throw createReadError(exception);
         }
     }
 
@@ -54,8 +59,8 @@ final class TextChunkReader implements Closeable {
             int length = remainder.length;
             try {
                 length += input.readNBytes(bytes, length, bytes.length - length);
-            } catch (ZipException | EOFException exception) {
-                throw createGzipError(exception);
+            } catch (IOException exception) {
+                throw createReadError(exception);
             }
             TextChunk chunk = splitRecords(bytes, length);
             if (chunk.getRecordCount() > 0) {
@@ -147,8 +152,8 @@ final class TextChunkReader implements Closeable {
         return count;
     }
 
-    private InvalidInputException createGzipError(IOException cause) {
-        return new InvalidInputException(file + ": the gzip data is truncated or corrupt (" + cause + ").", cause);
+    private InvalidInputException createReadError(IOException cause) {
+        return new InvalidInputException(file + " is truncated, corrupt or unreadable (" + cause + ").", cause);
     }
 
     @Override

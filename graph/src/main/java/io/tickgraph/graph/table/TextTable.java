@@ -6,18 +6,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A delimited text file, plain or gzipped. Blank rows and comments are not data. */
 public final class TextTable implements Table {
-    /** Spreadsheet error values, such as #N/A and #REF!, start like a comment but are invalid data. */
-    private static final Pattern SPREADSHEET_ERROR = Pattern.compile(" *#(N/A|[A-Z/0]+[!?])");
 
     private final Path file;
     private final TextLayout layout;
 
-    /** False if the first column holds text: a value such as "#1" is then data. */
+    /** False if the first column is not an id: a value such as "#1" is then data. */
     private final boolean allowsCommentsInData;
 
     /**
@@ -32,7 +29,8 @@ public final class TextTable implements Table {
         this.file = file;
         this.layout = TextLayout.detectLayout(file, delimiter, skippedLineCount, isKnownHeader);
         this.allowsCommentsInData =
-                layout.sampleRows().stream().limit(1).allMatch(row -> Numbers.isNumber(row.getField(0)));
+                !isKnownHeader.test(layout.columnNames().stream().skip(1).toList())
+                        && layout.sampleRows().stream().limit(1).allMatch(row -> Numbers.isNumber(row.getField(0)));
     }
 
     /** Declares the layout: every row below the first {@code skippedLineCount} lines is numeric data. */
@@ -80,7 +78,8 @@ public final class TextTable implements Table {
 
     private void parseChunk(TextChunk chunk, Consumer<Row> consumer) {
         for (int index = 0; index < chunk.getRecordCount(); index++) {
-            if (chunk.getLineNumber(index) < layout.firstDataLine() || isComment(chunk, index)) {
+            if (chunk.getLineNumber(index) < layout.firstDataLine()
+                    || (allowsCommentsInData && chunk.isComment(index))) {
                 continue;
             }
             Row row = chunk.parseRow(index, layout.delimiter());
@@ -98,11 +97,5 @@ public final class TextTable implements Table {
             }
             consumer.accept(row);
         }
-    }
-
-    private boolean isComment(TextChunk chunk, int index) {
-        return allowsCommentsInData
-                && chunk.isComment(index)
-                && !SPREADSHEET_ERROR.matcher(chunk.getText(index)).lookingAt();
     }
 }

@@ -1,0 +1,79 @@
+package io.tickgraph.graph.importer;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class PeopleImportTest extends ImportFixture {
+    private ImportOptions createPeopleOptions(String people) throws IOException {
+        ImportOptions options = createOptions("edges.csv", "1,2\n");
+        options.peoplePaths = List.of(writeFile("people.csv", people));
+        options.shardCount = 2;
+        return options;
+    }
+
+    @Test
+    void infersTypesAndKeepsPeopleWithoutEdges() throws IOException {
+        assertEquals(
+                List.of(
+                        "1 age=30 county='01001' household=9007199254740993 risk=0.5",
+                        "2 age=-4 county='51003' household=7 risk=2.0",
+                        "9 age=70 county='' household=7 risk=0.001"),
+                importPeople(createPeopleOptions("""
+                        ,Age,PID,county,risk,household
+                        0,70.0,9,,1e-3,7
+                        1,30,1,01001,0.5,9007199254740993
+                        2,-4,2,51003,2,7
+                        """)));
+    }
+
+    @Test
+    void readsPartsWithDifferentColumnOrders() throws IOException {
+        ImportOptions options = createPeopleOptions("{\"name\": \"people\"}\npid,town\n1,Orle\u0301ans\n");
+        options.peoplePaths =
+                List.of(options.peoplePaths.getFirst(), writeFile("more.tsv.gz", "town\tpid\nOrléans\t2\n"));
+        assertEquals(List.of("1 town='Orléans'", "2 town='Orléans'"), importPeople(options));
+    }
+
+    @Test
+    void requiresOptionForMissingNumbers() throws IOException {
+        assertRejected(createPeopleOptions("id,age\n1,30\n"), "such as 2", "--missing-value");
+        ImportOptions options = createPeopleOptions("id,age,sex\n1,30,f\n3,NA,m\n");
+        assertRejected(options, "line 3", "--missing-value");
+        options.missingValue = -1L;
+        assertEquals(List.of("1 age=30 sex='f'", "2 age=-1 sex=''", "3 age=-1 sex='m'"), importPeople(options));
+    }
+
+    @Test
+    void requiresOptionForMixedColumn() throws IOException {
+        ImportOptions options = createPeopleOptions("id,grade,name\n1,5,a\n2,K,b\n");
+        assertRejected(options, "line 3", "--categorical grade");
+        options.categoricalColumns = List.of("grade");
+        options.attributeColumns = List.of("2");
+        assertEquals(List.of("1 grade='5'", "2 grade='K'"), importPeople(options));
+    }
+
+    @Test
+    void requiresOptionForDecimalComma() throws IOException {
+        ImportOptions options = createPeopleOptions("id;risk\n1;0,5\n2;1,25\n");
+        assertRejected(options, "line 2", "--decimal-comma");
+        options.usesDecimalComma = true;
+        assertEquals(List.of("1 risk=0.5", "2 risk=1.25"), importPeople(options));
+    }
+
+    @Test
+    void rejectsInvalidTables() throws IOException {
+        assertRejected(createPeopleOptions("id,age\n1,30\n2,4\n1,31\n"), "line 4", "duplicate id 1", "line 2");
+        assertRejected(createPeopleOptions("age,number\n1,1\n2,2\n"), "--id-column");
+        assertRejected(createPeopleOptions("id,age,Age\n1,1,1\n"), "several columns");
+        ImportOptions options = createPeopleOptions("");
+        assertRejected(options, "empty");
+        writeFile("people.csv", "id,town\n1,Paris\n2,Orléans\n".getBytes(StandardCharsets.ISO_8859_1));
+        assertRejected(options, "line 3", "UTF-8");
+        options.partitionColumn = "region";
+        assertRejected(options, "--partition-by", "\"town\"");
+    }
+}
