@@ -94,8 +94,7 @@ final class CheckpointServer {
         context.scope.submit(
                 Environment.Lane.DISK,
                 () -> {
-                    try (DiskFile file =
-                            context.worker.disk.open(ReplicaStore.getCheckpointPath(context, replica.shard))) {
+                    try (DiskFile file = context.worker.disk.open(context.getCheckpointPath(replica.shard))) {
                         return reader.read(file);
                     }
                 },

@@ -58,7 +58,7 @@ final class LoadedShard {
                     executor,
                     new CheckpointFile.Header(context.runKey, shard, LogPosition.INITIAL, 0, outbox, List.of()));
         }
-        try (DiskFile file = context.worker.disk.open(ReplicaStore.getCheckpointPath(context, shard))) {
+        try (DiskFile file = context.worker.disk.open(context.getCheckpointPath(shard))) {
             CheckpointFile.Reader reader = CheckpointFile.open(DiskStreams.openInput(file), context.runKey, shard);
             executor.restoreState(reader.state());
             return new LoadedShard(executor, reader.header());

@@ -8,6 +8,7 @@ import io.tickgraph.storage.DiskFile;
 import io.tickgraph.storage.DiskStreams;
 import io.tickgraph.storage.LogRecord;
 import io.tickgraph.storage.LogSegments;
+import io.tickgraph.storage.RunFiles;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -28,7 +29,6 @@ import org.slf4j.LoggerFactory;
  * order of their appends. A segment is deleted when no entry and no reader refers to it.
  */
 final class LogStore {
-    static final String SEGMENT_PREFIX = "log-";
 
     /** Precedes, in a segment's name, the size beyond which a failed write has left its content undefined. */
     static final String LIMIT_SEPARATOR = "-until-";
@@ -165,7 +165,7 @@ final class LogStore {
     }
 
     private void createSegment() {
-        String path = context.directory + "/" + SEGMENT_PREFIX + nextSegmentNumber++;
+        String path = context.directory + "/" + RunFiles.SEGMENT_PREFIX + nextSegmentNumber++;
         context.scope.submit(
                 Environment.Lane.LOG,
                 () -> createFile(path),

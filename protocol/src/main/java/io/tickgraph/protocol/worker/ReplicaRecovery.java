@@ -6,6 +6,7 @@ import io.tickgraph.storage.DiskFile;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
 import io.tickgraph.storage.LogSegments;
+import io.tickgraph.storage.RunFiles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
 final class ReplicaRecovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRecovery.class);
     private static final Pattern SEGMENT_NAME =
-            Pattern.compile(LogStore.SEGMENT_PREFIX + "(\\d{1,9})(?:" + LogStore.LIMIT_SEPARATOR + "(\\d{1,18}))?");
+            Pattern.compile(RunFiles.SEGMENT_PREFIX + "(\\d{1,9})(?:" + LogStore.LIMIT_SEPARATOR + "(\\d{1,18}))?");
 
     final Replica[] replicas;
     final List<LogStore.Segment> segments = new ArrayList<>();
@@ -64,14 +65,14 @@ final class ReplicaRecovery {
             if (matcher.matches()) {
                 long limitBytes = matcher.group(2) == null ? Long.MAX_VALUE : Long.parseLong(matcher.group(2));
                 segmentNames.add(new SegmentName(name, Integer.parseInt(matcher.group(1)), limitBytes));
-            } else if (name.startsWith(ReplicaStore.TEMPORARY_PREFIX)) {
+            } else if (name.startsWith(RunFiles.TEMPORARY_PREFIX)) {
                 disk.delete(context.directory + "/" + name);
             }
         }
         segmentNames.sort(Comparator.comparingInt(SegmentName::number));
         segmentNames.forEach(this::scanSegment);
         for (Replica replica : replicas) {
-            if (names.contains(ReplicaStore.CHECKPOINT_PREFIX + replica.shard)) {
+            if (names.contains(RunFiles.CHECKPOINT_PREFIX + replica.shard)) {
                 verifyCheckpoint(replica);
             }
             followChain(replica);
@@ -104,7 +105,7 @@ final class ReplicaRecovery {
     }
 
     private void verifyCheckpoint(Replica replica) {
-        try (DiskFile file = context.worker.disk.open(ReplicaStore.getCheckpointPath(context, replica.shard))) {
+        try (DiskFile file = context.worker.disk.open(context.getCheckpointPath(replica.shard))) {
             file.sync();
             replica.checkpointBytes = file.getSizeBytes();
             replica.checkpoint = CheckpointFile.verify(file, context.runKey, replica.shard);

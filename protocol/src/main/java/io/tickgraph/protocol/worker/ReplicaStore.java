@@ -3,12 +3,11 @@ package io.tickgraph.protocol.worker;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
+import io.tickgraph.storage.RunFiles;
 import java.util.Map;
 
 /** Changes the replicas of one run, and keeps their indexes consistent with their files. */
 final class ReplicaStore {
-    static final String CHECKPOINT_PREFIX = "checkpoint-";
-    static final String TEMPORARY_PREFIX = "temporary-";
 
     final LogStore log;
 
@@ -34,12 +33,8 @@ final class ReplicaStore {
         recovery.damageByShard.forEach((shard, detail) -> context.reportCorruption(shard, -1, detail));
     }
 
-    static String getCheckpointPath(RunContext context, int shard) {
-        return context.directory + "/" + CHECKPOINT_PREFIX + shard;
-    }
-
     String createTemporaryPath() {
-        return context.directory + "/" + TEMPORARY_PREFIX + temporaryFileCount++;
+        return context.directory + "/" + RunFiles.TEMPORARY_PREFIX + temporaryFileCount++;
     }
 
     Replica getReplica(int shard) {
@@ -73,7 +68,7 @@ final class ReplicaStore {
             context.scope.submit(
                     Environment.Lane.DISK,
                     () -> {
-                        context.worker.disk.rename(temporaryPath, getCheckpointPath(context, shard));
+                        context.worker.disk.rename(temporaryPath, context.getCheckpointPath(shard));
                         context.worker.disk.syncDirectory(context.directory);
                         return position;
                     },
@@ -111,7 +106,7 @@ final class ReplicaStore {
                 () -> context.scope.submit(
                         Environment.Lane.DISK,
                         () -> {
-                            context.worker.disk.delete(getCheckpointPath(context, shard));
+                            context.worker.disk.delete(context.getCheckpointPath(shard));
                             return shard;
                         },
                         _ -> finishFileOperation(replica),

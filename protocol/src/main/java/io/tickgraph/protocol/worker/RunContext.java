@@ -2,7 +2,6 @@ package io.tickgraph.protocol.worker;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
-import io.tickgraph.api.Hashing;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.TaskScope;
 import io.tickgraph.protocol.message.Order;
@@ -13,6 +12,7 @@ import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.Progress;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.storage.DiskFile;
+import io.tickgraph.storage.RunFiles;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,6 @@ import org.slf4j.LoggerFactory;
 
 /** One generation of one run on a worker: its inputs, and what its coordinator last said. */
 final class RunContext {
-    static final String RUNS_DIRECTORY = "runs";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RunContext.class);
     private static final long STORAGE_ERROR_NANOS = 2 * SECOND_NANOS;
@@ -56,14 +55,14 @@ final class RunContext {
         spec = descriptor.spec();
         graph = descriptor.graph();
         discards = descriptor.discards();
-        directory = getDirectory(runId);
-        runKey = Hashing.mix64(worker.settings.clusterId() + runId * Hashing.GAMMA) | 1;
+        directory = RunFiles.getDirectory(runId);
+        runKey = RunFiles.computeRunKey(worker.settings.clusterId(), runId);
         sender = createSender(worker.settings, descriptor.run());
         placement = new LocalPlacement(spec.getShardCount());
     }
 
-    static String getDirectory(long runId) {
-        return RUNS_DIRECTORY + "/" + runId;
+    String getCheckpointPath(int shard) {
+        return RunFiles.getCheckpointPath(generation.runId(), shard);
     }
 
     static Report.Sender createSender(WorkerSettings settings, RunEpoch run) {

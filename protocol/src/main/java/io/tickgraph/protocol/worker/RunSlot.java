@@ -6,6 +6,7 @@ import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.message.Report;
+import io.tickgraph.storage.RunFiles;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -102,7 +103,7 @@ final class RunSlot {
 
     private void openOrDelete() {
         if (isObsolete) {
-            String directory = RunContext.getDirectory(runId);
+            String directory = RunFiles.getDirectory(runId);
             worker.blobs.require(directory, Set.of(), () -> {});
             worker.closeResources(List.of(() -> worker.disk.delete(directory)), onDeleted);
             return;

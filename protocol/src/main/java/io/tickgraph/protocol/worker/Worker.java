@@ -14,6 +14,7 @@ import io.tickgraph.protocol.message.ClusterMessage;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.storage.Disk;
+import io.tickgraph.storage.RunFiles;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -56,9 +57,7 @@ public final class Worker implements Node {
         blobs.start(() -> environment.submit(
                 Environment.Lane.DISK,
                 () -> new StoredState(
-                        listNumbers(disk, RunContext.RUNS_DIRECTORY),
-                        witness.readStoredSequence(),
-                        disk.getFreeBytes()),
+                        listNumbers(disk, RunFiles.RUNS_DIRECTORY), witness.readStoredSequence(), disk.getFreeBytes()),
                 this::finishStart,
                 failure -> environment.halt("Cannot read the data directory: " + failure)));
     }

@@ -1,0 +1,117 @@
+package io.tickgraph.simulation;
+
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.Frontier;
+import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.RunEvent;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.protocol.state.Stall;
+import io.tickgraph.protocol.state.TickSummary;
+import io.tickgraph.storage.LogPosition;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+
+/** Checks the five promises against every command that the commit log applies. */
+final class PromiseChecker implements SimulatedCommitLog.Observer {
+    /** The machines on which files were damaged behind a running process. They may hold copies that cannot be seen. */
+    final Set<String> damagedMachines = new HashSet<>();
+
+    private final World world;
+    private final Workload workload;
+    private final DurabilityOracle durability;
+
+    PromiseChecker(World world, Workload workload, DurabilityOracle durability) {
+        this.world = world;
+        this.workload = workload;
+        this.durability = durability;
+    }
+
+    @Override
+    public void handleCommand(ClusterState before, Command command, ClusterState after) {
+        for (RunRecord run : after.runs()) {
+            RunRecord previous = before.findRun(run.id()).orElse(null);
+            if (previous == null) {
+                run.submission()
+                        .recomputation()
+                        .ifPresent(purpose -> world.recordPath(
+                                "recovery: recomputation for " + purpose.goal(), run.id() + " for " + purpose));
+                continue;
+            }
+            world.checkInvariant(
+                    run.getCommittedTick() >= previous.getCommittedTick(),
+                    () -> "P4: the committed tick went backward");
+            world.checkInvariant(
+                    run.lifecycle().phase() != RunState.FAILED,
+                    () -> "Run " + run.id() + " failed: " + run.lifecycle().failure());
+            if (run.ownership().epoch() > Math.max(1, previous.ownership().epoch())) {
+                world.recordPath("recovery: new run epoch", run.id() + " " + run.ownership());
+            }
+            if (command instanceof Command.UpdateRun update && update.runId() == run.id()) {
+                checkUpdate(previous, update, run);
+            }
+        }
+    }
+
+    private void checkUpdate(RunRecord previous, Command.UpdateRun update, RunRecord run) {
+        if (update.epoch() != previous.ownership().epoch()) {
+            world.checkInvariant(
+                    run.equals(previous),
+                    () -> "Fencing: an update of the old epoch " + update.epoch() + " was applied");
+            world.recordPath("recovery: stale coordinator fenced", run.id());
+        } else if (update.sequence() > previous.ownership().updateSequence()) {
+            update.changes().forEach(change -> recordChange(run, change));
+        }
+        if (run.getCommittedTick() > previous.getCommittedTick()) {
+            world.checkInvariant(
+                    run.lifecycle().getState() != RunState.PAUSED, () -> "P5: a paused run committed a tick");
+            checkTicks(run, previous.getCommittedTick() + 1);
+            run.progress()
+                    .frontier()
+                    .ifPresent(frontier -> checkDurability(run, previous.getCommittedTick(), frontier));
+        }
+    }
+
+    private void recordChange(RunRecord run, RunChange change) {
+        if (change instanceof RunChange.AddEvents added) {
+            added.events()
+                    .forEach(event -> world.recordPath(
+                            "event: " + event.type()
+                                    + (event.type() == RunEvent.Type.REPLAY ? " " + event.detail() : ""),
+                            run.id() + " " + event));
+        } else if (change instanceof RunChange.SetStall(Optional<Stall> stall) && stall.isPresent()) {
+            world.recordPath(
+                    "recovery: pause for " + stall.get().resource(),
+                    run.id() + " " + stall.get().reason());
+        }
+    }
+
+    private void checkTicks(RunRecord run, int firstTick) {
+        long signalsSent = 0;
+        for (TickSummary summary : run.progress().history().getRange(firstTick - 1, run.getCommittedTick())) {
+            int tick = summary.tick();
+            world.checkInvariant(
+                    summary.digest() == workload.expectedDigests.get(tick)
+                            && Arrays.equals(summary.counters(), workload.expectedCounters.get(tick)),
+                    () -> "P1: tick " + tick + " differs from the reference");
+            world.checkInvariant(
+                    tick < firstTick || summary.signalsApplied() == signalsSent,
+                    () -> "P2: tick " + tick + " applied other signals than were sent");
+            signalsSent = summary.signalsSent();
+        }
+    }
+
+    private void checkDurability(RunRecord run, int previousCommittedTick, Frontier frontier) {
+        for (int shard = 0; shard < frontier.shards().size(); shard++) {
+            LogPosition position = frontier.getPosition(shard);
+            int copyCount = durability.countMachines(run.id(), shard, position) + damagedMachines.size();
+            world.checkInvariant(
+                    position.tick() <= previousCommittedTick
+                            || copyCount >= run.submission().getRequiredCopyCount(),
+                    () -> "P3: " + position + " was committed while durable on " + copyCount + " machines");
+        }
+    }
+}

@@ -1,0 +1,141 @@
+package io.tickgraph.simulation;
+
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+
+import io.tickgraph.protocol.coordinator.ClusterService;
+import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.RunRecord;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
+
+/** A user who uploads the graph, submits a run and perhaps a fork and an export, and repeats each step until it is done. */
+final class SimulatedClient {
+    private static final String RUN_REQUEST = "run";
+    private static final String FORK_REQUEST = "fork";
+
+    /** The number of disks lost or damaged. Uploading the graph again is an allowed remedy only beyond two. */
+    int diskLossCount;
+
+    boolean pausesRun;
+
+    private final SimulatedCluster cluster;
+    private final World world;
+    private final Workload workload;
+    private final int forkTick;
+    private final int exportTick;
+    private long checkedSequence = -1;
+    private boolean isFinished;
+
+    /** A negative tick omits the fork or the export. */
+    SimulatedClient(SimulatedCluster cluster, int forkTick, int exportTick) {
+        this.cluster = cluster;
+        this.forkTick = forkTick;
+        this.exportTick = exportTick;
+        world = cluster.world;
+        workload = cluster.workload;
+    }
+
+    void start() {
+        world.queue.schedule(400 * MILLISECOND_NANOS, () -> {
+            cluster.callCoordinator(
+                    service -> service.readState(state -> state.ifPresent(current -> takeNextStep(service, current))));
+            start();
+        });
+    }
+
+    Optional<RunRecord> findRun() {
+        return cluster.commitLog.getState().findRunByRequest(RUN_REQUEST);
+    }
+
+    boolean isFinished() {
+        ClusterState state = cluster.commitLog.getState();
+        if (state.sequence() != checkedSequence) {
+            checkedSequence = state.sequence();
+            isFinished = state.runs().size() == (forkTick < 0 ? 1 : 2)
+                    && state.runs().stream()
+                            .allMatch(run ->
+                                    run.lifecycle().isRetired() && run.getCommittedTick() == workload.spec.finalTick())
+                    && (exportTick < 0
+                            || state.runs()
+                                    .getFirst()
+                                    .archive()
+                                    .findSnapshot(exportTick)
+                                    .isPresent());
+        }
+        return isFinished;
+    }
+
+    /** Checks that the output parts of every run hold each row exactly once. */
+    void checkOutputs() {
+        for (RunRecord run : cluster.commitLog.getState().runs()) {
+            var hashes = new long[workload.expectedOutputHashes.length];
+            for (Archive.OutputPart part : run.archive().outputParts()) {
+                ByteBuffer content = ByteBuffer.wrap(Objects.requireNonNull(
+                        world.blobContents.get(part.blob().sha256())));
+                while (content.hasRemaining()) {
+                    int tick = content.getInt(content.position() + Integer.BYTES);
+                    var rows = new byte
+                            [content.position(content.position() + 2 * Integer.BYTES)
+                                    .getInt()];
+                    content.get(rows);
+                    hashes[tick] += tick <= part.lastTick() ? Workload.hashRows(rows) : 0;
+                }
+            }
+            world.checkInvariant(
+                    Arrays.equals(hashes, workload.expectedOutputHashes),
+                    () -> "Outputs: run " + run.id() + " has wrong rows in tick "
+                            + Arrays.mismatch(hashes, workload.expectedOutputHashes));
+        }
+    }
+
+    private void takeNextStep(ClusterService service, ClusterState state) {
+        RunRecord run = state.findRunByRequest(RUN_REQUEST).orElse(null);
+        if (state.graphs().isEmpty()) {
+            uploadGraph(service, 0);
+        } else if (run == null) {
+            submit(service, RUN_REQUEST, Optional.empty());
+        } else if (run.lifecycle().isPausedByUser() != pausesRun
+                && !run.lifecycle().phase().isTerminal()) {
+            service.propose(new Command.SetPaused(run.id(), pausesRun), _ -> {});
+        } else if (diskLossCount > 2
+                && state.runs().stream()
+                        .anyMatch(other -> other.lifecycle().getReason().contains("upload it again"))) {
+            world.recordPath("recovery: graph uploaded again", "");
+            uploadGraph(service, 0);
+        } else if (forkTick >= 0
+                && run.getCommittedTick() >= forkTick
+                && state.findRunByRequest(FORK_REQUEST).isEmpty()) {
+            submit(service, FORK_REQUEST, Optional.of(new Command.ForkPoint(run.id(), forkTick)));
+        } else if (exportTick >= 0
+                && run.getCommittedTick() >= exportTick
+                && run.archive().findSnapshot(exportTick).isEmpty()) {
+            service.propose(Command.Recompute.createForSnapshot(run.id(), exportTick), _ -> {});
+        }
+    }
+
+    private void uploadGraph(ClusterService service, int shard) {
+        if (shard < workload.shardFiles.size()) {
+            service.getBlobNode()
+                    .store(
+                            output -> output.write(workload.shardFiles.get(shard)),
+                            _ -> uploadGraph(service, shard + 1),
+                            _ -> {});
+            return;
+        }
+        service.getBlobCatalog().replicate(workload.graph.shards(), isReplicated -> {
+            if (isReplicated) {
+                service.propose(new Command.RegisterGraph(workload.graph), _ -> {});
+            }
+        });
+    }
+
+    private void submit(ClusterService service, String requestId, Optional<Command.ForkPoint> forkPoint) {
+        int machineCount = (int)
+                cluster.workers.stream().map(host -> host.machine).distinct().count();
+        service.propose(new Command.SubmitRun(requestId, 0, workload.spec, machineCount, forkPoint), _ -> {});
+    }
+}

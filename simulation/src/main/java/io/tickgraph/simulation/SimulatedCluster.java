@@ -1,0 +1,116 @@
+package io.tickgraph.simulation;
+
+import io.tickgraph.engine.Engine;
+import io.tickgraph.protocol.Node;
+import io.tickgraph.protocol.coordinator.ClusterService;
+import io.tickgraph.protocol.coordinator.Coordinator;
+import io.tickgraph.protocol.coordinator.CoordinatorSettings;
+import io.tickgraph.protocol.message.PeerMessage;
+import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.worker.Worker;
+import io.tickgraph.protocol.worker.WorkerSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/** The production workers and coordinators, on a simulated clock, network, disk and commit log. */
+final class SimulatedCluster implements AutoCloseable {
+    static final long CLUSTER_ID = 7;
+
+    final World world;
+    final Workload workload;
+    final List<Host> coordinators = new ArrayList<>();
+    final List<Host> workers = new ArrayList<>();
+    final SimulatedNetwork network;
+    final SimulatedCommitLog commitLog;
+    final PromiseChecker checker;
+
+    private final Map<String, Host> hosts = new TreeMap<>();
+    private final Engine engine;
+
+    SimulatedCluster(World world, Workload workload) {
+        this.world = world;
+        this.workload = workload;
+        engine = new TrackingEngine(new ShardedEngine(), world.nativeResources);
+        var durability = new DurabilityOracle(world);
+        network = new SimulatedNetwork(world, hosts, (host, message) -> {
+            if (message instanceof Report.Status status) {
+                durability.checkStatus(host, status);
+            } else if (message instanceof PeerMessage.RejectCursor) {
+                world.recordPath("recovery: forked replica rejected", message);
+            }
+        });
+        checker = new PromiseChecker(world, workload, durability);
+        commitLog = new SimulatedCommitLog(world, network, coordinators, checker);
+        for (int index = 0; index < 4; index++) {
+            addHost(
+                    coordinators,
+                    "coordinator-" + index,
+                    "coordinator-machine-" + index,
+                    (host, process) -> new Coordinator(
+                            process,
+                            host.disk,
+                            engine,
+                            commitLog.createView(process),
+                            new CoordinatorSettings(process.identity, listCoordinatorAddresses())));
+        }
+    }
+
+    /** Adds a worker, which is not started. */
+    Host addWorker(String machine, long memoryBytes) {
+        return addHost(
+                workers,
+                "worker-" + workers.size(),
+                machine,
+                (host, process) -> new Worker(
+                        process,
+                        host.disk,
+                        engine,
+                        new WorkerSettings(
+                                process.identity,
+                                CLUSTER_ID,
+                                listCoordinatorAddresses(),
+                                2,
+                                memoryBytes,
+                                memoryBytes,
+                                WorkerSettings.DEFAULT_CHECKPOINT_BYTES_PER_SECOND,
+                                true)));
+    }
+
+    List<Host> getHosts() {
+        return List.copyOf(hosts.values());
+    }
+
+    /** Runs {@code action} on the event loop of a random coordinator, if that one is alive. */
+    void callCoordinator(Consumer<ClusterService> action) {
+        SimulatedProcess process = world.drawElement(coordinators).process;
+        if (process != null) {
+            process.deliver(() -> action.accept((ClusterService) process.node));
+        }
+    }
+
+    private List<String> listCoordinatorAddresses() {
+        return coordinators.stream().map(host -> host.name).toList();
+    }
+
+    private Host addHost(
+            List<Host> group, String name, String machine, BiFunction<Host, SimulatedProcess, Node> nodeFactory) {
+        var added = new Host(
+                world,
+                name,
+                machine,
+                host -> new SimulatedProcess(world, network, host, process -> nodeFactory.apply(host, process)));
+        group.add(added);
+        hosts.put(name, added);
+        return added;
+    }
+
+    /** Frees the native memory that killed processes left behind. */
+    @Override
+    public void close() {
+        List.copyOf(world.nativeResources).reversed().forEach(Runnable::run);
+    }
+}

@@ -1,0 +1,252 @@
+package io.tickgraph.simulation;
+
+import io.tickgraph.storage.Disk;
+import io.tickgraph.storage.DiskFile;
+import io.tickgraph.storage.MappedFile;
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** An in-memory data directory that loses and tears unsynced writes, fills up, fails and corrupts files. */
+final class SimulatedDisk implements Disk {
+    boolean isFull;
+    double syncFailureProbability;
+
+    /** If positive, the number of modifying operations after which the power fails, in the middle of a task. */
+    int operationsUntilPowerLoss;
+
+    private final World world;
+    private NavigableMap<String, Inode> files = new TreeMap<>();
+    private NavigableMap<String, Inode> durableFiles = new TreeMap<>();
+    private boolean isPoweredOff;
+
+    /** Unwinds the task during which the power failed. */
+    static final class PowerLoss extends Error {
+        private static final long serialVersionUID = 1L;
+    }
+
+    SimulatedDisk(World world) {
+        this.world = world;
+    }
+
+    boolean isPoweredOff() {
+        return isPoweredOff;
+    }
+
+    /** Returns the files under {@code directory} whose names are certain to survive a power loss. */
+    Map<String, Inode> getDurableFiles(String directory) {
+        return selectTree(durableFiles, directory);
+    }
+
+    /** Returns one of the states that a power loss could leave now. */
+    NavigableMap<String, Inode> createCrashImage() {
+        var paths = new TreeSet<>(files.keySet());
+        paths.addAll(durableFiles.keySet());
+        var image = new TreeMap<String, Inode>();
+        for (String path : paths) {
+            Inode inode = (world.random.nextBoolean() ? files : durableFiles).get(path);
+            if (inode != null) {
+                Inode copy = inode.copyPrefix(world.random.nextInt(inode.syncedBytes, inode.sizeBytes + 1));
+                if (copy.sizeBytes > inode.syncedBytes && world.random.nextBoolean()) {
+                    int holeStart = world.random.nextInt(inode.syncedBytes, copy.sizeBytes);
+                    Arrays.fill(copy.content, holeStart, Math.min(copy.sizeBytes, holeStart + 64), (byte) 0);
+                }
+                image.put(path, copy);
+            }
+        }
+        return image;
+    }
+
+    void restoreImage(NavigableMap<String, Inode> image) {
+        files = image;
+        durableFiles = new TreeMap<>(image);
+        isPoweredOff = false;
+        operationsUntilPowerLoss = 0;
+    }
+
+    /** Flips a bit of a random file, truncates it, or replaces it with another. Returns its path. */
+    String damageFile() {
+        List<String> paths = files.entrySet().stream()
+                .filter(entry -> entry.getValue().sizeBytes > 0)
+                .map(Map.Entry::getKey)
+                .toList();
+        if (paths.isEmpty()) {
+            return "no file";
+        }
+        String path = world.drawElement(paths);
+        Inode inode = Objects.requireNonNull(files.get(path));
+        int offset = world.random.nextInt(inode.sizeBytes);
+        switch (world.random.nextInt(4)) {
+            case 0 -> inode.sizeBytes = offset;
+            case 1 -> {
+                Inode other = Objects.requireNonNull(files.get(world.drawElement(paths)));
+                inode.content = other.content.clone();
+                inode.sizeBytes = other.sizeBytes;
+            }
+            default -> inode.content[offset] ^= (byte) (1 << world.random.nextInt(Byte.SIZE));
+        }
+        inode.syncedBytes = Math.min(inode.syncedBytes, inode.sizeBytes);
+        return path;
+    }
+
+    @Override
+    public DiskFile create(String path) throws IOException {
+        countModification();
+        if (isFull && world.random.nextBoolean()) {
+            throw new IOException("No space left on device");
+        }
+        var inode = new Inode();
+        files.put(path, inode);
+        return openInode(inode);
+    }
+
+    @Override
+    public DiskFile open(String path) throws IOException {
+        return openInode(getInode(path));
+    }
+
+    @Override
+    public MappedFile map(String path) throws IOException {
+        Inode inode = getInode(path);
+        Arena arena = Arena.ofConfined();
+        MemorySegment segment = arena.allocate(inode.sizeBytes, 64)
+                .copyFrom(MemorySegment.ofArray(inode.content).asSlice(0, inode.sizeBytes));
+        Runnable closer = arena::close;
+        world.nativeResources.add(closer);
+        return new MappedFile() {
+            @Override
+            public MemorySegment getSegment() {
+                return segment;
+            }
+
+            @Override
+            public void close() {
+                world.nativeResources.remove(closer);
+                arena.close();
+            }
+        };
+    }
+
+    @Override
+    public List<String> list(String directory) {
+        int start = directory.length() + 1;
+        return selectTree(files, directory).keySet().stream()
+                .map(path -> path.substring(start, (path + "/").indexOf('/', start)))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    @Override
+    public void rename(String sourcePath, String targetPath) throws IOException {
+        countModification();
+        Inode inode = getInode(sourcePath);
+        world.blobContents.putIfAbsent(
+                targetPath.substring(targetPath.lastIndexOf('/') + 1), Arrays.copyOf(inode.content, inode.sizeBytes));
+        files.put(targetPath, inode);
+        files.remove(sourcePath);
+    }
+
+    @Override
+    public void delete(String path) {
+        countModification();
+        files.remove(path);
+        selectTree(files, path).clear();
+    }
+
+    @Override
+    public void syncDirectory(String directory) throws IOException {
+        countModification();
+        if (world.drawChance(syncFailureProbability)) {
+            throw new IOException("Input/output error");
+        }
+        Predicate<String> isChild = path -> path.lastIndexOf('/') == directory.length();
+        selectTree(durableFiles, directory).keySet().removeIf(isChild);
+        selectTree(files, directory).forEach((path, inode) -> {
+            if (isChild.test(path)) {
+                durableFiles.put(path, inode);
+            }
+        });
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return isFull ? 0 : 64L << 30;
+    }
+
+    DiskFile openInode(Inode inode) {
+        return new DiskFile() {
+            private boolean isClosed;
+
+            @Override
+            public void append(ByteBuffer source) throws IOException {
+                countModification();
+                inode.append(source, isFull ? world.random.nextInt(source.remaining() + 1) : source.remaining());
+                if (isFull) {
+                    throw new IOException("No space left on device");
+                }
+            }
+
+            @Override
+            public void read(long offset, ByteBuffer target) throws IOException {
+                world.checkInvariant(!isClosed, () -> "A closed file was read");
+                if (offset + target.remaining() > inode.sizeBytes) {
+                    throw new EOFException();
+                }
+                target.put(inode.content, (int) offset, target.remaining());
+            }
+
+            @Override
+            public long getSizeBytes() {
+                return inode.sizeBytes;
+            }
+
+            @Override
+            public void sync() throws IOException {
+                countModification();
+                if (inode.sizeBytes > inode.syncedBytes && world.drawChance(syncFailureProbability)) {
+                    inode.hasFailedSync = true;
+                    throw new IOException("Input/output error");
+                }
+                if (!inode.hasFailedSync) {
+                    inode.syncedBytes = inode.sizeBytes;
+                }
+            }
+
+            @Override
+            public void close() {
+                isClosed = true;
+            }
+        };
+    }
+
+    private static NavigableMap<String, Inode> selectTree(NavigableMap<String, Inode> allFiles, String directory) {
+        return allFiles.subMap(directory + '/', true, directory + (char) ('/' + 1), false);
+    }
+
+    private Inode getInode(String path) throws NoSuchFileException {
+        Inode inode = files.get(path);
+        if (inode == null) {
+            throw new NoSuchFileException(path);
+        }
+        return inode;
+    }
+
+    private void countModification() {
+        isPoweredOff |= operationsUntilPowerLoss > 0 && --operationsUntilPowerLoss == 0;
+        if (isPoweredOff) {
+            throw new PowerLoss();
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.tickgraph.simulation;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.protocol.state.Stall;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
+
+/** One seeded experiment: a random cluster, workload and fault schedule, after which every run must finish correctly. */
+public final class Simulation {
+    private static final long COMPLETION_TIMEOUT_NANOS = 400 * SECOND_NANOS;
+
+    private Simulation() {}
+
+    /** What one seed exercised. Equal seeds give equal results. */
+    public record Result(long traceHash, long eventCount, Map<String, Long> pathCounts) {}
+
+    /** Throws {@link AssertionError} if a promise or an invariant is violated. */
+    public static Result runSeed(long seed) {
+        var world = new World(seed);
+        Workload workload = Workload.getVariant(world.random.nextInt(Workload.VARIANT_COUNT));
+        try (var cluster = new SimulatedCluster(world, workload)) {
+            addWorkers(cluster);
+            IntSupplier optionalTick =
+                    () -> world.drawChance(0.2) ? world.random.nextInt(workload.spec.finalTick() + 1) : -1;
+            var client = new SimulatedClient(
+                    cluster, world.drawChance(0.1) ? 40 : optionalTick.getAsInt(), optionalTick.getAsInt());
+            cluster.getHosts().forEach(Host::start);
+            client.start();
+            world.checkInvariant(
+                    world.queue.runUntil(() -> client.findRun().isPresent(), 20 * SECOND_NANOS),
+                    () -> "The submission was not accepted");
+            if (world.drawChance(0.3)) {
+                world.queue.schedule(
+                        world.drawNanos(100, 10_000), cluster.addWorker("joining-machine", 1L << 40)::start);
+            }
+            var faults = new FaultInjector(cluster, client);
+            faults.start();
+            world.queue.runUntil(client::isFinished, world.drawNanos(5000, 40_000));
+            faults.stop();
+            world.checkInvariant(
+                    world.queue.runUntil(client::isFinished, COMPLETION_TIMEOUT_NANOS),
+                    () -> "Liveness: " + describeRuns(cluster.commitLog.getState()));
+            client.checkOutputs();
+            return new Result(world.getTraceHash(), world.queue.getEventCount(), world.pathCounts);
+        }
+    }
+
+    private static void addWorkers(SimulatedCluster cluster) {
+        World world = cluster.world;
+        RunSpec spec = cluster.workload.spec;
+        int machineCount = world.random.nextInt(spec.verifiesAll() ? 2 : 1, 7);
+        long shardBytes = Arrays.stream(spec.memoryBytes()).max().orElseThrow();
+        // With scarce memory the run fits only while every machine is up, and only one run fits at a time.
+        long memoryBytes = world.drawChance(0.2) && !spec.verifiesAll()
+                ? Math.ceilDiv(spec.getShardCount(), machineCount) * shardBytes
+                : 1L << 40;
+        for (int machine = 0; machine < machineCount; machine++) {
+            do {
+                cluster.addWorker("machine-" + machine, memoryBytes);
+            } while (world.drawChance(0.15));
+        }
+        world.recordPath(
+                "cluster",
+                cluster.workers.stream().map(host -> host.machine).toList() + " memory for " + memoryBytes / shardBytes
+                        + " of " + spec.getShardCount() + " shards, " + spec.scenarioJson());
+    }
+
+    private static String describeRuns(ClusterState state) {
+        return state.runs().stream()
+                .map(run -> "run " + run.id()
+                        + run.submission()
+                                .recomputation()
+                                .map(purpose -> " (" + purpose.goal() + ")")
+                                .orElse("") + " is " + run.lifecycle().getState()
+                        + (run.lifecycle().isRetired() ? ", retired," : "") + " at tick " + run.getCommittedTick()
+                        + " of " + run.getSpec().finalTick() + " "
+                        + run.lifecycle().stall().map(Stall::reason).orElse(""))
+                .collect(Collectors.joining("; "));
+    }
+}
