@@ -1,6 +1,7 @@
 package io.tickgraph.simulation;
 
 import io.tickgraph.engine.Engine;
+import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.protocol.Node;
 import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.coordinator.Coordinator;
