@@ -7,6 +7,7 @@ import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.storage.BlobFiles;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
@@ -74,8 +75,8 @@ final class SimulatedClient {
         for (RunRecord run : cluster.commitLog.getState().runs()) {
             var hashes = new long[workload.expectedOutputHashes.length];
             for (Archive.OutputPart part : run.archive().outputParts()) {
-                ByteBuffer content = ByteBuffer.wrap(Objects.requireNonNull(
-                        world.blobContents.get(part.blob().sha256())));
+                ByteBuffer content =
+                        ByteBuffer.wrap(Objects.requireNonNull(world.blobContents.get(BlobFiles.getPath(part.blob()))));
                 while (content.hasRemaining()) {
                     int tick = content.getInt(content.position() + Integer.BYTES);
                     var rows = new byte

@@ -152,8 +152,7 @@ final class SimulatedDisk implements Disk {
     public void rename(String sourcePath, String targetPath) throws IOException {
         countModification();
         Inode inode = getInode(sourcePath);
-        world.blobContents.putIfAbsent(
-                targetPath.substring(targetPath.lastIndexOf('/') + 1), Arrays.copyOf(inode.content, inode.sizeBytes));
+        world.blobContents.putIfAbsent(targetPath, Arrays.copyOf(inode.content, inode.sizeBytes));
         files.put(targetPath, inode);
         files.remove(sourcePath);
     }

@@ -52,12 +52,13 @@ final class RunScheduler {
         boolean isQueueBlocked = false;
         for (RunRecord run : state.runs()) {
             if (run.isAwaitingSnapshot()) {
-    var admission = new RunEpoch(run.id(), -1);
-    if (!proposalNanos.containsKey(admission) && state.getRecomputations(run.id()).isEmpty()) {
-        propose(admission, Command.Recompute.createForSnapshot(run.id(), run.getCommittedTick()));
-    }
-} else if (run.lifecycle().getState() == RunState.QUEUED && (run.isInternal() || !isQueueBlocked)) {
-// A recomputation bypasses the queue, because a user or a paused run is waiting for it.
+                var admission = new RunEpoch(run.id(), -1);
+                if (!proposalNanos.containsKey(admission)
+                        && state.getRecomputations(run.id()).isEmpty()) {
+                    propose(admission, Command.Recompute.createForSnapshot(run.id(), run.getCommittedTick()));
+                }
+            } else if (run.lifecycle().getState() == RunState.QUEUED && (run.isInternal() || !isQueueBlocked)) {
+                // A recomputation bypasses the queue, because a user or a paused run is waiting for it.
                 isQueueBlocked |= !run.isInternal();
                 admitIfPossible(run, state.findGraph(run.getSpec().graphId()).orElseThrow(), liveRuns);
             }

@@ -6,8 +6,10 @@ import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.blob.LocalBlobs;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.MappedFile;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -16,7 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Owns the memory, topology mapping and executor of one shard, and runs one task at a time on the executor. Nothing is
+ * Owns the memory, topology and executor of one shard, and runs one task at a time on the executor. Nothing is
  * freed while a task or a capture uses it.
  */
 final class ExecutorSlot {
@@ -28,16 +30,17 @@ final class ExecutorSlot {
     private final RunContext context;
     private final int shard;
     private final Runnable onIdle;
-    private @Nullable MappedFile topology;
+    private final BlobRef topologyBlob;
 
     /** Written by the loading task, so that closing the run finds it even if the task's callback is dropped. */
     private volatile @Nullable LoadedShard owned;
 
+    private volatile @Nullable MappedFile topology;
     private volatile @Nullable StateCapture capture;
     private @Nullable LoadedShard loaded;
     private boolean isBusy;
     private boolean hasMemory;
-    private boolean isTopologyObsolete;
+
     private boolean lacksMemory;
 
     /** Work that needs the executor to itself. */
@@ -50,6 +53,7 @@ final class ExecutorSlot {
         this.context = context;
         this.shard = shard;
         this.onIdle = onIdle;
+        topologyBlob = context.graph.shards().get(shard);
     }
 
     @Nullable
@@ -69,32 +73,13 @@ final class ExecutorSlot {
         return lacksMemory;
     }
 
-    /** Maps and verifies the topology, so that a later {@link #load} need not wait. Returns whether it started to. */
-    boolean mapTopology() {
-        BlobRef blob = context.graph.shards().get(shard);
-        if (topology != null || isBusy || !context.worker.blobs.contains(blob)) {
-            return false;
-        }
-        isBusy = true;
-        context.scope.<MappedFile>await(
-                (success, failure) -> context.worker.blobs.map(blob, success, failure),
-                mapping -> {
-                    topology = mapping;
-                    finishTask();
-                },
-                _ -> context.scope.schedule(RETRY_DELAY_NANOS, this::finishTask));
-        return true;
-    }
-
     /** Takes the next step toward an executor, if memory and topology permit. */
     void load(
             ShardProgram program,
             boolean hasCheckpoint,
             Consumer<LoadedShard> onSuccess,
             Consumer<Throwable> onFailure) {
-        MappedFile mapping = topology;
-        if (mapping == null || hasMemory) {
-            mapTopology();
+        if (hasMemory || !context.worker.blobs.contains(topologyBlob)) {
             return;
         }
         hasMemory = context.worker.reserveMemory(
@@ -105,7 +90,9 @@ final class ExecutorSlot {
             submit(
                     isUrgent ? Environment.Lane.COMPUTE : Environment.Lane.DISK,
                     () -> {
-                        LoadedShard result = LoadedShard.load(context, program, shard, mapping, hasCheckpoint);
+                        MappedFile content = context.worker.topologies.load(topologyBlob);
+                        topology = content;
+                        LoadedShard result = LoadedShard.load(context, program, shard, content, hasCheckpoint);
                         owned = result;
                         return result;
                     },
@@ -143,14 +130,15 @@ final class ExecutorSlot {
         freeUnused();
     }
 
-    void discardAll() {
-        isTopologyObsolete = topology != null;
+    /** Discards the executor, and makes the next one read its topology from disk again. */
+    void discardSuspectExecutor() {
+        context.worker.topologies.invalidate(topologyBlob);
         discardExecutor();
     }
 
     /** Returns what must be closed, in order, once the run has no pending task. */
     List<AutoCloseable> takeResources() {
-        isTopologyObsolete = true;
+
         var resources = new ArrayList<AutoCloseable>();
         if (capture != null) {
             resources.add(capture);
@@ -171,6 +159,10 @@ final class ExecutorSlot {
                 },
                 failure -> {
                     loaded = null;
+                    if (topology == null && failure instanceof IOException) {
+                        repairTopology(failure);
+                        return;
+                    }
                     onFailure.accept(failure);
                     if (failure instanceof OutOfMemoryError) {
                         lacksMemory = true;
@@ -181,17 +173,23 @@ final class ExecutorSlot {
                 });
     }
 
+    /** Has the blob store verify its copy, which it deletes and fetches again if it is corrupt. */
+    private void repairTopology(Throwable failure) {
+        context.reportCorruption(shard, -1, failure.toString());
+        LocalBlobs blobs = context.worker.blobs;
+        blobs.invalidateVerification(topologyBlob);
+        blobs.map(topologyBlob, MappedFile::close, _ -> {});
+        context.scope.schedule(RETRY_DELAY_NANOS, this::finishTask);
+    }
+
     private void finishTask() {
         isBusy = false;
-        if (isTopologyObsolete) {
-            loaded = null;
-        }
         freeUnused();
         onIdle.run();
     }
 
     private void freeUnused() {
-        if (!isBusy && capture == null && loaded == null && (hasMemory || isTopologyObsolete)) {
+        if (!isBusy && capture == null && loaded == null && hasMemory) {
             context.worker.closeResources(detachUnused(), () -> {});
         }
     }
@@ -208,11 +206,11 @@ final class ExecutorSlot {
                     context.generation.runId(), context.spec.memoryBytes()[shard]);
             hasMemory = false;
         }
-        if (isTopologyObsolete && topology != null) {
+        if (topology != null) {
             resources.add(topology);
             topology = null;
         }
-        isTopologyObsolete = false;
+
         return resources;
     }
 }

@@ -76,9 +76,7 @@ final class ShardRunner {
     /** Starts whatever the shard should do next. Called after every change that may enable something. */
     void advance() {
         LoadedShard loaded = slot.getLoaded();
-        if (!context.placement.isMember(shard)) {
-            slot.discardAll();
-        } else if (!context.placement.needsExecutor(shard) || isFaulted) {
+        if (!context.placement.needsExecutor(shard) || isFaulted) {
             slot.discardExecutor();
         } else if (loaded != null && !slot.isBusy() && !replica.contains(loaded.position)) {
             slot.discardExecutor();
@@ -283,15 +281,14 @@ final class ShardRunner {
                     shard, tick, cause + "; the model is not deterministic, or a worker's memory is faulty");
         }
         mismatchTick = tick;
-        context.worker.blobs.invalidateVerification(context.graph.shards().get(shard));
-        slot.discardAll();
+        slot.discardSuspectExecutor();
     }
 
     private void handleFailure(int tick, Throwable failure) {
         if (failure instanceof OutOfMemoryError) {
             return;
         }
-        slot.discardExecutor();
+        slot.discardSuspectExecutor();
         if (failure instanceof Capture.DigestMismatchException) {
             // The replay that follows shows whether the damage reached any result.
             context.reportCorruption(shard, tick, String.valueOf(failure.getMessage()));
@@ -299,7 +296,7 @@ final class ShardRunner {
             store.dropDamagedReplica(shard, failure);
         } else {
             isFaulted = true;
-            context.worker.blobs.invalidateVerification(context.graph.shards().get(shard));
+
             context.reportFault(
                     shard,
                     tick,

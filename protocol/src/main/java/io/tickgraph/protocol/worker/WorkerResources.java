@@ -4,6 +4,7 @@ import io.tickgraph.engine.Engine;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.blob.LocalBlobs;
 import io.tickgraph.storage.Disk;
+import io.tickgraph.storage.ResidentBlobs;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ final class WorkerResources {
     final Disk disk;
     final Engine engine;
     final LocalBlobs blobs;
+    final ResidentBlobs topologies;
     final WorkerSettings settings;
     final CheckpointBudget checkpointBudget;
     long freeDiskBytes;
@@ -31,6 +33,7 @@ final class WorkerResources {
         this.disk = disk;
         this.engine = engine;
         this.blobs = blobs;
+        topologies = new ResidentBlobs(disk);
         this.settings = settings;
         checkpointBudget = new CheckpointBudget(settings.checkpointBytesPerSecond(), environment.getNanos());
     }

@@ -1,7 +1,5 @@
 package io.tickgraph.protocol.worker;
 
-import static io.tickgraph.protocol.Durations.SECOND_NANOS;
-
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.PeerMessage;
@@ -18,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the components that serve one generation of one run on a worker, and dispatches its messages to them. */
 final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
-    /** Replicas without an executor map their topology after this delay, when the run's start no longer needs the CPU. */
-    private static final long WARM_UP_DELAY_NANOS = 2 * SECOND_NANOS;
 
     private final RunContext context;
     private final ReplicaStore store;
@@ -33,12 +29,12 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
     private final CheckpointWriter checkpointWriter;
     private final JobRunner jobs;
     private final Map<Integer, ShardRunner> runners = new HashMap<>();
-    private final long startNanos;
+
     private int placementEpoch;
 
     WorkerRun(RunContext context, ReplicaRecovery recovery) {
         this.context = context;
-        startNanos = context.scope.getNanos();
+
         store = new ReplicaStore(context, recovery, this);
         inputs = new RunInputs(context, store, this::advanceAll);
         peers = new PeerMonitor(context.scope);
@@ -181,17 +177,6 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
                 context.fault));
         advanceAll();
         checkpointWriter.advance();
-        if (context.scope.getNanos() - startNanos > WARM_UP_DELAY_NANOS) {
-            warmUpOneReplica();
-        }
-    }
-
-    private void warmUpOneReplica() {
-        for (int shard : context.placement.memberShards) {
-            if (getRunner(shard).slot.mapTopology()) {
-                return;
-            }
-        }
     }
 
     private void releaseObsoleteData(Replica replica) {
