@@ -3,11 +3,19 @@ package io.tickgraph.cli;
 import io.tickgraph.cli.graph.GenerateCommand;
 import io.tickgraph.cli.graph.ImportCommand;
 import io.tickgraph.cli.graph.InfoCommand;
+import io.tickgraph.cli.run.GraphCommands;
 import picocli.CommandLine.Command;
 
 /** Groups the commands that operate on graphs. */
 @Command(
         name = "graph",
         description = "Create, inspect and manage graphs.",
-        subcommands = {GenerateCommand.class, ImportCommand.class, InfoCommand.class})
+        subcommands = {
+            GenerateCommand.class,
+            ImportCommand.class,
+            InfoCommand.class,
+            GraphCommands.Upload.class,
+            GraphCommands.Listing.class,
+            GraphCommands.Delete.class
+        })
 final class GraphCommand {}

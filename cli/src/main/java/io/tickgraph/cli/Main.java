@@ -1,6 +1,7 @@
 package io.tickgraph.cli;
 
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.engine.reference.ModelFailureException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -76,6 +77,9 @@ public final class Main {
         }
         if (failure instanceof IOException && failure.getMessage() != null) {
             errorOutput.println("error: " + failure.getMessage());
+        } else if (failure instanceof ModelFailureException && failure.getCause() != null) {
+            errorOutput.println("error: " + failure.getMessage());
+            failure.getCause().printStackTrace(errorOutput);
         } else {
             failure.printStackTrace(errorOutput);
         }

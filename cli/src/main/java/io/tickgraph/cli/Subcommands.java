@@ -3,6 +3,16 @@ package io.tickgraph.cli;
 import io.tickgraph.cli.cluster.ClusterCommand;
 import io.tickgraph.cli.cluster.CoordinatorCommand;
 import io.tickgraph.cli.cluster.WorkerCommand;
+import io.tickgraph.cli.demo.DemoCommand;
+import io.tickgraph.cli.run.ControlCommands;
+import io.tickgraph.cli.run.DrainCommand;
+import io.tickgraph.cli.run.EstimateCommand;
+import io.tickgraph.cli.run.ExportCommand;
+import io.tickgraph.cli.run.ForkCommand;
+import io.tickgraph.cli.run.ResultsCommand;
+import io.tickgraph.cli.run.RunCommand;
+import io.tickgraph.cli.run.StatusCommand;
+import io.tickgraph.cli.run.VerifyCommand;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,18 +22,33 @@ final class Subcommands {
 
     static List<Class<?>> listCommands() {
         List<Class<?>> commands = new ArrayList<>();
+        commands.add(DemoCommand.class);
+
         // Inputs
         commands.add(GraphCommand.class);
+        commands.add(EstimateCommand.class);
 
         // Runs
+        commands.add(RunCommand.class);
+        commands.add(ForkCommand.class);
+        commands.add(StatusCommand.class);
+        commands.add(ControlCommands.Wait.class);
+        commands.add(ControlCommands.Pause.class);
+        commands.add(ControlCommands.Resume.class);
+        commands.add(ControlCommands.Cancel.class);
+        commands.add(ControlCommands.Delete.class);
+        commands.add(ResultsCommand.class);
+        commands.add(ExportCommand.class);
 
         // Verification
         commands.add(ReferenceCommand.class);
+        commands.add(VerifyCommand.class);
 
         // Cluster administration
         commands.add(ClusterCommand.class);
         commands.add(CoordinatorCommand.class);
         commands.add(WorkerCommand.class);
+        commands.add(DrainCommand.class);
 
         // Shell integration
         commands.add(CompletionCommand.class);

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param overrides {@code KEY=VALUE} arguments, applied in order
  * @param modelJar an uploaded blob, if the scenario has a model jar
  * @param tick in a fork, the last tick that it shares with its parent
+ * @param vertexIdsChecked whether the client has found the scenario's vertex ids in its own copy of the graph
  */
 public record RunRequest(
         @Nullable String requestId,
@@ -22,4 +23,5 @@ public record RunRequest(
         @Nullable String scenarioJson,
         @Nullable List<String> overrides,
         @Nullable BlobRef modelJar,
-        @Nullable Integer tick) {}
+        @Nullable Integer tick,
+        boolean vertexIdsChecked) {}

@@ -1,9 +1,12 @@
 package io.tickgraph.server.http;
 
+import io.javalin.http.ContentTooLargeResponse;
 import io.javalin.http.ServiceUnavailableResponse;
 import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.server.raft.RatisCommitLog;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -37,6 +40,11 @@ final class ClusterGateway {
     }
 
     ClusterState propose(Command command) {
+        int sizeBytes = new ClusterStateMachine().encodeCommand(command).length;
+        if (sizeBytes > RatisCommitLog.MAX_COMMAND_BYTES) {
+            throw new ContentTooLargeResponse("The request needs " + sizeBytes
+                    + " bytes in the commit log, the limit is " + RatisCommitLog.MAX_COMMAND_BYTES);
+        }
         return awaitState(
                 PROPOSAL_TIMEOUT,
                 callback -> service.propose(command, callback),

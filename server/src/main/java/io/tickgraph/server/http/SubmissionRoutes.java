@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +39,13 @@ final class SubmissionRoutes {
     private final ClusterGateway cluster;
     private final ClusterBlobs blobs;
     private final Engine engine;
+    private final VertexIdChecker vertexIdChecker;
 
     SubmissionRoutes(ClusterGateway cluster, ClusterBlobs blobs, Engine engine) {
         this.cluster = cluster;
         this.blobs = blobs;
         this.engine = engine;
+        vertexIdChecker = new VertexIdChecker(blobs);
     }
 
     void registerRoutes(RoutesConfig routes) {
@@ -58,12 +61,16 @@ final class SubmissionRoutes {
         }
         String graphId = Requests.requireKey("graph_id", request.graphId());
         Scenario scenario = resolveScenario(request, null);
-        RunRecord run = queueRun(
-                context,
-                request,
-                Optional.empty(),
-                state -> RunSpecs.createSpec(
-                        engine, GraphRoutes.requireGraph(state, graphId), scenario, readModelJar(request.modelJar())));
+        RunRecord run = queueRun(context, request, Optional.empty(), state -> {
+            GraphRecord graph = GraphRoutes.requireGraph(state, graphId);
+            byte[] modelJar = readModelJar(request.modelJar());
+            if (!request.vertexIdsChecked()) {
+                GraphManifest manifest = GraphManifest.parse(graph.manifestJson());
+                vertexIdChecker.checkVertexIds(
+                        ModelLoader.loadModel(scenario, manifest, modelJar), Set.of(), graph, manifest);
+            }
+            return RunSpecs.createSpec(engine, graph, scenario, modelJar);
+        });
         checkSameRequest(run, graphId, scenario, -1);
         context.json(RunViews.describeRun(run));
     }
@@ -87,8 +94,10 @@ final class SubmissionRoutes {
             byte[] modelJar = readModelJar(Optional.ofNullable(request.modelJar())
                     .or(parentSpec::modelJar)
                     .orElse(null));
-            ModelLoader.loadModel(scenario, manifest, modelJar)
-                    .checkForkOf(loadModel(parentSpec.getSpecAt(tick), manifest));
+            ModelDefinition model = ModelLoader.loadModel(scenario, manifest, modelJar);
+            ModelDefinition parentModel = loadModel(parentSpec.getSpecAt(tick), manifest);
+            model.checkForkOf(parentModel);
+            vertexIdChecker.checkVertexIds(model, VertexIdChecker.listRequiredIds(parentModel), graph, manifest);
             return RunSpecs.createSpec(engine, graph, scenario, modelJar);
         });
         checkSameRequest(run, graphId, scenario, tick);

@@ -1,0 +1,359 @@
+package io.tickgraph.cli.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.graph.GraphDirectory;
+import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.protocol.state.GraphRecord;
+import io.tickgraph.protocol.state.TickTimings;
+import io.tickgraph.server.api.ApiJson;
+import io.tickgraph.server.api.ClusterStatus;
+import io.tickgraph.server.api.CommittedTick;
+import io.tickgraph.server.api.DrainStatus;
+import io.tickgraph.server.api.EventStatus;
+import io.tickgraph.server.api.GraphStatus;
+import io.tickgraph.server.api.OutputStatus;
+import io.tickgraph.server.api.Readiness;
+import io.tickgraph.server.api.RunInputs;
+import io.tickgraph.server.api.RunRequest;
+import io.tickgraph.server.api.RunSpecs;
+import io.tickgraph.server.api.RunStatus;
+import io.tickgraph.server.api.ShardStatus;
+import io.tickgraph.server.api.SnapshotStatus;
+import io.tickgraph.server.config.ClusterFile;
+import io.tickgraph.server.security.Tls;
+import io.tickgraph.storage.BlobRef;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * A client of the HTTP API. Thread-safe.
+ *
+ * <p>Every method blocks, fails over between coordinators, and is safe to repeat. It throws {@link
+ * InvalidInputException} if the cluster refuses the request, and {@link ClusterUnavailableException} if no coordinator
+ * answers within the retry timeout.
+ */
+public final class ClusterClient implements AutoCloseable {
+    public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final String RUNS_PATH = "/api/v1/runs";
+    private static final String GRAPHS_PATH = "/api/v1/graphs";
+    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
+    private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(100);
+    private static final int MAX_UPLOAD_ATTEMPTS = 4;
+
+    private final HttpClient httpClient;
+    private final FailoverSession session;
+    private final BlobTransfers blobs;
+
+    @FunctionalInterface
+    private interface Upload<T> {
+        T execute() throws IOException;
+    }
+
+    public ClusterClient(ClusterFile cluster) {
+        this(cluster, DEFAULT_RETRY_TIMEOUT);
+    }
+
+    public ClusterClient(ClusterFile cluster, Duration retryTimeout) {
+        checkClusterFile(cluster);
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
+        if (cluster.caCertificate() != null) {
+            builder.sslContext(Tls.createClientContext(cluster.caCertificate()));
+        }
+        httpClient = builder.build();
+        session = new FailoverSession(
+                httpClient,
+                cluster,
+                retryTimeout,
+                PROBE_TIMEOUT,
+                ThreadLocalRandom.current().nextInt(cluster.apiUrls().size()));
+        blobs = new BlobTransfers(session);
+    }
+
+    public ClusterStatus getClusterStatus() throws IOException {
+        return getJson("/api/v1/cluster", ClusterStatus.class);
+    }
+
+    /** Starts moving all work off a worker, or lets it take work again. */
+    public void setDrained(String workerName, boolean isDrained) throws IOException {
+        sendFenced(isDrained ? "POST" : "DELETE", getDrainPath(workerName), BodyPublishers.noBody());
+    }
+
+    public DrainStatus getDrainStatus(String workerName) throws IOException {
+        return getJson(getDrainPath(workerName), DrainStatus.class);
+    }
+
+    /**
+     * Uploads the shard files that the cluster lacks, and registers the graph. For a registered graph, {@code directory}
+     * needs only the manifest.
+     */
+    public GraphStatus uploadGraph(Path directory, TransferListener listener) throws IOException {
+        GraphRecord graph = RunSpecs.createGraphRecord(GraphDirectory.readManifest(directory));
+        BodyPublisher manifest = BodyPublishers.ofString(graph.manifestJson());
+        return repeatUpload(() -> {
+            blobs.uploadShards(graph, directory, listShardsToUpload(graph, directory), listener);
+            return Endpoint.parseJson(
+                    session.execute(endpoint -> endpoint.send("POST", GRAPHS_PATH, manifest)), GraphStatus.class);
+        });
+    }
+
+    public List<GraphStatus> listGraphs() throws IOException {
+        return List.of(getJson(GRAPHS_PATH, GraphStatus[].class));
+    }
+
+    public GraphManifest getGraphManifest(String graphId) throws IOException {
+        return GraphManifest.parse(new String(send("GET", GRAPHS_PATH + "/" + encodeSegment(graphId)), UTF_8));
+    }
+
+    /** Deletes a graph that no run uses. */
+    public void deleteGraph(String graphId) throws IOException {
+        sendFenced("DELETE", GRAPHS_PATH + "/" + encodeSegment(graphId), BodyPublishers.noBody());
+    }
+
+    /** Queues a run on a registered graph, or returns the run that has {@code requestId}. */
+    public RunStatus submitRun(String requestId, String graphId, Scenario scenario) throws IOException {
+        return submitRun(requestId, graphId, scenario, false);
+    }
+
+    /** With {@code vertexIdsChecked}, the coordinator does not fetch shards to look up the scenario's vertex ids. */
+    public RunStatus submitRun(String requestId, String graphId, Scenario scenario, boolean vertexIdsChecked)
+            throws IOException {
+        return sendScenario(
+                RUNS_PATH,
+                scenario,
+                modelJar -> new RunRequest(
+                        requestId,
+                        graphId,
+                        null,
+                        scenario.toJson(),
+                        null,
+                        modelJar.orElse(null),
+                        null,
+                        vertexIdsChecked));
+    }
+
+    /**
+     * Queues a run that shares the ticks {@code 0..tick} of its parent, or returns the run that has {@code requestId}.
+     *
+     * @param overrides {@code KEY=VALUE} changes to the parent's scenario; paths are relative to the working directory
+     */
+    public RunStatus forkRun(String requestId, long parentRunId, int tick, List<String> overrides) throws IOException {
+        Scenario scenario = Scenario.parseJson(
+                        getInputs(parentRunId).segments().getLast().scenarioJson())
+                .withOverrides(overrides, Path.of(""));
+        return sendScenario(
+                getRunPath(parentRunId, "/fork"),
+                scenario,
+                modelJar -> new RunRequest(
+                        requestId, null, null, scenario.toJson(), null, modelJar.orElse(null), tick, false));
+    }
+
+    public List<RunStatus> listRuns() throws IOException {
+        return List.of(getJson(RUNS_PATH, RunStatus[].class));
+    }
+
+    public RunStatus getRun(long runId) throws IOException {
+        return getJson(getRunPath(runId, ""), RunStatus.class);
+    }
+
+    /** Polls until the run has ended or {@code condition}, which sees every polled status, holds. */
+    public RunStatus waitUntil(long runId, Predicate<RunStatus> condition) throws IOException {
+        var backoff = new Backoff(MAX_POLL_INTERVAL);
+        while (true) {
+            RunStatus status = getRun(runId);
+            if (condition.test(status) || status.state().isTerminal()) {
+                return status;
+            }
+            backoff.sleep();
+        }
+    }
+
+    public RunInputs getInputs(long runId) throws IOException {
+        return getJson(getRunPath(runId, "/inputs"), RunInputs.class);
+    }
+
+    /** Returns the committed ticks in {@code fromTick..toTick} inclusive. */
+    public List<CommittedTick> getTicks(long runId, int fromTick, int toTick) throws IOException {
+        return List.of(getJson(getRunPath(runId, "/ticks?from=" + fromTick + "&to=" + toTick), CommittedTick[].class));
+    }
+
+    public List<ShardStatus> getShards(long runId) throws IOException {
+        return List.of(getJson(getRunPath(runId, "/shards"), ShardStatus[].class));
+    }
+
+    public List<EventStatus> getEvents(long runId) throws IOException {
+        return List.of(getJson(getRunPath(runId, "/events"), EventStatus[].class));
+    }
+
+    public TickTimings getTimings(long runId) throws IOException {
+        return getJson(getRunPath(runId, "/timings"), TickTimings.class);
+    }
+
+    /** Pauses or resumes a run. A run that has ended is returned unchanged. */
+    public RunStatus setPaused(long runId, boolean isPaused) throws IOException {
+        return Endpoint.parseJson(
+                sendFenced("POST", getRunPath(runId, isPaused ? "/pause" : "/resume"), BodyPublishers.noBody()),
+                RunStatus.class);
+    }
+
+    public RunStatus cancelRun(long runId) throws IOException {
+        return Endpoint.parseJson(send("POST", getRunPath(runId, "/cancel")), RunStatus.class);
+    }
+
+    public void deleteRun(long runId) throws IOException {
+        send("DELETE", getRunPath(runId, ""));
+    }
+
+    /** Starts the recomputation of a snapshot if necessary. The caller repeats the call until the result is ready. */
+    public SnapshotStatus requestSnapshot(long runId, int tick) throws IOException {
+        return Endpoint.parseJson(send("POST", getRunPath(runId, "/snapshots/" + tick)), SnapshotStatus.class);
+    }
+
+    public OutputStatus getOutputs(long runId) throws IOException {
+        return getJson(getRunPath(runId, "/outputs"), OutputStatus.class);
+    }
+
+    /** Stores each of {@code blobRefs} in {@code directory}, in a file named by its SHA-256. */
+    public void downloadBlobs(List<BlobRef> blobRefs, Path directory, TransferListener listener) throws IOException {
+        blobs.downloadAll(blobRefs, directory, listener);
+    }
+
+    /** Returns the model jar of {@code segment}; empty for a built-in model. */
+    public byte[] downloadModelJar(RunInputs.Segment segment) throws IOException {
+        return segment.modelJar() == null ? new byte[0] : blobs.downloadBytes(segment.modelJar());
+    }
+
+    @Override
+    public void close() {
+        httpClient.shutdownNow();
+    }
+
+    private List<Integer> listShardsToUpload(GraphRecord graph, Path directory) throws IOException {
+        boolean isRegistered = isRegistered(graph.id());
+        Set<BlobRef> missing = blobs.findMissing(graph.shards());
+        List<Integer> shards = new ArrayList<>();
+        for (int shard = 0; shard < graph.shards().size(); shard++) {
+            BlobRef blob = graph.shards().get(shard);
+            Path file = GraphDirectory.getShardPath(directory, shard);
+            if (!missing.contains(blob) || (isRegistered && !Files.exists(file))) {
+                continue;
+            }
+            if (!Files.isReadable(file) || Files.size(file) != blob.sizeBytes()) {
+                throw new InvalidInputException("The cluster lacks shard " + shard + " of the graph, and " + file
+                        + " is not a readable file of " + blob.sizeBytes()
+                        + " bytes. Restore it, or generate or import the graph again.");
+            }
+            shards.add(shard);
+        }
+        return shards;
+    }
+
+    private boolean isRegistered(String graphId) throws IOException {
+        try {
+            send("GET", GRAPHS_PATH + "/" + graphId);
+            return true;
+        } catch (NotFoundException exception) {
+            return false;
+        }
+    }
+
+    private RunStatus sendScenario(
+            String path, Scenario scenario, Function<Optional<BlobRef>, RunRequest> createRequest) throws IOException {
+        byte[] jarContent = scenario.getModelJar();
+        Optional<BlobRef> modelJar = RunSpecs.findJarBlob(scenario, jarContent).filter(blob -> blob.sizeBytes() > 0);
+        BodyPublisher body =
+                BodyPublishers.ofByteArray(ApiJson.MAPPER.writeValueAsBytes(createRequest.apply(modelJar)));
+        return repeatUpload(() -> {
+            if (modelJar.isPresent()) {
+                blobs.uploadIfMissing(modelJar.get(), jarContent);
+            }
+            return Endpoint.parseJson(sendFenced("POST", path, body), RunStatus.class);
+        });
+    }
+
+    /** Repeats {@code upload} if a coordinator failed before it had passed on the blobs that it received. */
+    private static <T> T repeatUpload(Upload<T> upload) throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return upload.execute();
+            } catch (MissingBlobException exception) {
+                if (attempt == MAX_UPLOAD_ATTEMPTS) {
+                    throw exception;
+                }
+            }
+        }
+    }
+
+    /** Sends a change with the current commit-log sequence, so that an abandoned attempt cannot undo a later change. */
+    private byte[] sendFenced(String method, String path, BodyPublisher body) throws IOException {
+        return session.execute(endpoint -> {
+            Readiness readiness = Endpoint.parseJson(endpoint.send("GET", "/health/ready"), Readiness.class);
+            return endpoint.send(method, path + "?sequence=" + readiness.sequence(), body);
+        });
+    }
+
+    private <T> T getJson(String path, Class<T> type) throws IOException {
+        return Endpoint.parseJson(send("GET", path), type);
+    }
+
+    private byte[] send(String method, String path) throws IOException {
+        return session.execute(endpoint -> endpoint.send(method, path));
+    }
+
+    private static String getRunPath(long runId, String suffix) {
+        return RUNS_PATH + "/" + runId + suffix;
+    }
+
+    private static String getDrainPath(String workerName) {
+        return "/api/v1/workers/" + encodeSegment(workerName) + "/drain";
+    }
+
+    private static String encodeSegment(String text) {
+        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    }
+
+    private static void checkClusterFile(ClusterFile cluster) {
+        if (cluster.apiUrls().isEmpty()) {
+            throw new InvalidInputException("The cluster file has no entry in api_urls");
+        }
+        if (!cluster.token().matches("[!-~]+")) {
+            throw new InvalidInputException("The token in the cluster file must consist of printable ASCII characters");
+        }
+        for (String url : cluster.apiUrls()) {
+            if (!isSecureUrl(url)) {
+                throw new InvalidInputException("Invalid entry '" + url
+                        + "' in api_urls: expected https://HOST:PORT, or http://HOST:PORT for a loopback address");
+            }
+        }
+    }
+
+    private static boolean isSecureUrl(String url) {
+        try {
+            var uri = new URI(url);
+            return uri.getHost() != null
+                    && ("https".equals(uri.getScheme())
+                            || ("http".equals(uri.getScheme()) && !Tls.isRequiredFor(uri.getHost())));
+        } catch (URISyntaxException exception) {
+            return false;
+        }
+    }
+}

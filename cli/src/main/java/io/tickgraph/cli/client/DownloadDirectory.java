@@ -1,0 +1,48 @@
+package io.tickgraph.cli.client;
+
+import io.tickgraph.storage.BlobRef;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.commons.io.file.PathUtils;
+
+/** Downloaded blobs in a temporary directory. It lies beside the output, since {@code /tmp} is often small. */
+final class DownloadDirectory implements AutoCloseable {
+    private static final int READ_BUFFER_BYTES = 64 << 10;
+
+    private final ClusterClient client;
+    private final TransferListener listener;
+    private final Path directory;
+
+    DownloadDirectory(ClusterClient client, Path parentDirectory, TransferListener listener) throws IOException {
+        this.client = client;
+        this.listener = listener;
+        directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), ".download-");
+    }
+
+    /** Returns false if a blob has no live holder. */
+    boolean tryDownload(List<BlobRef> blobs) throws IOException {
+        try {
+            client.downloadBlobs(blobs, directory, listener);
+            return true;
+        } catch (MissingBlobException exception) {
+            return false;
+        }
+    }
+
+    Path getPath(BlobRef blob) {
+        return directory.resolve(blob.sha256());
+    }
+
+    InputStream openBlob(BlobRef blob) throws IOException {
+        return new BufferedInputStream(Files.newInputStream(getPath(blob)), READ_BUFFER_BYTES);
+    }
+
+    @Override
+    public void close() throws IOException {
+        PathUtils.deleteDirectory(directory);
+    }
+}

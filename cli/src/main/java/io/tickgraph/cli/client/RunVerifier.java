@@ -1,0 +1,59 @@
+package io.tickgraph.cli.client;
+
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.engine.reference.ModelFailureException;
+import io.tickgraph.engine.reference.ReferenceEngine;
+import io.tickgraph.engine.reference.TickSummary;
+import io.tickgraph.graph.Graph;
+import io.tickgraph.graph.GraphDirectory;
+import io.tickgraph.server.api.CommittedTick;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+
+/** Compares a run's committed ticks with the reference engine's. */
+public final class RunVerifier {
+    private RunVerifier() {}
+
+    /** Describes the first difference in {@code 0..lastTick}. {@code tickListener} gets each tick that matches. */
+    public static Optional<String> findMismatch(
+            RunResults results, Path graphDirectory, int lastTick, IntConsumer tickListener) throws IOException {
+        String contentHash = GraphDirectory.readManifest(graphDirectory).contentHash();
+        if (!contentHash.equals(results.getGraph().contentHash())) {
+            throw new InvalidInputException(graphDirectory + " is not the run's graph: it has content_hash "
+                    + contentHash + ", expected " + results.getGraph().contentHash());
+        }
+        try (Graph graph = Graph.open(graphDirectory);
+                var reference = new ReferenceEngine(graph, results.getModelAt(0))) {
+            long signalsInTransit = 0;
+            int nextTick = 0;
+            while (nextTick <= lastTick) {
+                for (CommittedTick actual : results.readTickPage(nextTick, lastTick)) {
+                    ModelDefinition model = results.getModelAt(nextTick);
+                    if (results.isFirstTickOfFork(nextTick)) {
+                        reference.continueAs(model);
+                    }
+                    TickSummary summary = reference.executeTick();
+                    var expected = new CommittedTick(
+                            summary.tick(),
+                            HexFormat.of().toHexDigits(summary.digest()),
+                            CommittedTick.nameCounters(RunResults.listCounterNames(model), summary.counters()),
+                            summary.signalsSent(),
+                            signalsInTransit,
+                            actual.executedShardCount());
+                    if (!expected.equals(actual)) {
+                        return Optional.of("found " + actual + ", expected " + expected);
+                    }
+                    signalsInTransit = summary.signalsSent();
+                    tickListener.accept(nextTick++);
+                }
+            }
+            return Optional.empty();
+        } catch (ModelFailureException exception) {
+            return Optional.of(String.valueOf(exception.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package io.tickgraph.cli.run;
+
+import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.server.api.ApiJson;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Mixin;
+
+/** A command that operates on a running cluster. */
+public abstract class ClientCommand implements Callable<Integer> {
+    @Mixin
+    private ClusterOptions cluster;
+
+    /** Returns the exit status. */
+    protected abstract int executeCommand(ClusterClient client) throws IOException;
+
+    @Override
+    public final Integer call() throws IOException {
+        try (ClusterClient client = cluster.openClient()) {
+            return executeCommand(client);
+        }
+    }
+
+    static void printJson(Object value) throws IOException {
+        System.out.writeBytes(ApiJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value));
+        System.out.println();
+    }
+}

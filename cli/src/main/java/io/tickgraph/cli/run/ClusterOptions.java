@@ -1,0 +1,49 @@
+package io.tickgraph.cli.run;
+
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.server.config.ClusterFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that select a cluster. */
+public final class ClusterOptions {
+    @Option(
+            names = "--cluster",
+            paramLabel = "CLUSTER",
+            description = "The path of cluster.json. Default: $TICKGRAPH_CLUSTER.")
+    private @Nullable Path clusterPath;
+
+    @Option(
+            names = "--retry-timeout",
+            paramLabel = "SECONDS",
+            description = "How long to retry while no coordinator answers. Default: ${DEFAULT-VALUE}.")
+    private long retryTimeoutSeconds = ClusterClient.DEFAULT_RETRY_TIMEOUT.toSeconds();
+
+    public boolean isSpecified() {
+        return findPath().isPresent();
+    }
+
+    public ClusterClient openClient() {
+        if (retryTimeoutSeconds < 0) {
+            throw new InvalidInputException("--retry-timeout must be at least 0, found " + retryTimeoutSeconds);
+        }
+        Path path = findPath()
+                .orElseThrow(
+                        () -> new InvalidInputException(
+                                "No cluster is specified. Pass --cluster with the path of cluster.json, or set TICKGRAPH_CLUSTER."));
+        ClusterFile cluster = ClusterFile.read(Files.isDirectory(path) ? path.resolve(ClusterFile.FILE_NAME) : path);
+        return new ClusterClient(cluster, Duration.ofSeconds(retryTimeoutSeconds));
+    }
+
+    private Optional<Path> findPath() {
+        return Optional.ofNullable(clusterPath)
+                .or(() -> Optional.ofNullable(System.getenv("TICKGRAPH_CLUSTER"))
+                        .filter(value -> !value.isEmpty())
+                        .map(Path::of));
+    }
+}

@@ -1,0 +1,73 @@
+package io.tickgraph.cli.run;
+
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.server.api.RunStatus;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+
+/** The commands that change or await the state of a run. */
+public final class ControlCommands {
+    private ControlCommands() {}
+
+    /** {@code tickgraph wait}. */
+    @Command(name = "wait", description = "Wait for a run to end. The exit status is 0 only if it completes.")
+    public static final class Wait extends ExistingRunCommand {
+        @Override
+        protected int executeCommand(ClusterClient client) throws IOException {
+            return RunWatcher.reportOutcome(RunWatcher.watchRun(client, client.getRun(runId), (_, _) -> {}));
+        }
+    }
+
+    /** {@code tickgraph pause}. */
+    @Command(name = "pause", description = "Pause a run until it is resumed.")
+    public static final class Pause extends ExistingRunCommand {
+        @Override
+        protected int executeCommand(ClusterClient client) throws IOException {
+            return reportState(client.setPaused(runId, true));
+        }
+    }
+
+    /** {@code tickgraph resume}. */
+    @Command(name = "resume", description = "Resume a paused run.")
+    public static final class Resume extends ExistingRunCommand {
+        @Override
+        protected int executeCommand(ClusterClient client) throws IOException {
+            RunStatus status = client.setPaused(runId, false);
+            if (status.state() == RunState.CANCELLED || status.state() == RunState.FAILED) {
+                throw new InvalidInputException("Cannot resume run " + runId + ", which is " + status.state()
+                        + ". To continue from its last committed tick, use 'tickgraph fork'.");
+            }
+            return reportState(status);
+        }
+    }
+
+    /** {@code tickgraph cancel}. */
+    @Command(name = "cancel", description = "End a run and keep its committed ticks.")
+    public static final class Cancel extends ExistingRunCommand {
+        @Override
+        protected int executeCommand(ClusterClient client) throws IOException {
+            return reportState(client.cancelRun(runId));
+        }
+    }
+
+    /** {@code tickgraph delete}. */
+    @Command(
+            name = "delete",
+            description = "Delete a run and its results from the cluster. Its forks are not affected.")
+    public static final class Delete extends ExistingRunCommand {
+        @Override
+        protected int executeCommand(ClusterClient client) throws IOException {
+            client.deleteRun(runId);
+            System.err.println("Run " + runId + " is deleted");
+            return ExitCode.OK;
+        }
+    }
+
+    private static int reportState(RunStatus status) {
+        System.err.println(RunWatcher.formatState(status));
+        return ExitCode.OK;
+    }
+}

@@ -1,0 +1,57 @@
+package io.tickgraph.cli.run;
+
+import io.tickgraph.cli.client.Backoff;
+import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.server.api.DrainStatus;
+import java.io.IOException;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tickgraph drain}. */
+@Command(name = "drain", description = "Move all shards and replicas off a worker, and wait until it has none.")
+public final class DrainCommand extends ClientCommand {
+    private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(500);
+
+    @Parameters(paramLabel = "WORKER", description = "The worker's process name.")
+    private String workerName;
+
+    @Option(names = "--detach", description = "Return without waiting.")
+    private boolean isDetached;
+
+    @Option(names = "--undo", description = "Let the worker take shards again.")
+    private boolean isUndo;
+
+    @Override
+    protected int executeCommand(ClusterClient client) throws IOException {
+        client.setDrained(workerName, !isUndo);
+        if (!isUndo && !isDetached) {
+            waitUntilEmpty(client);
+        }
+        return ExitCode.OK;
+    }
+
+    private void waitUntilEmpty(ClusterClient client) throws IOException {
+        var backoff = new Backoff(MAX_POLL_INTERVAL);
+        String shownMessage = "";
+        while (true) {
+            DrainStatus worker = client.getDrainStatus(workerName);
+            if (!worker.drained()) {
+                throw new IOException("The drain of " + workerName + " was undone");
+            }
+            String message = workerName + " executes " + worker.shardCount() + " shards and holds "
+                    + worker.replicaCount() + " replicas"
+                    + (worker.blobsReplicated() ? "" : "; graphs and results are being copied to other workers");
+            if (!message.equals(shownMessage)) {
+                System.err.println(message);
+                shownMessage = message;
+            }
+            if (worker.shardCount() == 0 && worker.replicaCount() == 0 && worker.blobsReplicated()) {
+                return;
+            }
+            backoff.sleep();
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package io.tickgraph.cli.run;
+
+import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.cli.client.RunResults;
+import io.tickgraph.cli.console.ProgressBar;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+/** {@code tickgraph export}. */
+@Command(
+        name = "export",
+        description = {
+            "Write the state of every vertex at a committed tick.",
+            "A tick without a snapshot is recomputed from the nearest earlier one."
+        })
+public final class ExportCommand extends ExistingRunCommand {
+    @Option(names = "--tick", required = true, paramLabel = "T", description = "A committed tick.")
+    private int tick;
+
+    @Option(names = "--output", required = true, paramLabel = "FILE", description = "A .csv or .parquet file.")
+    private Path outputFile;
+
+    @Override
+    protected int executeCommand(ClusterClient client) throws IOException {
+        try (ProgressBar download = ProgressBar.createForBytes("download")) {
+            ProgressBar recomputation = ProgressBar.createForTicks("recompute");
+            Set<String> shownReasons = new HashSet<>(Set.of(""));
+            new RunResults(client, runId).exportState(tick, outputFile, download::setProgress, snapshot -> {
+                if (snapshot.ready()) {
+                    recomputation.close();
+                } else if (shownReasons.add(snapshot.reason())) {
+                    recomputation.printMessage("Waiting: " + snapshot.reason());
+                } else if (snapshot.recomputedTick() >= 0) {
+                    recomputation.setProgress(snapshot.recomputedTick(), tick);
+                }
+            });
+        }
+        return ExitCode.OK;
+    }
+}

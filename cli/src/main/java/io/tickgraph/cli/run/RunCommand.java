@@ -1,0 +1,138 @@
+package io.tickgraph.cli.run;
+
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.engine.scenario.ModelLoader;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.graph.Graph;
+import io.tickgraph.graph.GraphDirectory;
+import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.server.api.RunStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code tickgraph run}. */
+@Command(
+        name = "run",
+        description = {
+            "Run a scenario.",
+            "Without a cluster, starts a local one and stops it afterwards; repeat the command to resume after an interruption."
+        })
+public final class RunCommand implements Callable<Integer> {
+    @Mixin
+    private ScenarioOptions inputs;
+
+    @Option(
+            names = "--output",
+            paramLabel = "DIR",
+            description =
+                    "Write the results to DIR. Default without a cluster: NAME-results, for the scenario NAME.toml.")
+    private @Nullable Path outputDirectory;
+
+    @Option(names = "--detach", description = "Print the run id and return without waiting.")
+    private boolean isDetached;
+
+    @Option(
+            names = "--request-id",
+            paramLabel = "ID",
+            description = "Attach to the run with this id if there is one, instead of starting another.")
+    private @Nullable String requestId;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    private boolean vertexIdsChecked;
+
+    @Override
+    public Integer call() throws IOException {
+        if (isDetached && !cluster.isSpecified()) {
+            throw new InvalidInputException(
+                    "--detach requires a cluster. Start one with 'tickgraph cluster start' and pass --cluster.");
+        }
+        if (isDetached && outputDirectory != null) {
+            throw new InvalidInputException(
+                    "--detach excludes --output. Get the results later with 'tickgraph results'.");
+        }
+        Scenario scenario = inputs.readScenario();
+        GraphManifest graph = GraphDirectory.readManifest(inputs.graphDirectory);
+        vertexIdsChecked = validateLocally(scenario, graph);
+        return cluster.isSpecified() ? runOnCluster(scenario) : runLocally(scenario, graph);
+    }
+
+    /** Refuses invalid input before any upload. Returns false if it could not check vertex ids without the shard files. */
+    private boolean validateLocally(Scenario scenario, GraphManifest manifest) {
+        ModelDefinition model = ModelLoader.loadModel(scenario, manifest, scenario.getModelJar());
+        if (model.requiredVertexIds().isEmpty()) {
+            return true;
+        }
+        if (!IntStream.range(0, manifest.shardCount())
+                .allMatch(shard -> Files.exists(GraphDirectory.getShardPath(inputs.graphDirectory, shard)))) {
+            return false;
+        }
+        try (Graph graph = Graph.open(inputs.graphDirectory)) {
+            model.checkVertexIds(id -> graph.getShards().stream().anyMatch(shard -> shard.findVertex(id) >= 0));
+        }
+        return true;
+    }
+
+    private int runOnCluster(Scenario scenario) throws IOException {
+        if (outputDirectory != null) {
+            Files.createDirectories(outputDirectory);
+        }
+        try (ClusterClient client = cluster.openClient()) {
+            RunStatus submitted = submitRun(
+                    client,
+                    scenario,
+                    Objects.requireNonNullElse(requestId, UUID.randomUUID().toString()));
+            System.out.println(submitted.runId());
+            if (isDetached) {
+                return ExitCode.OK;
+            }
+            System.err.println(RunWatcher.formatState(submitted) + ". It continues if this command is interrupted.");
+            RunStatus ended = RunWatcher.watchRun(client, submitted, (_, _) -> {});
+            int exitStatus = RunWatcher.reportOutcome(ended);
+            if (outputDirectory != null && ended.committedTick() >= 0) {
+                ResultsCommand.writeResults(client, ended.runId(), outputDirectory);
+            }
+            return exitStatus;
+        }
+    }
+
+    private int runLocally(Scenario scenario, GraphManifest graph) throws IOException {
+        String scenarioName = String.valueOf(inputs.scenarioFile.getFileName()).replaceFirst("\\.toml$", "");
+        Path directory = Objects.requireNonNullElse(outputDirectory, Path.of(scenarioName + "-results"));
+        String inputHash = DigestUtils.sha256Hex(graph.graphId() + scenario.toJson());
+        try (var local = TemporaryCluster.start(
+                directory.resolve(".cluster-" + inputHash.substring(0, 16)), TemporaryCluster.SINGLE_WORKER)) {
+            RunStatus submitted = submitRun(local.getClient(), scenario, inputHash);
+            if (submitted.committedTick() >= 0) {
+                System.err.println("Resuming after tick " + submitted.committedTick());
+            }
+            RunStatus ended =
+                    RunWatcher.watchRun(local.getClient(), submitted, (_, _) -> local.restartExitedProcesses());
+            int exitStatus = RunWatcher.reportOutcome(ended);
+            if (ended.committedTick() >= 0) {
+                ResultsCommand.writeResults(local.getClient(), ended.runId(), directory);
+            }
+            local.deleteOnClose();
+            return exitStatus;
+        }
+    }
+
+    private RunStatus submitRun(ClusterClient client, Scenario scenario, String id) throws IOException {
+        return client.submitRun(
+                id, GraphCommands.uploadGraph(client, inputs.graphDirectory).graphId(), scenario, vertexIdsChecked);
+    }
+}

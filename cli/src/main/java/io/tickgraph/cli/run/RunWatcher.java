@@ -1,0 +1,67 @@
+package io.tickgraph.cli.run;
+
+import io.tickgraph.cli.client.Backoff;
+import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.cli.client.ClusterUnavailableException;
+import io.tickgraph.cli.console.ProgressBar;
+import io.tickgraph.cli.console.TextTable;
+import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.server.api.RunStatus;
+import java.io.IOException;
+import java.time.Duration;
+import picocli.CommandLine.ExitCode;
+
+/** Follows a run with a progress bar. */
+public final class RunWatcher {
+    private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(100);
+
+    private RunWatcher() {}
+
+    /** Called after each poll with the latest known status. An exception ends the watch. */
+    @FunctionalInterface
+    public interface Observer {
+        void handleStatus(RunStatus status, ProgressBar progressBar) throws IOException;
+    }
+
+    /** Returns the final status. An outage of the cluster does not end the watch, since it does not end the run. */
+    public static RunStatus watchRun(ClusterClient client, RunStatus initialStatus, Observer observer)
+            throws IOException {
+        var backoff = new Backoff(MAX_POLL_INTERVAL);
+        RunStatus status = initialStatus;
+        String shownReason = "";
+        try (ProgressBar progressBar = ProgressBar.createForTicks("tick")) {
+            while (true) {
+                if (status.committedTick() >= 0) {
+                    progressBar.setProgress(status.committedTick(), status.finalTick());
+                }
+                if (status.state().isTerminal()) {
+                    return status;
+                }
+                if (!status.reason().equals(shownReason)) {
+                    shownReason = status.reason();
+                    progressBar.printMessage(formatState(status));
+                }
+                observer.handleStatus(status, progressBar);
+                backoff.sleep();
+                try {
+                    status = client.getRun(status.runId());
+                } catch (ClusterUnavailableException exception) {
+                    progressBar.printMessage("Still waiting. " + exception.getMessage());
+                }
+            }
+        }
+    }
+
+    /** Prints how a run ended, and returns the exit status. */
+    static int reportOutcome(RunStatus status) {
+        boolean isCompleted = status.state() == RunState.COMPLETED;
+        System.err.println((isCompleted ? "" : "error: ") + formatState(status));
+        return isCompleted ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    public static String formatState(RunStatus status) {
+        return "Run " + status.runId() + " is " + status.state()
+                + (status.committedTick() < 0 ? "" : " at tick " + status.committedTick())
+                + (status.reason().isEmpty() ? "" : ": " + TextTable.sanitizeText(status.reason()));
+    }
+}

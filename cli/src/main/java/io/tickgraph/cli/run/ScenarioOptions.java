@@ -1,0 +1,27 @@
+package io.tickgraph.cli.run;
+
+import io.tickgraph.engine.scenario.Scenario;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The arguments that name a scenario and its graph. */
+final class ScenarioOptions {
+    static final String SET_DESCRIPTION =
+            "Override a key of the scenario, such as model.transmissions.0.probability=0.03. Repeatable.";
+
+    @Parameters(paramLabel = "SCENARIO", description = "The scenario's TOML file.")
+    Path scenarioFile;
+
+    @Option(names = "--graph", required = true, paramLabel = "GRAPH", description = "The graph's directory.")
+    Path graphDirectory;
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = SET_DESCRIPTION)
+    private List<String> overrides = new ArrayList<>();
+
+    Scenario readScenario() {
+        return Scenario.readFile(scenarioFile, overrides);
+    }
+}

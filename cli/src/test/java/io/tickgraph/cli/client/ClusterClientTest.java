@@ -1,0 +1,176 @@
+package io.tickgraph.cli.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.server.api.ApiJson;
+import io.tickgraph.server.api.RunRequest;
+import io.tickgraph.server.config.ClusterFile;
+import io.tickgraph.storage.BlobRef;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tests failover and retries against scripted coordinators. */
+@Timeout(60)
+class ClusterClientTest {
+    private static final String RUN_JSON =
+            "{\"run_id\": 7, \"state\": \"RUNNING\", \"committed_tick\": 12, \"later_key\": 1}";
+
+    private final List<HttpServer> servers = new ArrayList<>();
+
+    @AfterEach
+    void stopServers() {
+        servers.forEach(server -> server.stop(0));
+    }
+
+    @Test
+    void failsOverAndStaysWithResponsiveCoordinator() throws IOException {
+        var failedRequestCount = new AtomicInteger();
+        String paused = startServer(_ -> {});
+        String crashing = startServer(HttpExchange::close);
+        String isolated = startServer(exchange -> {
+            failedRequestCount.incrementAndGet();
+            sendResponse(exchange, 503, "{\"error\": \"no quorum\"}");
+        });
+        String healthy = startServer(exchange -> sendResponse(exchange, 200, "answer"));
+        try (var httpClient = HttpClient.newHttpClient()) {
+            var session = new FailoverSession(
+                    httpClient,
+                    createClusterFile(paused, crashing, isolated, healthy),
+                    Duration.ofSeconds(50),
+                    Duration.ofSeconds(2),
+                    0);
+            assertEquals("answer", new String(session.execute(endpoint -> endpoint.send("GET", "/")), UTF_8));
+            assertTrue(failedRequestCount.getAndSet(0) > 0);
+            assertEquals("answer", new String(session.execute(endpoint -> endpoint.send("GET", "/")), UTF_8));
+            assertEquals(0, failedRequestCount.get());
+        }
+    }
+
+    @Test
+    void waitsForSlowRequestWhileProbesAreAnswered() throws IOException {
+        var probes = new Semaphore(0);
+        String url = startServer(exchange -> {
+            if (exchange.getRequestURI().getPath().equals("/health/live")) {
+                probes.release();
+            } else {
+                probes.acquireUninterruptibly(5);
+            }
+            sendResponse(exchange, 200, RUN_JSON);
+        });
+        try (var client = new ClusterClient(createClusterFile(url))) {
+            assertEquals(12, client.getRun(7).committedTick());
+        }
+    }
+
+    @Test
+    void repeatsSubmissionWithSameRequestIdAndNewSequence() throws IOException {
+        List<String> submissions = new CopyOnWriteArrayList<>();
+        String url = startServer(exchange -> {
+            if (exchange.getRequestMethod().equals("GET")) {
+                sendResponse(exchange, 200, "{\"sequence\": " + submissions.size() + "}");
+                return;
+            }
+            submissions.add(ApiJson.MAPPER
+                            .readValue(exchange.getRequestBody(), RunRequest.class)
+                            .requestId() + " " + exchange.getRequestURI().getQuery());
+            if (submissions.size() == 1) {
+                exchange.close();
+            } else {
+                sendResponse(exchange, 200, RUN_JSON);
+            }
+        });
+        try (var client = new ClusterClient(createClusterFile(url))) {
+            assertEquals(
+                    7,
+                    client.submitRun("request", "graph", Scenario.parseToml("ticks = 1\nmodel.name = 'bfs'"))
+                            .runId());
+        }
+        assertEquals(List.of("request sequence=0", "request sequence=1"), submissions.subList(0, 2));
+    }
+
+    @Test
+    void repeatsCorruptDownload(@TempDir Path directory) throws IOException {
+        var requestCount = new AtomicInteger();
+        String url = startServer(exchange ->
+                sendResponse(exchange, 200, requestCount.incrementAndGet() == 1 ? "corrupt bytes" : "content"));
+        var blob = new BlobRef(DigestUtils.sha256Hex("content"), 7);
+        try (var client = new ClusterClient(createClusterFile(url))) {
+            client.downloadBlobs(List.of(blob), directory, TransferListener.NONE);
+        }
+        assertEquals("content", Files.readString(directory.resolve(blob.sha256())));
+    }
+
+    @Test
+    void namesFailureOfEachCoordinatorAfterRetryTimeout() throws IOException {
+        String paused = startServer(_ -> {});
+        String isolated = startServer(exchange -> sendResponse(exchange, 503, "{}"));
+        try (var client = new ClusterClient(createClusterFile(paused, isolated), Duration.ZERO)) {
+            String message = assertThrows(ClusterUnavailableException.class, () -> client.getRun(7))
+                    .toString();
+            assertTrue(message.contains(paused + ": no response") && message.contains(isolated), message);
+        }
+    }
+
+    @Test
+    void reportsRefusalAsInvalidInput() throws IOException {
+        String url = startServer(exchange -> sendResponse(exchange, 404, "{\"error\": \"Run 7 does not exist\"}"));
+        try (var client = new ClusterClient(createClusterFile(url))) {
+            assertEquals(
+                    "Run 7 does not exist",
+                    assertThrows(InvalidInputException.class, () -> client.getRun(7))
+                            .getMessage());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"http://coordinator.invalid:7400", "coordinator.invalid:7400", "https://", "not a url"})
+    void refusesInvalidOrUnencryptedUrlAtConstruction(String url) {
+        assertThrows(InvalidInputException.class, () -> new ClusterClient(createClusterFile(url)));
+    }
+
+    private String startServer(HttpHandler handler) throws IOException {
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", handler);
+        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        server.start();
+        servers.add(server);
+        return "http://127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    private static void sendResponse(HttpExchange exchange, int status, String body) throws IOException {
+        try (exchange) {
+            exchange.sendResponseHeaders(status, body.length());
+            exchange.getResponseBody().write(body.getBytes(UTF_8));
+        }
+    }
+
+    private static ClusterFile createClusterFile(String... urls) {
+        return new ClusterFile(List.of(urls), "token", null, List.of());
+    }
+}
