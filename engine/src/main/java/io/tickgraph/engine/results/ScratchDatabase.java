@@ -29,7 +29,8 @@ final class ScratchDatabase implements AutoCloseable {
 
     /** Creates the database below {@code parentDirectory}; the system's temporary directory is often too small. */
     ScratchDatabase(Path parentDirectory) throws IOException {
-        directory = Files.createTempDirectory(Files.createDirectories(parentDirectory.toAbsolutePath()), ".tickgraph-");
+        directory = Files.createTempDirectory(
+                Files.createDirectories(parentDirectory.toAbsolutePath()), "tickgraph-scratch-");
         var settings = new Properties();
         settings.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, "true");
         settings.setProperty("autoinstall_known_extensions", "false");

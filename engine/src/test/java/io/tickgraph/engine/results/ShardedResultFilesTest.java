@@ -1,0 +1,113 @@
+package io.tickgraph.engine.results;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.engine.local.LocalRun;
+import io.tickgraph.engine.reference.ReferenceRun;
+import io.tickgraph.engine.scenario.ModelLoader;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.engine.shard.ShardedEngine;
+import io.tickgraph.graph.Graph;
+import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.generate.GeneratorSpec;
+import io.tickgraph.graph.generate.GraphGenerator;
+import io.tickgraph.graph.generate.Profile;
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShardedResultFilesTest {
+    private static final int SHARD_COUNT = 7;
+    private static final int LAST_TICK = 40;
+    private static final Scenario SCENARIO = Scenario.parseToml("""
+            ticks = 40
+            [model]
+            name = "epidemic"
+            states = ["S", "I"]
+            transmissions = [{ from = "S", to = "I", contact = "I", probability = 0.02 }]
+            transitions = [{ from = "I", to = "S", dwell = { distribution = "geometric", mean = 3 } }]
+            seeds = [{ tick = 3, state = "I", count = 10 }]
+            outputs = { transitions = true, counts = [{ name = "counts", by = ["region", "age"] }] }
+            """);
+
+    private final List<byte[]> parts = new ArrayList<>();
+    private final List<Path> captureFiles = new ArrayList<>();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void filesFromShardsEqualThoseOfTheReference() throws IOException {
+        new GraphGenerator(GeneratorSpec.of(Profile.REGIONAL, 10_000, SHARD_COUNT, 1))
+                .writeGraph(directory.resolve("graph"));
+        Path expected = directory.resolve("expected");
+        Path actual = directory.resolve("actual");
+        ModelDefinition model;
+        try (Graph graph = Graph.open(directory.resolve("graph"))) {
+            ReferenceRun.writeResults(SCENARIO, graph, Set.of(LAST_TICK), expected, _ -> {});
+            model = ModelLoader.loadModel(SCENARIO, graph.getManifest(), new byte[0]);
+            runShards(graph.getManifest());
+        }
+
+        Collections.shuffle(parts, new Random(1));
+        StateFile.mergeCaptures(actual.resolve("state-40.csv"), model, captureFiles.reversed());
+        try (var tables = new OutputTables(actual, model, SCENARIO.getOutputFormats())) {
+            var reader = new OutputParts(tables);
+            for (byte[] part : parts) {
+                reader.readPart(new ByteArrayInputStream(part), model, LAST_TICK);
+            }
+            var repeated = new ByteArrayInputStream(parts.getFirst());
+            assertThrows(IOException.class, () -> reader.readPart(repeated, model, LAST_TICK));
+            var truncated = new ByteArrayInputStream(parts.getFirst(), 0, 13);
+            assertThrows(EOFException.class, () -> reader.readPart(truncated, model, LAST_TICK));
+            tables.commit(LAST_TICK);
+        }
+
+        assertTrue(Files.readAllLines(actual.resolve("transitions.csv")).size() > 10_000);
+        assertTrue(Files.readAllLines(actual.resolve("rt.csv")).get(1).startsWith("3,10,"));
+        for (String name : List.of(
+                "state-40.csv", "transitions.csv", "transitions.parquet", "counts.csv", "counts.parquet", "rt.csv")) {
+            assertEquals(-1, Files.mismatch(expected.resolve(name), actual.resolve(name)), name);
+        }
+    }
+
+    private void runShards(GraphManifest manifest) throws IOException {
+        var program = new ShardedEngine().loadProgram(SCENARIO.toJson(), manifest.toJson(), new byte[0]);
+        try (Arena arena = Arena.ofShared();
+                var run =
+                        new LocalRun(program, LocalRun.mapShardFiles(directory.resolve("graph"), manifest, arena), 2)) {
+            for (int tick = 0; tick <= LAST_TICK; tick++) {
+                int shard = 0;
+                for (byte[] output : run.executeNextTick().outputs()) {
+                    ByteBuffer part = ByteBuffer.allocate(3 * Integer.BYTES + output.length);
+                    parts.add(part.putInt(shard++)
+                            .putInt(tick)
+                            .putInt(output.length)
+                            .put(output)
+                            .array());
+                }
+            }
+            for (int shard = 0; shard < SHARD_COUNT; shard++) {
+                captureFiles.add(directory.resolve("capture" + shard));
+                try (var capture = run.getExecutor(shard).captureState(true);
+                        var output = Files.newOutputStream(captureFiles.getLast())) {
+                    capture.writeTo(output);
+                }
+            }
+        }
+    }
+}
