@@ -8,7 +8,6 @@ import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
-import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.storage.BlobRef;
@@ -84,14 +83,9 @@ final class ArchiveKeeper {
         int lastTick = lostParts.isEmpty()
                 ? run.getCommittedTick()
                 : lostParts.getLast().lastTick();
-        // One recomputation executes under one scenario, so in a fork it ends at the next fork point.
-        RunSpec spec = run.getSpec().getSpecAt(lastTick);
-        while (spec.origin().isPresent() && spec.origin().get().tick() >= firstTick) {
-            lastTick = spec.origin().get().tick();
-            spec = spec.origin().get().spec();
-        }
         return Optional.of(new Command.Recompute(
-                new Submission.Recomputation(run.id(), Submission.Goal.OUTPUTS, firstTick), lastTick));
+                new Submission.Recomputation(run.id(), Submission.Goal.OUTPUTS, firstTick),
+                run.getSpec().limitToScenario(firstTick, lastTick)));
     }
 
     private boolean isLost(BlobRef blob) {

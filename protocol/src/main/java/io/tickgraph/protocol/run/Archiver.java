@@ -136,9 +136,10 @@ final class Archiver {
         lastSealNanos = ledger.getNanos();
         int firstTick = ledger.run.archive().sealedTick() + 1;
         long outputBytes = window.getCommittedOutputBytes();
-        sealing.run(new Job.StoreOutputs(firstTick, committed.tick()), committed, parts -> {
+        int lastTick = ledger.spec.limitToScenario(firstTick, committed.tick());
+        sealing.run(new Job.StoreOutputs(firstTick, lastTick), committed, parts -> {
             sealedOutputBytes = outputBytes;
-            return Optional.of(new RunChange.SealOutputs(firstTick, committed.tick(), parts));
+            return Optional.of(new RunChange.SealOutputs(firstTick, lastTick, parts));
         });
     }
 

@@ -5,9 +5,11 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunEvent;
+import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Stall;
 import io.tickgraph.protocol.state.Submission;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,8 +55,19 @@ final class StallMonitor {
                                 .stall()
                                 .filter(stall -> stall.resource() == Stall.Resource.MEMORY)
                                 .isPresent())
-                        .anyMatch(other -> other.isRecomputationOf(ledger.run.id())
-                                || (other.id() < ledger.run.id() && !ledger.run.isRecomputationOf(other.id())));
+                        .anyMatch(other -> Comparator.comparingLong(this::findUserRunId)
+                                        .thenComparingLong(run -> -run.id())
+                                        .compare(other, ledger.run)
+                                < 0);
+    }
+
+    /** Returns the id of the user's run that {@code run} is or serves. */
+    private long findUserRunId(RunRecord run) {
+        return run.submission()
+                .recomputation()
+                .flatMap(purpose -> ledger.cluster.findRun(purpose.targetRunId()))
+                .map(this::findUserRunId)
+                .orElse(run.id());
     }
 
     /** Records the shards that lack each resource now. */
@@ -76,9 +89,19 @@ final class StallMonitor {
         if (nowNanos - nextCommandNanos >= 0 && ledger.isIdle()) {
             nextCommandNanos = nowNanos + SECOND_NANOS;
             if (nowNanos - lastReplicatedNanos > RECOMPUTE_DELAY_NANOS) {
-                propose(new Command.Recompute(
-                        new Submission.Recomputation(ledger.run.id(), Submission.Goal.RECOVERY, 0),
-                        ledger.run.getCommittedTick()));
+                // The recomputation must not start from a snapshot that was lost together with the replicas.
+                ledger.run.archive().snapshots().stream()
+                        .filter(snapshot -> snapshot.shards().stream()
+                                .anyMatch(blob -> ledger.services
+                                        .blobs()
+                                        .getHolderNames(blob)
+                                        .isEmpty()))
+                        .findFirst()
+                        .ifPresentOrElse(
+                                snapshot -> propose(new Command.DropSnapshot(ledger.run.id(), snapshot.getTick())),
+                                () -> propose(new Command.Recompute(
+                                        new Submission.Recomputation(ledger.run.id(), Submission.Goal.RECOVERY, 0),
+                                        ledger.run.getCommittedTick())));
             } else if (shortages.isEmpty()) {
                 ledger.cluster.getRecomputations(ledger.run.id()).stream()
                         .filter(run -> run.submission().hasGoal(Submission.Goal.RECOVERY))

@@ -85,6 +85,16 @@ public record RunSpec(
                 .orElse(this);
     }
 
+    /**
+     * Returns the last tick up to {@code lastTick} that has the scenario of {@code firstTick}. A recomputation has one
+     * scenario, so neither it nor an output part that it may have to replace crosses a fork point.
+     */
+    public int limitToScenario(int firstTick, int lastTick) {
+        return origin.filter(parent -> firstTick <= parent.tick())
+                .map(parent -> parent.spec().limitToScenario(firstTick, Math.min(lastTick, parent.tick())))
+                .orElse(lastTick);
+    }
+
     RunSpec withOrigin(Origin newOrigin) {
         return new RunSpec(
                 graphId,
