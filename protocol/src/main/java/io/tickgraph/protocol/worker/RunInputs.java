@@ -137,7 +137,9 @@ final class RunInputs {
 
     private <T> void readBlob(
             BlobRef blob, BlobReader<T> reader, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-        context.scope.<MappedFile>await(
+        // The file may have been damaged since it was stored.
+context.worker.blobs.invalidateVerification(blob);
+context.scope.<MappedFile>await(
                 (success, failure) -> context.worker.blobs.map(blob, success, failure),
                 mapping -> context.scope.submit(
                         Environment.Lane.DISK,
