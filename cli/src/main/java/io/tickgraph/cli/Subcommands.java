@@ -1,5 +1,6 @@
 package io.tickgraph.cli;
 
+import io.tickgraph.cli.check.CheckCommand;
 import io.tickgraph.cli.cluster.ClusterCommand;
 import io.tickgraph.cli.cluster.CoordinatorCommand;
 import io.tickgraph.cli.cluster.WorkerCommand;
@@ -43,6 +44,7 @@ final class Subcommands {
         // Verification
         commands.add(ReferenceCommand.class);
         commands.add(VerifyCommand.class);
+        commands.add(CheckCommand.class);
 
         // Cluster administration
         commands.add(ClusterCommand.class);

@@ -73,13 +73,7 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     public ClusterClient(ClusterFile cluster, Duration retryTimeout) {
-        checkClusterFile(cluster);
-        HttpClient.Builder builder =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
-        if (cluster.caCertificate() != null) {
-            builder.sslContext(Tls.createClientContext(cluster.caCertificate()));
-        }
-        httpClient = builder.build();
+        httpClient = createHttpClient(cluster);
         session = new FailoverSession(
                 httpClient,
                 cluster,
@@ -87,6 +81,17 @@ public final class ClusterClient implements AutoCloseable {
                 PROBE_TIMEOUT,
                 ThreadLocalRandom.current().nextInt(cluster.apiUrls().size()));
         blobs = new BlobTransfers(session);
+    }
+
+    /** Creates a client that trusts the cluster's CA. Refuses URLs that would send the token unencrypted. */
+    public static HttpClient createHttpClient(ClusterFile cluster) {
+        checkClusterFile(cluster);
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
+        if (cluster.caCertificate() != null) {
+            builder.sslContext(Tls.createClientContext(cluster.caCertificate()));
+        }
+        return builder.build();
     }
 
     public ClusterStatus getClusterStatus() throws IOException {

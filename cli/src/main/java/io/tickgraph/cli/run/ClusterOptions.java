@@ -32,12 +32,15 @@ public final class ClusterOptions {
         if (retryTimeoutSeconds < 0) {
             throw new InvalidInputException("--retry-timeout must be at least 0, found " + retryTimeoutSeconds);
         }
+        return new ClusterClient(readClusterFile(), Duration.ofSeconds(retryTimeoutSeconds));
+    }
+
+    public ClusterFile readClusterFile() {
         Path path = findPath()
                 .orElseThrow(
                         () -> new InvalidInputException(
                                 "No cluster is specified. Pass --cluster with the path of cluster.json, or set TICKGRAPH_CLUSTER."));
-        ClusterFile cluster = ClusterFile.read(Files.isDirectory(path) ? path.resolve(ClusterFile.FILE_NAME) : path);
-        return new ClusterClient(cluster, Duration.ofSeconds(retryTimeoutSeconds));
+        return ClusterFile.read(Files.isDirectory(path) ? path.resolve(ClusterFile.FILE_NAME) : path);
     }
 
     private Optional<Path> findPath() {

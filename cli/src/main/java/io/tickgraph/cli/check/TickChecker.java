@@ -1,0 +1,86 @@
+package io.tickgraph.cli.check;
+
+import io.tickgraph.server.api.CommittedTick;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the content of committed ticks: against the reference (P1), each other (P2) and earlier reads (P3). */
+final class TickChecker {
+    private final List<ReferenceTick> reference;
+    private final Violations violations;
+    private final Map<Integer, CommittedTick> firstReads = new HashMap<>();
+    private int comparedTickCount;
+
+    TickChecker(List<ReferenceTick> reference, Violations violations) {
+        this.reference = reference;
+        this.violations = violations;
+    }
+
+    void checkOperation(Operation operation) {
+        if (!(operation.response() instanceof Response.Ticks page)) {
+            return;
+        }
+        int expectedTick = Math.max(0, page.fromTick());
+        for (CommittedTick tick : page.ticks()) {
+            if (tick.tick() != expectedTick) {
+                violations.addViolation(
+                        Promise.P3,
+                        operation,
+                        "expected tick " + expectedTick + " in the response, found tick " + tick.tick());
+                return;
+            }
+            expectedTick++;
+            CommittedTick firstRead = firstReads.putIfAbsent(tick.tick(), tick);
+            if (tick.equals(firstRead)) {
+                continue;
+            }
+            if (firstRead != null) {
+                violations.addViolation(
+                        Promise.P3, operation, "a committed tick changed from " + firstRead + " to " + tick);
+            } else if (tick.tick() < reference.size()) {
+                comparedTickCount++;
+            }
+            compareWithReference(operation, tick);
+            checkSignalCounts(operation, firstReads.get(tick.tick() - 1), tick);
+            checkSignalCounts(operation, tick, firstReads.get(tick.tick() + 1));
+        }
+    }
+
+    int getReadTickCount() {
+        return firstReads.size();
+    }
+
+    int getComparedTickCount() {
+        return comparedTickCount;
+    }
+
+    private void compareWithReference(Operation operation, CommittedTick tick) {
+        var actual =
+                new ReferenceTick(tick.digest(), List.copyOf(tick.counters().values()));
+        if (tick.tick() < reference.size() && !actual.equals(reference.get(tick.tick()))) {
+            ReferenceTick expected = reference.get(tick.tick());
+            violations.addViolation(
+                    Promise.P1,
+                    operation,
+                    "tick " + tick.tick() + " has digest=" + actual.digest() + " and counters=" + actual.counters()
+                            + ", expected " + expected.digest() + " and " + expected.counters());
+        }
+    }
+
+    private void checkSignalCounts(
+            Operation operation, @Nullable CommittedTick previous, @Nullable CommittedTick current) {
+        if (current == null || (previous == null && current.tick() > 0)) {
+            return;
+        }
+        long sentCount = previous == null ? 0 : previous.signalsSent();
+        if (current.signalsApplied() != sentCount) {
+            violations.addViolation(
+                    Promise.P2,
+                    operation,
+                    "tick " + current.tick() + " has signals_applied=" + current.signalsApplied()
+                            + ", but the tick before it has signals_sent=" + sentCount);
+        }
+    }
+}
