@@ -140,6 +140,7 @@ final class PrimaryPlanner {
     }
 
     private void demote(Member primary) {
+        lastPrimaryNames[primary.shard] = primary.link.name;
         Assignments.Shard shard = assignments.shards.get(primary.shard);
         if (primary.link.isAvailable
                 || shard.findMember(member -> member.isSuccessor && !member.link.isAvailable) != null) {

@@ -138,8 +138,8 @@ final class RunInputs {
     private <T> void readBlob(
             BlobRef blob, BlobReader<T> reader, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
         // The file may have been damaged since it was stored.
-context.worker.blobs.invalidateVerification(blob);
-context.scope.<MappedFile>await(
+        context.worker.blobs.invalidateVerification(blob);
+        context.scope.<MappedFile>await(
                 (success, failure) -> context.worker.blobs.map(blob, success, failure),
                 mapping -> context.scope.submit(
                         Environment.Lane.DISK,
