@@ -41,9 +41,10 @@ final class CategoryDictionary {
         return encodeLabel(label);
     }
 
+    /** Labels that differ only in Unicode normalization or in NUL padding become one category. */
     synchronized int encodeLabel(String label) {
         return codes.computeIfAbsent(label, _ -> {
-            labels.add(Normalizer.normalize(label, Normalizer.Form.NFC));
+            labels.add(Normalizer.normalize(label.trim(), Normalizer.Form.NFC));
             return labels.size() - 1;
         });
     }

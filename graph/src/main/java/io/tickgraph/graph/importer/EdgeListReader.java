@@ -25,13 +25,8 @@ final class EdgeListReader {
     static EdgeCollector readEdges(List<Path> files, ImportFormat format, boolean directed, ImportContext context)
             throws IOException {
         List<Table> tables = openTables(files, context);
-        if (tables.isEmpty()) {
-            checkInput(
-                    format == ImportFormat.GRAPHALYTICS,
-                    "%s is empty: it has neither a header nor an edge.",
-                    files.getFirst());
-            return new EdgeCollector(context, directed, false, false);
-        }
+        checkInput(!tables.isEmpty(), "%s is empty: it has neither a header nor an edge.", files.getFirst());
+
         List<String> comments =
                 tables.getFirst() instanceof TextTable text ? text.getLayout().comments() : List.of();
         checkInput(

@@ -23,13 +23,16 @@ public final class Partitioner {
     private static final int MAX_CAPACITY_PERCENT = 130;
 
     /** The mean excess per shard that rebalancing may move. Each percent that it moves cuts about 1% of the edges. */
-    private static final double MAX_MEAN_EXCESS = 0.025;
+    private static final double MAX_MEAN_EXCESS = 0.035;
 
     /** Clusters may exceed a shard, so that a large community is found whole and then loses only its excess. */
     private static final double CLUSTER_CAPACITY = 2;
 
     /** Keeps communities that have few edges between them in separate clusters. */
     private static final double CLUSTER_SIZE_PENALTY = 0.1;
+
+    /** Adds to the penalty when there are few shards, where one cluster could otherwise absorb most of the graph. */
+    private static final double MODULARITY_RESOLUTION = 0.25;
 
     private static final int CLUSTERING_ROUND_COUNT = 5;
     private static final double CLUSTERING_MIN_MOVED_FRACTION = 0.01;
@@ -127,7 +130,12 @@ public final class Partitioner {
 
     private Partition partitionLevel(LevelGraph graph) throws IOException {
         int[] clusters = IntStream.range(0, graph.getNodeCount()).toArray();
-        new LabelPropagation(graph, clusters, clusters.length, clusterCapacity, CLUSTER_SIZE_PENALTY + 1.0 / shardCount)
+        new LabelPropagation(
+                        graph,
+                        clusters,
+                        clusters.length,
+                        clusterCapacity,
+                        CLUSTER_SIZE_PENALTY + MODULARITY_RESOLUTION / shardCount)
                 .runRounds(CLUSTERING_ROUND_COUNT, CLUSTERING_MIN_MOVED_FRACTION);
         int clusterCount = compactLabels(clusters);
         int[] shards;

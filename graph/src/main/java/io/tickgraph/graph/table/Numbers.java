@@ -5,7 +5,6 @@ import java.math.BigDecimal;
 /** Strict parsers for numeric fields. The message of each exception continues a sentence about the field. */
 public final class Numbers {
     private static final int MAX_LENGTH = 64;
-    private static final String ID_RANGE_ERROR = "is not an integer in 0..2^63-1.";
 
     /** A double that is printed with 15 significant digits is exact below this value. */
     private static final long FLOATING_POINT_ID_LIMIT = 1_000_000_000_000_000L;
@@ -17,27 +16,27 @@ public final class Numbers {
 
     /** Parses an integer in 0..2^63-1. Accepts {@code 12.0} and {@code 1e+05} where no digit can have been lost. */
     static long parseId(String text) {
+        long id;
         try {
             if (isDigits(text)) {
                 return Long.parseLong(text);
             }
-            if (isNumber(text)) {
-                BigDecimal decimal = new BigDecimal(text);
-                long id = decimal.longValueExact();
-                if (id >= FLOATING_POINT_ID_LIMIT
-                        || (id >= SPREADSHEET_ID_LIMIT && text.contains("E") && decimal.scale() < 0)) {
-                    throw new RoundedIdException();
-                }
-                if (id >= 0) {
-                    return id;
-                }
-            }
-        } catch (RoundedIdException exception) {
-            throw exception;
+            id = isNumber(text) ? new BigDecimal(text).longValueExact() : -1;
         } catch (NumberFormatException | ArithmeticException exception) {
-            throw new NumberFormatException(ID_RANGE_ERROR);
+            id = -1;
         }
-        throw new NumberFormatException(ID_RANGE_ERROR);
+        if (id < 0) {
+            throw new NumberFormatException("is not an integer in 0..2^63-1.");
+        }
+        if (id >= FLOATING_POINT_ID_LIMIT || (id >= SPREADSHEET_ID_LIMIT && text.contains("E+"))) {
+            throw new NumberFormatException(
+                    "is a floating-point number that may have lost digits. Export the ids as integers or as text.");
+        }
+        if (id > 0 && id < 1000 && text.endsWith(".000")) {
+            throw new NumberFormatException(
+                    "could be " + id + " or " + id * 1000 + ". Export the ids without separators.");
+        }
+        return id;
     }
 
     /** Parses decimal or exponent notation. Returns NaN for any other text, including "NaN", "0x1p3" and "5d". */
@@ -74,13 +73,5 @@ public final class Numbers {
 
     private static boolean isDigit(char character) {
         return character >= '0' && character <= '9';
-    }
-
-    private static final class RoundedIdException extends NumberFormatException {
-        private static final long serialVersionUID = 1L;
-
-        RoundedIdException() {
-            super("is a floating-point number that may have lost digits. Export the ids as integers or as text.");
-        }
     }
 }

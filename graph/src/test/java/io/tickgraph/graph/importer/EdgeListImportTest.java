@@ -61,6 +61,7 @@ final class EdgeListImportTest extends ImportFixture {
                 Arguments.of("1,9223372036854775808\n", "line 1", "0..2^63-1"),
                 Arguments.of("1,1e999999999\n", "line 1", "0..2^63-1"),
                 Arguments.of("1,9.007199254740992e+15\n", "line 1", "lost digits"),
+                Arguments.of("1;2\n2;3.000\n", "line 2", "3 or 3000"),
                 Arguments.of("1,1.23457E+11\n", "line 1", "lost digits"),
                 Arguments.of("1,2\n#N/A,4\n", "line 2", "#N/A"),
                 Arguments.of("#N/A,4\n1,2\n", "line 1", "#N/A"),
