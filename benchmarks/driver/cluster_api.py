@@ -1,0 +1,79 @@
+"""Read access to a cluster through its HTTP API."""
+
+import http.client
+import json
+import ssl
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from queue import SimpleQueue
+from typing import Any
+from urllib.parse import urlsplit
+
+TERMINAL_STATES = frozenset({"COMPLETED", "FAILED", "CANCELLED"})
+
+
+class Coordinator:
+    """A persistent connection to one coordinator. Not thread-safe."""
+
+    def __init__(self, cluster: dict[str, Any], url: str, timeout_seconds: float) -> None:
+        address = urlsplit(url)
+        self._headers = {"Authorization": f"Bearer {cluster['token']}"}
+        self._connection = http.client.HTTPConnection(address.netloc, timeout=timeout_seconds)
+        if address.scheme == "https":
+            context = ssl.create_default_context(cadata=cluster["ca_certificate"])
+            self._connection = http.client.HTTPSConnection(address.netloc, timeout=timeout_seconds, context=context)
+
+    def get_json(self, path: str) -> Any:
+        """Returns the response body, or None if the coordinator gives no current answer."""
+        try:
+            self._connection.request("GET", f"/api/v1/{path}", headers=self._headers)
+            response = self._connection.getresponse()
+            body = response.read()
+        except (OSError, http.client.HTTPException):
+            self._connection.close()
+            return None
+        return json.loads(body) if response.status == http.client.OK else None
+
+
+def read_cluster(cluster_path: Path) -> dict[str, Any]:
+    cluster: dict[str, Any] = json.loads(cluster_path.read_text())
+    return cluster
+
+
+def get_json(cluster: dict[str, Any], path: str) -> Any:
+    """Returns the answer of the first coordinator that gives one."""
+    for url in cluster["api_urls"] * 20:
+        body = Coordinator(cluster, url, timeout_seconds=5).get_json(path)
+        if body is not None:
+            return body
+        time.sleep(0.1)
+    raise ConnectionError(f"No coordinator answered GET {path}")
+
+
+def watch_run(
+    cluster: dict[str, Any], run_id: str, interval_seconds: float
+) -> Iterator[tuple[float, dict[str, Any]]]:
+    """Polls every coordinator, and yields (monotonic time, status) for each new committed tick and at the end."""
+    answers: SimpleQueue[tuple[float, dict[str, Any]]] = SimpleQueue()
+    is_finished = threading.Event()
+
+    def poll_coordinator(url: str, delay_seconds: float) -> None:
+        coordinator = Coordinator(cluster, url, timeout_seconds=2)
+        time.sleep(delay_seconds)
+        while not is_finished.wait(interval_seconds * len(cluster["api_urls"])):
+            status = coordinator.get_json(f"runs/{run_id}")
+            if status is not None:
+                answers.put((time.monotonic(), status))
+
+    for index, url in enumerate(cluster["api_urls"]):
+        threading.Thread(target=poll_coordinator, args=(url, index * interval_seconds), daemon=True).start()
+    committed_tick = -1
+    while not is_finished.is_set():
+        answer_time, status = answers.get()
+        if status["state"] in TERMINAL_STATES:
+            is_finished.set()
+        if status["committed_tick"] > committed_tick or is_finished.is_set():
+            committed_tick = status["committed_tick"]
+            yield answer_time, status
