@@ -8,7 +8,7 @@ import io.tickgraph.api.InvalidInputException;
 public final class EdgeWeights {
     private EdgeWeights() {}
 
-    /** Returns the value of {@code attribute}. A negative, infinite or missing value fails the run. */
+    /** Returns the value of {@code attribute}. A negative or non-finite value fails the run. */
     public static double getWeight(Edge edge, EdgeAttribute attribute) {
         double weight = edge.getDouble(attribute);
         if (!(weight >= 0 && weight <= Double.MAX_VALUE)) {

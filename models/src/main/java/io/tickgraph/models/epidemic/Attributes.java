@@ -1,12 +1,10 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Attribute;
-import io.tickgraph.api.Column;
 import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.api.VertexAttribute;
-import io.tickgraph.api.VertexView;
 import java.util.List;
 
 /** Resolves references from the scenario to graph attributes and their values. */
@@ -43,12 +41,6 @@ final class Attributes {
             throw parameter.createError("expected a numeric attribute, but '" + attribute.name() + "' has the labels "
                     + Parameters.formatNames(attribute.labels()));
         }
-    }
-
-    /** Returns a numeric attribute; NaN if the value is missing. */
-    static double getNumber(VertexView person, VertexAttribute attribute) {
-        double value = person.getDouble(attribute);
-        return value == (double) Column.NULL ? Double.NaN : value;
     }
 
     private static String formatLabel(Parameter parameter) {

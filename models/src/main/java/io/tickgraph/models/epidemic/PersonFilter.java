@@ -32,7 +32,7 @@ final class PersonFilter {
         double min = condition.get("min").asDoubleIn(-Double.MAX_VALUE, Double.MAX_VALUE, Double.NEGATIVE_INFINITY);
         double max = condition.get("max").asDoubleIn(min, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
         return person -> {
-            double value = Attributes.getNumber(person, attribute);
+            double value = person.getDouble(attribute);
             return value >= min && value <= max;
         };
     }

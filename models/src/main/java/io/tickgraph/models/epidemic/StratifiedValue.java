@@ -1,7 +1,6 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.GraphSchema;
-import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.api.VertexAttribute;
@@ -72,15 +71,7 @@ record StratifiedValue(@Nullable VertexAttribute attribute, double[] breaks, dou
     }
 
     double getValue(VertexView person) {
-        if (attribute == null) {
-            return values[0];
-        }
-        double attributeValue = Attributes.getNumber(person, attribute);
-        if (Double.isNaN(attributeValue)) {
-            throw new InvalidInputException(
-                    "Person " + person.getId() + " has no value for attribute '" + attribute.name() + "'");
-        }
-        return getValueAt(attributeValue);
+        return attribute == null ? values[0] : getValueAt(person.getDouble(attribute));
     }
 
     double getValueAt(double attributeValue) {
