@@ -7,6 +7,7 @@ import io.tickgraph.protocol.Environment;
 import io.tickgraph.storage.BlobRef;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,13 +17,15 @@ import org.jspecify.annotations.Nullable;
 final class BlobFetch {
     static final int WINDOW_CHUNKS = 8;
     private static final long CHUNK_BYTES = BlobMessage.Chunk.SIZE_BYTES;
+
     private static final long MIN_RESTART_DELAY_NANOS = MILLISECONDS.toNanos(100);
     private static final long MAX_RESTART_DELAY_NANOS = SECONDS.toNanos(4);
 
     private final Environment environment;
     private final ChunkAssembler.Target target;
     private final BlobRef blob;
-    private final SourceSelector sources;
+    private final SourceMonitor monitor;
+    private final SourceSelector sources = new SourceSelector();
     private final Set<String> contributingAddresses = new LinkedHashSet<>();
     private ChunkAssembler assembler;
     private @Nullable String sourceAddress;
@@ -33,11 +36,11 @@ final class BlobFetch {
     private long restartDelayNanos;
     private boolean diskFailed;
 
-    BlobFetch(Environment environment, ChunkAssembler.Target target, BlobRef blob, SourceSelector sources) {
+    BlobFetch(Environment environment, ChunkAssembler.Target target, BlobRef blob, SourceMonitor monitor) {
         this.environment = environment;
         this.target = target;
         this.blob = blob;
-        this.sources = sources;
+        this.monitor = monitor;
         restartAtNanos = environment.getNanos();
         assembler = new ChunkAssembler(environment, target, blob, this::handleAssemblerEvent);
     }
@@ -54,12 +57,16 @@ final class BlobFetch {
         return sourceAddress != null;
     }
 
+    boolean usesSource(String address) {
+        return address.equals(sourceAddress);
+    }
+
     boolean hasDiskFailed() {
         return diskFailed;
     }
 
     /** Selects a source, if one is available, and requests one chunk. The window opens when the source answers. */
-    void activate() {
+    void activate(Predicate<String> inUse) {
         long nowNanos = environment.getNanos();
         if (nowNanos - restartAtNanos < 0) {
             return;
@@ -68,7 +75,11 @@ final class BlobFetch {
             assembler.startNextTask();
             return;
         }
-        sourceAddress = sources.selectSource(nowNanos).orElse(null);
+        sourceAddress = sources.selectSource(
+                        nowNanos,
+                        address -> monitor.pollAvailability(address)
+                                && (monitor.hasSpareCapacity(address) || !inUse.test(address)))
+                .orElse(null);
         windowChunks = 1;
         requestedBytes = assembler.getContiguousBytes();
         requestChunks();
@@ -82,7 +93,8 @@ final class BlobFetch {
     /** Accepts a missing chunk from any source, and returns whether this fetch has never received it before. */
     boolean handleChunk(String address, BlobMessage.Chunk chunk) {
         long offset = chunk.offset();
-        sources.recordResponse(address, environment.getNanos() - chunk.requestNanos());
+        long roundTripNanos = environment.getNanos() - chunk.requestNanos();
+        monitor.recordRoundTrip(address, roundTripNanos);
         if (assembler.containsChunk(offset)
                 || offset >= getWindowEndOffset(WINDOW_CHUNKS)
                 || offset % CHUNK_BYTES != 0
@@ -92,7 +104,7 @@ final class BlobFetch {
         waitingSinceNanos = environment.getNanos();
         contributingAddresses.add(address);
         if (address.equals(sourceAddress)) {
-            windowChunks = WINDOW_CHUNKS;
+            windowChunks = Math.clamp(windowChunks + (monitor.hasSpareCapacity(address) ? 1L : -1L), 1, WINDOW_CHUNKS);
         }
         assembler.addChunk(offset, chunk.content());
         requestChunks();
@@ -110,8 +122,9 @@ final class BlobFetch {
         long nowNanos = environment.getNanos();
         if (sourceAddress != null
                 && isAwaitingChunk()
-                && nowNanos - waitingSinceNanos > sources.getTimeoutNanos(sourceAddress)) {
-            sources.recordTimeout(sourceAddress, nowNanos);
+                && nowNanos - waitingSinceNanos > monitor.getTimeoutNanos(sourceAddress)) {
+            monitor.recordTimeout(sourceAddress);
+            sources.rotateSources();
             sourceAddress = null;
         }
     }

@@ -76,6 +76,17 @@ public sealed interface BlobMessage extends Message {
         }
     }
 
+    /** Node to node: asks a source that has timed out for a {@link ProbeReply}. */
+    record Probe() implements BlobMessage {}
+
+    /** Node to node: follows every chunk that was requested before the {@link Probe}. */
+    record ProbeReply() implements BlobMessage {
+        @Override
+        public Priority getPriority() {
+            return Priority.BULK;
+        }
+    }
+
     /** Node to node: the source serves too many readers if {@code busy}; otherwise it cannot read the blob. */
     record ChunkRefusal(BlobRef blob, boolean busy) implements BlobMessage {}
 

@@ -85,6 +85,8 @@ public final class BlobNode implements LocalBlobs {
             case BlobMessage.ChunkRequest request -> chunkServer.handleRequest(senderAddress, request);
             case BlobMessage.Chunk chunk -> fetcher.handleChunk(senderAddress, chunk);
             case BlobMessage.ChunkRefusal refusal -> fetcher.handleRefusal(senderAddress, refusal);
+            case BlobMessage.Probe _ -> chunkServer.handleProbe(senderAddress);
+            case BlobMessage.ProbeReply _ -> fetcher.handleProbeReply(senderAddress);
             case BlobMessage.HashMismatch mismatch -> store.reverifyCopy(mismatch.blob());
             case BlobMessage.Sources sources -> fetcher.setSources(sources.blob(), sources.addresses());
             case BlobMessage.Retain retain -> handleRetain(new Requester(senderAddress, retain.jobId()), retain);
@@ -212,7 +214,7 @@ public final class BlobNode implements LocalBlobs {
     }
 
     private void sendStatus(Requester requester, BlobRef blob, BlobMessage.RetainState state) {
-        long progressBytes = fetcher.getFetchedBytes() + store.getVerifiedBytes();
+        long progressBytes = fetcher.getProgressBytes() + store.getVerifiedBytes();
         environment.send(
                 requester.address(),
                 new BlobMessage.RetainStatus(requester.jobId(), blob, identity, state, progressBytes));

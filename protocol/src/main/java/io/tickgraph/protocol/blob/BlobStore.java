@@ -118,6 +118,8 @@ final class BlobStore {
                         },
                         failure -> {
                             discardWriter(writer);
+                            // The rename may have succeeded, and a file outside the index would never be collected.
+                            restoreCopy(blob, 0);
                             onFailure.accept(failure);
                         }));
     }

@@ -6,7 +6,9 @@ import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.Environment.Lane;
 import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Serves chunks to a bounded number of readers, so that queueing at a source stays below the readers' timeout. */
@@ -19,7 +21,8 @@ final class ChunkServer {
     private final BlobFiles files;
     private final BlobStore store;
     private final Map<Transfer, Long> lastRequestNanos = new HashMap<>();
-    private int pendingReadCount;
+    /** One element for each chunk that is being read. */
+    private final List<String> waitingAddresses = new ArrayList<>();
 
     private record Transfer(String address, BlobRef blob) {}
 
@@ -32,32 +35,38 @@ final class ChunkServer {
     void handleRequest(String address, BlobMessage.ChunkRequest request) {
         BlobRef blob = request.blob();
         long offset = request.offset();
-        boolean readable = store.contains(blob) && offset >= 0 && offset < blob.sizeBytes();
+        boolean readable = store.contains(blob)
+                && offset >= 0
+                && offset < blob.sizeBytes()
+                && waitingAddresses.size() < MAX_PENDING_READS;
         if (!readable || !admitRequest(new Transfer(address, blob), offset)) {
             environment.send(address, new BlobMessage.ChunkRefusal(blob, readable));
             return;
         }
-        pendingReadCount++;
+        waitingAddresses.add(address);
         environment.submit(
                 Lane.DISK,
                 () -> files.readChunk(blob, offset, BlobMessage.Chunk.getSizeBytes(blob, offset)),
                 content -> {
-                    pendingReadCount--;
+                    waitingAddresses.remove(address);
                     environment.send(address, new BlobMessage.Chunk(blob, offset, request.requestNanos(), content));
                 },
                 _ -> {
-                    pendingReadCount--;
+                    waitingAddresses.remove(address);
                     environment.send(address, new BlobMessage.ChunkRefusal(blob, false));
                     store.reverifyCopy(blob);
                 });
     }
 
+    void handleProbe(String address) {
+        if (!waitingAddresses.contains(address)) {
+            environment.send(address, new BlobMessage.ProbeReply());
+        }
+    }
+
     private boolean admitRequest(Transfer transfer, long offset) {
         long nowNanos = environment.getNanos();
         lastRequestNanos.values().removeIf(requestNanos -> nowNanos - requestNanos > TRANSFER_IDLE_NANOS);
-        if (pendingReadCount >= MAX_PENDING_READS) {
-            return false;
-        }
         if (transfer.blob().sizeBytes() - offset <= BlobMessage.Chunk.SIZE_BYTES) {
             lastRequestNanos.remove(transfer);
             return true;

@@ -5,12 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.storage.BlobRef;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.function.Predicate;
 
 /** Locates the missing blobs and keeps a bounded number of their fetches active, those of required blobs first. */
@@ -24,12 +22,12 @@ final class FetchScheduler {
     private final ChunkAssembler.Target target;
     private final Predicate<BlobRef> required;
     private final List<String> catalogAddresses = new ArrayList<>();
-    private final SequencedMap<BlobRef, BlobFetch> fetches = new LinkedHashMap<>();
+    private final Map<BlobRef, BlobFetch> fetches = new LinkedHashMap<>();
     private final List<BlobFetch> activeFetches = new ArrayList<>();
-    private final Map<String, Long> timedOutNanos = new HashMap<>();
+    private final SourceMonitor monitor;
     private long catalogIndex;
     private long locateAtNanos;
-    private long fetchedBytes;
+    private long progressBytes;
     private boolean polling;
     private boolean advanceScheduled;
 
@@ -38,6 +36,7 @@ final class FetchScheduler {
         this.target = target;
         this.required = required;
         catalogIndex = seed;
+        monitor = new SourceMonitor(environment);
     }
 
     void addCatalog(String address) {
@@ -46,8 +45,8 @@ final class FetchScheduler {
         }
     }
 
-    long getFetchedBytes() {
-        return fetchedBytes;
+    long getProgressBytes() {
+        return progressBytes;
     }
 
     Optional<BlobFetch> findFetch(BlobRef blob) {
@@ -58,7 +57,7 @@ final class FetchScheduler {
         if (fetches.containsKey(blob)) {
             return;
         }
-        fetches.put(blob, new BlobFetch(environment, target, blob, new SourceSelector(timedOutNanos)));
+        fetches.put(blob, new BlobFetch(environment, target, blob, monitor));
         locateAtNanos = environment.getNanos();
         scheduleAdvance();
         if (!polling) {
@@ -83,11 +82,20 @@ final class FetchScheduler {
     void handleChunk(String address, BlobMessage.Chunk chunk) {
         BlobFetch fetch = fetches.get(chunk.blob());
         if (fetch != null && fetch.handleChunk(address, chunk)) {
-            fetchedBytes += chunk.content().length;
+            progressBytes += chunk.content().length;
         }
     }
 
+    void handleProbeReply(String address) {
+        monitor.recordProbeReply(address);
+        scheduleAdvance();
+    }
+
     void handleRefusal(String address, BlobMessage.ChunkRefusal refusal) {
+        if (refusal.busy()) {
+            // Waiting for a busy source counts as progress: any other worker would wait for it too.
+            progressBytes++;
+        }
         findFetch(refusal.blob()).ifPresent(fetch -> fetch.handleRefusal(address, refusal.busy()));
         scheduleAdvance();
     }
@@ -99,7 +107,7 @@ final class FetchScheduler {
         if (polling) {
             environment.schedule(POLL_NANOS, this::pollFetches);
         } else {
-            timedOutNanos.clear();
+            monitor.clear();
         }
     }
 
@@ -121,31 +129,29 @@ final class FetchScheduler {
     }
 
     private void activateFetches(Predicate<BlobRef> filter, int maxActiveCount) {
-        int previousCount = activeFetches.size();
+
         for (BlobFetch fetch : fetches.values()) {
             if (activeFetches.size() >= maxActiveCount) {
                 break;
             }
             if (!fetch.isActive() && filter.test(fetch.getBlob())) {
-                fetch.activate();
+                fetch.activate(address -> activeFetches.stream().anyMatch(active -> active.usesSource(address)));
                 if (fetch.isActive()) {
                     activeFetches.add(fetch);
                 }
             }
         }
-        // Round robin: fetches whose sources keep timing out must not starve the others.
-        activeFetches
-                .subList(previousCount, activeFetches.size())
-                .forEach(fetch -> fetches.putLast(fetch.getBlob(), fetch));
     }
 
     private void locateSources() {
         if (environment.getNanos() - locateAtNanos < 0 || catalogAddresses.isEmpty()) {
             return;
         }
+        // The sources of the other blobs arrive with each Retain, which spares the coordinators' links.
         List<BlobRef> blobs = fetches.values().stream()
                 .filter(fetch -> fetch.getSources().isOutdated())
                 .map(BlobFetch::getBlob)
+                .filter(required)
                 .toList();
         if (!blobs.isEmpty()) {
             locateAtNanos = environment.getNanos() + LOCATE_INTERVAL_NANOS;

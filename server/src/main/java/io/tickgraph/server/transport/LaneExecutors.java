@@ -16,26 +16,25 @@ import java.util.concurrent.ThreadPoolExecutor;
 final class LaneExecutors implements AutoCloseable {
     private static final int LOG_THREAD_COUNT = 8;
     private static final int DISK_THREAD_COUNT = 12;
-    /** A third of a compute thread's CPU share. No lower, because recoveries read their logs on this lane. */
-    private static final int DISK_NICE_INCREMENT = 5;
+    /** Lets the event loop preempt busy compute threads; measured in journal/thread-priorities.md. */
+    private static final int COMPUTE_NICE_INCREMENT = 5;
+    /** Half of a compute thread's CPU share. No lower, because recoveries read their logs on this lane. */
+    private static final int DISK_NICE_INCREMENT = 8;
 
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 60;
 
     private final ExecutorService computePool;
-    private final ExecutorService logPool = createElasticPool(LOG_THREAD_COUNT, createThreadFactory("log-"));
+    private final ExecutorService logPool = createElasticPool(LOG_THREAD_COUNT, createThreadFactory("log-", 0));
     private final ExecutorService diskPool;
     private final Queue<Runnable> computeTasks = new ArrayDeque<>();
     private final Queue<Runnable> idleTasks = new ArrayDeque<>();
 
     LaneExecutors(int computeThreadCount) {
-        computePool = Executors.newFixedThreadPool(computeThreadCount, createThreadFactory("compute-"));
-        ThreadFactory diskThreads = createThreadFactory("disk-");
+        computePool = Executors.newFixedThreadPool(
+                computeThreadCount, createThreadFactory("compute-", COMPUTE_NICE_INCREMENT));
+
         diskPool = createElasticPool(
-                Math.max(DISK_THREAD_COUNT, computeThreadCount),
-                worker -> diskThreads.newThread(() -> {
-                    ThreadPriorities.lowerPriority(DISK_NICE_INCREMENT);
-                    worker.run();
-                }));
+                Math.max(DISK_THREAD_COUNT, computeThreadCount), createThreadFactory("disk-", DISK_NICE_INCREMENT));
     }
 
     /** Creates a pool of at most {@code threadCount} threads, which end when idle. */
@@ -80,7 +79,11 @@ final class LaneExecutors implements AutoCloseable {
         return computeTasks.isEmpty() ? idleTasks.remove() : computeTasks.remove();
     }
 
-    private static ThreadFactory createThreadFactory(String namePrefix) {
-        return Thread.ofPlatform().daemon().name(namePrefix, 0).factory();
+    private static ThreadFactory createThreadFactory(String namePrefix, int niceIncrement) {
+        ThreadFactory factory = Thread.ofPlatform().daemon().name(namePrefix, 0).factory();
+        return worker -> factory.newThread(() -> {
+            ThreadPriorities.lowerPriority(niceIncrement);
+            worker.run();
+        });
     }
 }

@@ -45,7 +45,7 @@ final class Peer {
     Peer(Transport transport, String address) {
         this.transport = transport;
         this.address = address;
-        selectsConnection = transport.getAddress().compareTo(address) < 0;
+        selectsConnection = transport.getAddress().compareTo(address) <= 0;
     }
 
     String getAddress() {
@@ -129,7 +129,8 @@ final class Peer {
             selected = connection;
             connection.writeSelect();
             transport.requestFlush(this);
-        } else if (connection.isOutbound()) {
+        } else if (connection.isOutbound() && !address.equals(transport.getAddress())) {
+            // A process that reached itself through an alias holds both ends of one connection, and keeps it.
             connection.close();
         } else {
             // If the peer has lost the selected connection, this write resets it and the new one takes over.

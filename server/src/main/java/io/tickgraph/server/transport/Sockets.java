@@ -152,7 +152,7 @@ final class Sockets implements AutoCloseable {
                     .config()
                     .setTcpUserTimeout(UNACKNOWLEDGED_TIMEOUT_MILLIS)
                     .setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS)
-                    .setTcpKeepIntvl(KEEPALIVE_IDLE_SECONDS);
+                    .setTcpKeepIntvl(1);
             try {
                 epollChannel.config().setTcpNotSentLowAt(MAX_UNSENT_BYTES);
             } catch (ChannelException _) {

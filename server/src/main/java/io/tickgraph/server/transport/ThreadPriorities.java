@@ -16,7 +16,7 @@ final class ThreadPriorities {
     /** Adds {@code increment} to the nice value of the calling thread. Other systems have one value per process. */
     @SuppressWarnings("restricted") // The descriptor matches the C declaration: int nice(int).
     static void lowerPriority(int increment) {
-        if (!"Linux".equals(System.getProperty("os.name"))) {
+        if (increment == 0 || !"Linux".equals(System.getProperty("os.name"))) {
             return;
         }
         try {

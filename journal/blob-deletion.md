@@ -1,0 +1,27 @@
+# Deleting blobs with soft state only
+
+## Problem
+
+Blob locations are not in the commit log, and the same content can be uploaded again while its deletion is in flight. A
+stale leader or a delayed message must not remove a blob that was confirmed.
+
+## Options
+
+- Fencing deletes by the state's sequence number is insufficient: a confirmation precedes the command that references
+  the blob, so no sequence number reflects it yet.
+- Keeping every confirmed copy for an hour is safe, but a user who deletes a run wants the disk space now.
+- **Compare-and-set on a version per copy** was chosen. Every store or confirmation changes the version, and a delete
+  names the version that the leader saw. A copy confirmed after its blob was last referenced is kept for an hour.
+
+Trimming reuses this: record versions, have three machines confirm, delete what was recorded. Two leaders cannot remove
+each other's three copies, because each would have had to record after the other confirmed.
+
+One race is invisible here: a blob is confirmed for a new reference while an old one exists, the old one is deleted, and
+the new command commits late. The state machine rejects that command (`Command.UnlessDeletedSince`), and a minimum age
+of 45 s is a second guard. One timing assumption remains: a command commits within an hour of its confirmation.
+
+## What failed
+
+`BlobFaultTest` left a file behind in 7 of the first 100 seeds. A rename had succeeded and the directory's fsync had
+failed, so the file was in no inventory and was never collected. Such a file is now verified and indexed. The same path
+restores a copy after a transient read error; deleting it at once could destroy the last one.

@@ -1,0 +1,166 @@
+package io.tickgraph.protocol.blob;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.storage.BlobRef;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BlobMaintenanceTest {
+    private static final byte[] CONTENT = BlobCluster.generateContent(1, 1_200_000);
+
+    private final BlobCluster cluster = new BlobCluster(1, 3, 7, 1);
+    private final BlobRef blob = cluster.workers.getFirst().storeBlob(CONTENT);
+
+    @Test
+    void sendsNothingWhileIdle() {
+        referenceBlob(cluster.inputGroups);
+        long messageCount = cluster.messageCount;
+        cluster.runFor(Duration.ofHours(2));
+        assertEquals(messageCount, cluster.messageCount);
+        assertEquals(4, cluster.countFiles());
+    }
+
+    @Test
+    void repairsAfterCrashButNotAfterPause() {
+        referenceBlob(cluster.derivedGroups);
+        cluster.workers.getFirst().pauseFor(Duration.ofSeconds(30));
+        cluster.runFor(Duration.ofMinutes(1));
+        assertEquals(3, cluster.countFiles());
+        cluster.workers.getFirst().crashed = true;
+        cluster.runUntil(() -> cluster.countHoldingMachines(blob) == 4, Duration.ofSeconds(45));
+    }
+
+    @Test
+    void repairsAtOnceWhenOneCopyRemains() {
+        referenceBlob(cluster.derivedGroups);
+        cluster.findHoldingWorkers(blob).subList(0, 2).forEach(worker -> worker.crashed = true);
+        cluster.runUntil(() -> cluster.countHoldingMachines(blob) == 5, Duration.ofSeconds(2));
+    }
+
+    @Test
+    void restoresInputAfterLossOfAllThreeWorkers() {
+        referenceBlob(cluster.inputGroups);
+        cluster.findHoldingWorkers(blob)
+                .forEach(worker -> cluster.restartMember(worker, new FaultyDisk(cluster.random)));
+        assertEquals(0, cluster.countHoldingMachines(blob));
+        cluster.runUntil(() -> cluster.countHoldingMachines(blob) == 3, Duration.ofSeconds(2));
+    }
+
+    @Test
+    void copiesFromDrainedWorkers() {
+        referenceBlob(cluster.derivedGroups);
+        cluster.findHoldingWorkers(blob).forEach(worker -> cluster.drainedNames.add(worker.identity.name()));
+        BlobCatalog catalog = cluster.coordinators.getLast().catalog;
+        assertFalse(catalog.isFullyReplicated(List.of(blob)));
+        cluster.runUntil(() -> catalog.isFullyReplicated(List.of(blob)), Duration.ofSeconds(2));
+        assertEquals(6, cluster.countHoldingMachines(blob));
+    }
+
+    @Test
+    void deletesReleasedBlobExceptWhereRequired() {
+        referenceBlob(cluster.inputGroups);
+        cluster.workers.getFirst().node.require("run", Set.of(blob), () -> {});
+        cluster.inputGroups.clear();
+        cluster.runFor(Duration.ofMinutes(1));
+        assertEquals(1, cluster.countFiles());
+        cluster.workers.getFirst().node.require("run", Set.of(), () -> {});
+        cluster.runUntil(() -> cluster.countFiles() == 0, Duration.ofSeconds(2));
+    }
+
+    @Test
+    void deletesNeverReferencedBlobAfterOneHour() {
+        cluster.runFor(Duration.ofMinutes(59));
+        assertEquals(1, cluster.countFiles());
+        cluster.runUntil(() -> cluster.countFiles() == 0, Duration.ofMinutes(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void delayedDeleteIgnoresLaterConfirmation(boolean uploadAgain) {
+        referenceBlob(cluster.derivedGroups);
+        cluster.withheld = BlobMessage.Delete.class::isInstance;
+        cluster.derivedGroups.clear();
+        cluster.runFor(Duration.ofMinutes(1));
+        assertFalse(cluster.withheldDeliveries.isEmpty());
+        if (uploadAgain) {
+            cluster.workers.getFirst().storeBlob(CONTENT);
+        } else {
+            assertTrue(cluster.replicateBlobs(List.of(blob)));
+        }
+        deliverWithheldMessages();
+        cluster.runFor(Duration.ofMinutes(50));
+        assertEquals(uploadAgain ? 1 : 3, cluster.countHoldingMachines(blob));
+    }
+
+    @Test
+    void leaderThatResumesWithStaleStateDeletesNothing() {
+        assertTrue(cluster.replicateBlobs(List.of(blob)));
+        cluster.runFor(Duration.ofSeconds(2));
+        cluster.coordinators.getFirst().pauseFor(Duration.ofHours(2));
+        cluster.runFor(Duration.ofSeconds(2));
+        cluster.derivedGroups.add(List.of(blob));
+        cluster.withheld = BlobMessage.Delete.class::isInstance;
+        cluster.runFor(Duration.ofHours(3));
+        assertEquals(List.of(), cluster.withheldDeliveries);
+    }
+
+    @Test
+    void trimsSurplusLateOrUnderDiskPressure() {
+        referenceBlob(cluster.derivedGroups);
+        cacheOnAllWorkers();
+        cluster.runFor(Duration.ofMinutes(20));
+        assertEquals(7, cluster.countFiles());
+        cluster.workers.getFirst().disk.capacityBytes = 2_000_000;
+        cluster.runUntil(() -> cluster.workers.getFirst().disk.getFileCount() == 0, Duration.ofSeconds(15));
+        assertEquals(6, cluster.countFiles());
+        cluster.runFor(Duration.ofMinutes(80));
+        assertEquals(3, cluster.countFiles());
+    }
+
+    @Test
+    void trimsThatKeepDisjointCopiesLeaveThree() {
+        referenceBlob(cluster.derivedGroups);
+        cacheOnAllWorkers();
+        cluster.leaderCount = 2;
+        cluster.withheld = BlobMessage.Delete.class::isInstance;
+        for (var constrained : List.of(cluster.workers.subList(0, 4), cluster.workers.subList(3, 7))) {
+            cluster.workers.forEach(
+                    worker -> worker.disk.capacityBytes = constrained.contains(worker) ? 2_000_000 : 1L << 40);
+            cluster.runFor(Duration.ofSeconds(20));
+        }
+        deliverWithheldMessages();
+        cluster.runFor(Duration.ofMillis(100));
+        assertEquals(cluster.workers.subList(0, 3), cluster.findHoldingWorkers(blob));
+    }
+
+    @Test
+    void restartedCoordinatorRebuildsCatalog() {
+        referenceBlob(cluster.derivedGroups);
+        var restarted = cluster.restartMember(cluster.coordinators.getFirst(), new FaultyDisk(cluster.random));
+        cluster.runUntil(() -> restarted.catalog.getHolderNames(blob).size() == 3, Duration.ofSeconds(1));
+    }
+
+    private void referenceBlob(List<List<BlobRef>> groups) {
+        assertTrue(cluster.replicateBlobs(List.of(blob)));
+        groups.add(List.of(blob));
+        cluster.runFor(Duration.ofSeconds(5));
+    }
+
+    private void cacheOnAllWorkers() {
+        cluster.workers.forEach(worker -> worker.node.require("run", Set.of(blob), () -> {}));
+        cluster.runFor(Duration.ofSeconds(2));
+        cluster.workers.forEach(worker -> worker.node.require("run", Set.of(), () -> {}));
+    }
+
+    private void deliverWithheldMessages() {
+        cluster.withheld = _ -> false;
+        cluster.withheldDeliveries.forEach(Runnable::run);
+    }
+}

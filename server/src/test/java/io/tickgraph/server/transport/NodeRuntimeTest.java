@@ -1,0 +1,66 @@
+package io.tickgraph.server.transport;
+
+import static io.tickgraph.server.transport.RecordingNode.awaitNext;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.protocol.Environment.Lane;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+class NodeRuntimeTest {
+    @Test
+    void haltsOnUncaughtException() throws Exception {
+        var continued = new AtomicBoolean();
+        try (var node = new RecordingNode(false)) {
+            node.runtime.execute(() -> node.runtime.schedule(1000, () -> {
+                node.runtime.execute(() -> continued.set(true));
+                throw new IllegalStateException("Injected failure");
+            }));
+            assertEquals("Uncaught exception on the event loop", awaitNext(node.haltReasons));
+        }
+        assertFalse(continued.get());
+    }
+
+    @Test
+    void runsComputeTasksInOrderBeforeIdleTasks() throws Exception {
+        try (var node = new RecordingNode(false)) {
+            BlockingQueue<Object> results = new LinkedBlockingQueue<>();
+            var submitted = new CompletableFuture<String>();
+            var failure = new StackOverflowError();
+            node.runtime.execute(() -> {
+                node.runtime.submit(Lane.COMPUTE, submitted::get, results::add, results::add);
+                node.runtime.submit(Lane.IDLE_COMPUTE, () -> "idle", results::add, results::add);
+                node.runtime.submit(
+                        Lane.COMPUTE,
+                        () -> {
+                            throw failure;
+                        },
+                        results::add,
+                        results::add);
+                node.runtime.submit(Lane.COMPUTE, () -> "last", results::add, results::add);
+                submitted.complete("first");
+            });
+            for (Object expected : List.of("first", failure, "last", "idle")) {
+                assertEquals(expected, awaitNext(results));
+            }
+        }
+    }
+
+    @Test
+    void namesAddressThatIsInUse() throws Exception {
+        try (var node = new RecordingNode(false)) {
+            int port = node.getPort();
+            var exception =
+                    assertThrows(IOException.class, () -> new RecordingNode(false, port, RecordingNode.CREDENTIALS));
+            assertTrue(exception.toString().contains("Cannot listen on " + node.address));
+        }
+    }
+}

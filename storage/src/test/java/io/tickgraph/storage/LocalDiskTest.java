@@ -1,0 +1,70 @@
+package io.tickgraph.storage;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalDiskTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void replacedFileStaysReadableWhileOpenOrMapped() throws IOException {
+        var disk = new LocalDisk(directory);
+        byte[] content = new byte[2_500_000];
+        new Random(1).nextBytes(content);
+        writeFile(disk, "a/b/file", content);
+        try (DiskFile file = disk.open("a/b/file");
+                MappedFile mapping = disk.map("a/b/file")) {
+            writeFile(disk, "a/b/file", new byte[1]);
+            disk.delete("a");
+            ByteBuffer tail = ByteBuffer.allocate(content.length - 7);
+            file.read(7, tail);
+            file.sync();
+            assertEquals(ByteBuffer.wrap(content).position(7), tail.flip());
+            assertArrayEquals(content, mapping.getSegment().toArray(ValueLayout.JAVA_BYTE));
+            assertThrows(EOFException.class, () -> file.read(8, tail));
+        }
+        assertEquals(List.of(), disk.list("a"));
+    }
+
+    @Test
+    void quotaFollowsRestartRenameAndDelete() throws IOException {
+        writeFile(new LocalDisk(directory), "a/first", new byte[40]);
+        var disk = new LocalDisk(directory, 100);
+        writeFile(disk, "a/second", new byte[50]);
+        assertEquals(10, disk.getFreeBytes());
+        assertThrows(IOException.class, () -> writeFile(disk, "a/third", new byte[11]));
+        disk.rename("a/second", "a/first");
+        disk.rename("a", "b");
+        assertEquals(List.of("first", "third"), disk.list("b"));
+        assertEquals(50, disk.getFreeBytes());
+        disk.delete("b");
+        assertEquals(100, disk.getFreeBytes());
+    }
+
+    @Test
+    void rejectsPathOutsideItsDirectory() throws IOException {
+        var disk = new LocalDisk(directory.resolve("data"));
+        assertThrows(IOException.class, () -> disk.create("../outside"));
+        assertFalse(Files.exists(directory.resolve("outside")));
+    }
+
+    private static void writeFile(Disk disk, String path, byte[] content) throws IOException {
+        try (DiskFile file = disk.create(path)) {
+            file.append(ByteBuffer.wrap(content));
+        }
+    }
+}
