@@ -27,15 +27,15 @@ import picocli.CommandLine.Command;
 /** {@code tickgraph demo}. */
 @Command(name = "demo", description = "Run an epidemic on a local cluster, kill a worker, and verify the result.")
 public final class DemoCommand implements Callable<Integer> {
-    private static final int PEOPLE_COUNT = 200_000;
+    private static final int PEOPLE_COUNT = 100_000;
     private static final int SHARD_COUNT = 9;
     private static final int WORKER_COUNT = 3;
-    private static final int KILL_TICK = 100;
+    private static final int KILL_TICK = 30;
     private static final int CHART_COLUMN_COUNT = 68;
     private static final int CHART_ROW_COUNT = 12;
     private static final String SCENARIO = """
             seed = 42
-            ticks = 500
+            ticks = 365
 
             [model]
             name = "epidemic"

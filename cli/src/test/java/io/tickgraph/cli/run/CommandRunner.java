@@ -1,0 +1,83 @@
+package io.tickgraph.cli.run;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.cli.Main;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs the command line as a subprocess in one working directory. Arguments are separated by single spaces. */
+final class CommandRunner {
+    private final Path directory;
+
+    /** A started command, with the files that receive its stdout and stderr. */
+    record Execution(Process process, Path outputFile, Path errorFile) {
+        /** Returns stdout. */
+        String assertExitStatus(int expectedStatus) throws Exception {
+            try {
+                int status = process.waitFor();
+                assertEquals(expectedStatus, status, readErrors());
+                assertFalse(readErrors().contains("\tat "), readErrors());
+                return Files.readString(outputFile).strip();
+            } finally {
+                process.destroy();
+            }
+        }
+
+        String readErrors() throws IOException {
+            return Files.readString(errorFile);
+        }
+    }
+
+    CommandRunner(Path directory) {
+        this.directory = directory;
+    }
+
+    Execution startCommand(String arguments) throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+        command.addAll(List.of(arguments.split(" ")));
+        Path outputFile = Files.createTempFile(directory, "stdout-", ".txt");
+        Path errorFile = Files.createTempFile(directory, "stderr-", ".txt");
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(directory.toFile())
+                .redirectOutput(outputFile.toFile())
+                .redirectError(errorFile.toFile());
+        builder.environment().remove("TICKGRAPH_CLUSTER");
+        return new Execution(builder.start(), outputFile, errorFile);
+    }
+
+    /** Returns stdout. */
+    String assertSuccess(String arguments) throws Exception {
+        return startCommand(arguments).assertExitStatus(0);
+    }
+
+    void assertFailure(int expectedStatus, String expectedText, String arguments) throws Exception {
+        Execution execution = startCommand(arguments);
+        assertEquals("", execution.assertExitStatus(expectedStatus));
+        assertTrue(execution.readErrors().contains(expectedText), execution.readErrors());
+    }
+
+    void assertSameFiles(String expectedDirectory, String actualDirectory, String... fileNames) throws IOException {
+        for (String name : fileNames) {
+            assertEquals(
+                    -1,
+                    Files.mismatch(
+                            directory.resolve(expectedDirectory, name), directory.resolve(actualDirectory, name)),
+                    "first differing byte of " + name);
+        }
+    }
+}
