@@ -18,6 +18,9 @@ final class GrayFailureDetector {
     /** A complaint counts only if both workers have been available for longer than it can be old. */
     private static final long COMPLAINT_AGE_NANOS = 800 * MILLISECOND_NANOS;
 
+    /** A process that has just started takes seconds for its TLS handshakes with all peers. */
+    private static final long CONNECT_GRACE_NANOS = 6 * SECOND_NANOS;
+
     private final RunLedger ledger;
     private final WorkerLinks links;
     private long lastQuietNanos;
@@ -66,10 +69,7 @@ final class GrayFailureDetector {
         for (WorkerLink link : available) {
             for (String address : getStatus(link).unreachableAddresses()) {
                 for (WorkerLink peer : available) {
-                    if (peer.getAddress().equals(address)
-                            && !peer.equals(link)
-                            && nowNanos - link.availabilityChangeNanos > COMPLAINT_AGE_NANOS
-                            && nowNanos - peer.availabilityChangeNanos > COMPLAINT_AGE_NANOS) {
+                    if (peer.getAddress().equals(address) && !peer.equals(link) && isSettled(link) && isSettled(peer)) {
                         brokenLinkCounts.merge(peer, 1, Integer::sum);
                         brokenLinkCounts.merge(link, 1, Integer::sum);
                     }
@@ -82,8 +82,15 @@ final class GrayFailureDetector {
             WorkerLink worst = Collections.max(brokenLinkCounts.entrySet(), Map.Entry.comparingByValue())
                     .getKey();
             worst.isolation.start(nowNanos);
+            lastQuietNanos = nowNanos;
             links.setAvailable(worst, false, "it cannot exchange messages with other workers");
         }
+    }
+
+    private boolean isSettled(WorkerLink link) {
+        long nowNanos = ledger.getNanos();
+        return nowNanos - link.availabilityChangeNanos > COMPLAINT_AGE_NANOS
+                && nowNanos - link.firstPollNanos > CONNECT_GRACE_NANOS;
     }
 
     private static Report.Status getStatus(WorkerLink link) {

@@ -13,14 +13,20 @@ import java.util.Optional;
 final class LoadBalancer {
     static final long INTERVAL_NANOS = SECOND_NANOS;
 
-    /** A worker within this factor of the mean tick time keeps its shards, unless another is nearly idle. */
-    private static final double TOLERATED_IMBALANCE = 1.06;
+    /**
+     * A migration costs a replay, and measured speeds are noisy. So the share of its source's tick time that a move must
+     * gain grows by this much for each shard of the run that has moved recently, and small gains wait.
+     */
+    private static final double REQUIRED_GAIN_PER_MOVED_FRACTION = 0.6;
 
-    private static final double IDLE_RATIO = 0.8;
+    private static final double MIN_REQUIRED_GAIN = 0.03;
+    private static final double MAX_REQUIRED_GAIN = 0.3;
+    private static final double RECENT_MOVE_DECAY = 0.97;
 
     private final Planning planning;
     private final CostModel costs;
     private int lastCompletedTick = -1;
+    private double recentMoveCount;
 
     private record Move(int shard, WorkerLink target, double score) {}
 
@@ -47,6 +53,7 @@ final class LoadBalancer {
                 && completedTick < planning.ledger().spec.finalTick()) {
             lastCompletedTick = completedTick;
             costs.ageMeasurements();
+            recentMoveCount *= RECENT_MOVE_DECAY;
             balance(healthy, healthy.stream().filter(link -> link.isInPool).toList());
         }
     }
@@ -63,7 +70,11 @@ final class LoadBalancer {
         while (remainingCount > 0 && !sources.isEmpty()) {
             WorkerLink source = Collections.max(sources, Comparator.comparingDouble(costs::estimateTime));
             double sourceTime = costs.estimateTime(source);
-            double timeLimit = sourceTime > TOLERATED_IMBALANCE * meanTime ? sourceTime : IDLE_RATIO * sourceTime;
+            double timeLimit = sourceTime
+                    * (1
+                            - (sourceTime > meanTime * (1 + getRequiredGain() / 2)
+                                    ? getRequiredGain()
+                                    : MAX_REQUIRED_GAIN));
             List<WorkerLink> faster = targets.stream()
                     .filter(link -> costs.estimateTime(link) < timeLimit)
                     .toList();
@@ -79,10 +90,20 @@ final class LoadBalancer {
             if (best.isPresent()) {
                 startMove(best.get());
                 remainingCount--;
+                recentMoveCount++;
             } else {
                 sources.remove(source);
             }
         }
+    }
+
+    private double getRequiredGain() {
+        return Math.min(
+                MAX_REQUIRED_GAIN,
+                MIN_REQUIRED_GAIN
+                        + REQUIRED_GAIN_PER_MOVED_FRACTION
+                                * recentMoveCount
+                                / planning.assignments().shards.size());
     }
 
     private List<Integer> getMovableShards(WorkerLink link) {
@@ -96,13 +117,9 @@ final class LoadBalancer {
         Assignments.Shard shard = planning.assignments().shards.get(shardIndex);
         return targets.stream()
                 .map(target -> {
-                    // A move must gain a margin, which is larger if the replica has to be copied first.
-                    double margin = shard.findMember(member -> member.link.equals(target)) == null ? 0.6 : 0.25;
-                    double newTime = costs.estimateTimeWith(target, shardIndex);
-                    return new Move(
-                            shardIndex,
-                            target,
-                            newTime + margin * Math.min(newTime - costs.estimateTime(target), 0.1 * newTime));
+                    // A move must gain more if the replica has to be copied first.
+                    double penalty = shard.findMember(member -> member.link.equals(target)) == null ? 1.05 : 1;
+                    return new Move(shardIndex, target, penalty * costs.estimateTimeWith(target, shardIndex));
                 })
                 .filter(move -> move.score() < timeLimit)
                 .sorted(Comparator.comparingDouble(Move::score))

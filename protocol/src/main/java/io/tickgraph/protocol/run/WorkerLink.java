@@ -28,6 +28,7 @@ final class WorkerLink {
 
     long availabilityChangeNanos;
     long lastHeardNanos;
+    long firstPollNanos;
     long lastPollNanos;
     long lastDescriptorNanos;
     long lastPlacementNanos;
@@ -119,6 +120,7 @@ final class WorkerLink {
     void forgetStatus(long nowNanos) {
         clearReplicas();
         status = null;
+        firstPollNanos = nowNanos;
         lastPollNanos = nowNanos - SECOND_NANOS;
         lastDescriptorNanos = lastPollNanos;
         lastPlacementNanos = lastPollNanos;

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Times all-to-all exchanges between runtimes on loopback: each sends one message to every other and waits for theirs.
- * Arguments: {@code NODE_COUNT MESSAGE_BYTES ROUND_COUNT TLS LOG_BYTES}. In each round a node also sends {@code
+ * Arguments: {@code PROCESS_COUNT MESSAGE_BYTES ROUND_COUNT TLS LOG_BYTES}. In each round a node also sends {@code
  * LOG_BYTES} to every peer at log priority. The first half of the rounds is warm-up.
  */
 final class ExchangeBenchmark implements Node {
