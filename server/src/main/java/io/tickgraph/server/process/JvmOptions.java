@@ -10,27 +10,26 @@ public final class JvmOptions {
 
     private JvmOptions() {}
 
+    /** C2 stays enabled although it slows start-up: blob transfers need its SHA-256 and AES intrinsics. */
     public static List<String> listCoordinatorOptions() {
-        return addCommonOptions(
-                "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xms48m", "-Xmn24m", "-XX:MaxRAMPercentage=50");
+        return addCommonOptions(LocalHost.getUsableMemoryBytes() / 2, "-XX:ParallelGCThreads=2");
     }
 
     /** Shard state is off the heap. The heap holds messages and uncommitted log records, and grows only on demand. */
     public static List<String> listWorkerOptions(WorkerLimits limits) {
-        long heapLimitBytes = Math.clamp(limits.memoryBytes() / 4, MIN_HEAP_LIMIT_BYTES, MAX_HEAP_LIMIT_BYTES);
         return addCommonOptions(
-                "-XX:ActiveProcessorCount=" + Math.max(2, limits.threadCount()),
-                "-XX:+UseG1GC",
-                "-XX:MaxGCPauseMillis=10",
-                "-Xms32m",
-                "-Xmx" + (heapLimitBytes >> 20) + "m");
+                limits.memoryBytes() / 4, "-XX:ActiveProcessorCount=" + Math.max(2, limits.threadCount()));
     }
 
-    private static List<String> addCommonOptions(String... roleOptions) {
+    private static List<String> addCommonOptions(long heapLimitBytes, String... roleOptions) {
         var options = new ArrayList<>(List.of(
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "-XX:+UseG1GC",
+                "-XX:MaxGCPauseMillis=10",
+                "-Xms32m",
+                "-Xmx" + (Math.clamp(heapLimitBytes, MIN_HEAP_LIMIT_BYTES, MAX_HEAP_LIMIT_BYTES) >> 20) + "m",
                 "-XX:+ExitOnOutOfMemoryError",
                 // A write to the memory-mapped counter file can stall a garbage collection while the disk is busy.
                 "-XX:+PerfDisableSharedMem",

@@ -2,10 +2,12 @@ package io.tickgraph.server.raft;
 
 import io.tickgraph.server.raft.PeerRequest.RatisCall;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -22,6 +24,7 @@ import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +38,7 @@ import org.slf4j.LoggerFactory;
 final class FollowerAppender extends LogAppenderBase {
     private static final Logger LOGGER = LoggerFactory.getLogger(FollowerAppender.class);
     private static final int MAX_REQUEST_BYTES = 1 << 20;
+    private static final Duration MAX_FOLLOWER_DELAY = Duration.ofSeconds(30);
 
     private final Member member;
     private final RatisRpc rpc;
@@ -68,10 +72,22 @@ final class FollowerAppender extends LogAppenderBase {
                 } else {
                     Thread.sleep(RatisProperties.HEARTBEAT_INTERVAL);
                 }
+                if (isRunning() && getLeaderState().isFollowerBootstrapping(getFollower())) {
+                    // This makes Ratis check a new member's progress. A busy leader would otherwise never give up on
+                    // it.
+                    getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+                }
             }
         } finally {
             member.getQuorumTracker().removeAppender(this);
         }
+    }
+
+    /** A leader that steps down waits for the result while it holds a monitor that this thread may need to finish. */
+    @Override
+    public CompletableFuture<LifeCycle.State> stopAsync() {
+        var _ = super.stopAsync();
+        return CompletableFuture.completedFuture(LifeCycle.State.CLOSING);
     }
 
     @Override
@@ -145,7 +161,7 @@ final class FollowerAppender extends LogAppenderBase {
                 getFollower().updateNextIndex(lastIndex + 1);
                 // A heartbeat shows that the logs match, but not that uncommitted entries are on the follower's disk.
                 long matchIndex = entries.isEmpty() ? Math.min(lastIndex, reply.getFollowerCommit()) : lastIndex;
-                if (getFollower().updateMatchIndex(matchIndex) || request.getInitializing()) {
+                if (getFollower().updateMatchIndex(matchIndex)) {
                     getLeaderState().onFollowerSuccessAppendEntries(getFollower());
                 }
                 member.getQuorumTracker().recordAcknowledgement(followerId, request.getLeaderTerm(), sendNanos);
@@ -187,6 +203,10 @@ final class FollowerAppender extends LogAppenderBase {
         member.verifySnapshot(snapshot);
         for (InstallSnapshotRequestProto chunk :
                 newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+            // A chunk carries the current term, which a former leader must not use.
+            if (!isRunning()) {
+                return;
+            }
             var reply = InstallSnapshotReplyProto.parseFrom(
                     sendCall(RatisCall.Method.INSTALL_SNAPSHOT, chunk.toByteArray()));
             switch (reply.getResult()) {
@@ -205,10 +225,12 @@ final class FollowerAppender extends LogAppenderBase {
 
     private byte[] sendCall(RatisCall.Method method, byte[] message) throws IOException {
         // A keepalive counts as a response, so that slow follower disks do not make the leader step down.
-        byte[] reply = rpc.sendCall(
-                new RatisCall(followerId, method, message),
-                PeerCaller.IDLE_TIMEOUT,
-                getFollower()::updateLastRpcResponseTime);
+        Deadline keepaliveDeadline = Deadline.after(MAX_FOLLOWER_DELAY);
+        byte[] reply = rpc.sendCall(new RatisCall(followerId, method, message), PeerCaller.IDLE_TIMEOUT, () -> {
+            if (!keepaliveDeadline.isExpired()) {
+                getFollower().updateLastRpcResponseTime();
+            }
+        });
         getFollower().updateLastRpcResponseTime();
         return reply;
     }

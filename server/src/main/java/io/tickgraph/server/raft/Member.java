@@ -9,7 +9,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -41,7 +44,7 @@ final class Member implements AutoCloseable {
 
     private final RaftContext context;
     private final String id;
-    private final Duration maxElectionTimeout;
+    private final ElectionBackoff electionBackoff;
     private final RatisStateMachine stateMachine;
     private final QuorumTracker quorumTracker = new QuorumTracker();
     /** Serializes appends and snapshot chunks: a retry must not overtake a request that still waits for the disk. */
@@ -49,6 +52,7 @@ final class Member implements AutoCloseable {
 
     private final RaftServer server;
     private final RaftServer.Division division;
+
     private volatile boolean isStarted;
     private volatile @Nullable Throwable failure;
     private volatile @Nullable LeaderContact leaderContact;
@@ -94,7 +98,7 @@ final class Member implements AutoCloseable {
             throws IOException {
         this.context = context;
         this.id = id;
-        this.maxElectionTimeout = maxElectionTimeout;
+        this.electionBackoff = new ElectionBackoff(maxElectionTimeout);
         RaftSettings settings = context.settings();
         long clusterId = settings.credentials().clusterId();
         Path directory = settings.directory().resolve(id);
@@ -143,10 +147,6 @@ final class Member implements AutoCloseable {
         return quorumTracker;
     }
 
-    Duration getMaxElectionTimeout() {
-        return maxElectionTimeout;
-    }
-
     long getTerm() {
         return division.getInfo().getCurrentTerm();
     }
@@ -168,6 +168,15 @@ final class Member implements AutoCloseable {
     boolean hasLeaderContact() {
         LeaderContact contact = leaderContact;
         return isLeader() || (contact != null && contact.isWithin(LEADER_CONTACT_TIMEOUT));
+    }
+
+    void recordCandidacy(long term) {
+        electionBackoff.recordCandidacy(term);
+    }
+
+    /** Returns the maximum election timeout with which this member should restart, if any. Called periodically. */
+    Optional<Duration> findBetterElectionTimeout() {
+        return electionBackoff.findBetterTimeout(hasLeaderContact(), isLeader());
     }
 
     boolean wasRecentLeader(String memberId) {
@@ -270,10 +279,13 @@ final class Member implements AutoCloseable {
     public void close() {
         isStarted = false;
         Thread thread = Thread.ofPlatform().name("raft-close").daemon().start(() -> {
+            replicationLock.lock(); // Ratis does not stop cleanly during an append.
             try {
                 server.close();
             } catch (IOException | RuntimeException exception) {
                 LOG.warn("Cannot close Raft member {}", id, exception);
+            } finally {
+                replicationLock.unlock();
             }
         });
         try {
@@ -290,11 +302,11 @@ final class Member implements AutoCloseable {
         List<LogEntryProto> entries = request.getEntriesList();
         if (!entries.isEmpty() && entries.getFirst().getIndex() < log.getNextIndex()) {
             // Ratis 3.2.2 forgets the configurations of a request that truncates the log. Repeating it restores them.
-            server.appendEntries(request.toBuilder()
+            submitAppend(request.toBuilder()
                     .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
                     .build());
         }
-        AppendEntriesReplyProto reply = server.appendEntries(request);
+        AppendEntriesReplyProto reply = submitAppend(request);
         if (reply.getTerm() != syncedTerm) {
             syncVote();
             syncedTerm = reply.getTerm();
@@ -309,6 +321,21 @@ final class Member implements AutoCloseable {
             leaderContact = new LeaderContact(leaderId, System.nanoTime());
         }
         return reply.toByteArray();
+    }
+
+    /** Ratis never completes an append whose log writer has failed, and the leader would wait for it forever. */
+    private AppendEntriesReplyProto submitAppend(AppendEntriesRequestProto request)
+            throws IOException, InterruptedException {
+        Future<AppendEntriesReplyProto> reply = server.appendEntriesAsync(request);
+        while (true) {
+            try {
+                return reply.get(1, TimeUnit.SECONDS);
+            } catch (TimeoutException exception) {
+                checkUsable();
+            } catch (ExecutionException exception) {
+                throw new IOException("Cannot append to the log: " + exception.getCause(), exception);
+            }
+        }
     }
 
     private byte[] installSnapshot(InstallSnapshotRequestProto request) throws IOException, InterruptedException {

@@ -2,9 +2,7 @@ package io.tickgraph.server.raft;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +31,7 @@ final class Membership {
     private final RaftContext context;
     private final LocalMembers members;
     private final LeaderClient leaderClient;
-    private final Map<Member, ElectionBackoff> backoffs = new HashMap<>();
+
     private @Nullable String joiningId;
     private Deadline graceDeadline = Deadline.after(ELECTION_GRACE_PERIOD);
     private Deadline nextCreation = Deadline.after(Duration.ZERO);
@@ -95,7 +93,7 @@ final class Membership {
     }
 
     private void superviseMember(Member member) throws IOException {
-        backoffs.keySet().retainAll(members.getRunningMembers());
+
         Optional<String> failure = member.findFailure();
         if (failure.isPresent()) {
             LOG.warn("Stopping Raft member {}: {}", member.getId(), failure.get());
@@ -103,10 +101,8 @@ final class Membership {
             members.stopMember(member);
             return;
         }
-        Duration timeout = backoffs.computeIfAbsent(member, _ -> new ElectionBackoff(member.getTerm()))
-                .chooseTimeout(
-                        member.getMaxElectionTimeout(), member.getTerm(), member.hasLeaderContact(), member.isLeader());
-        if (!timeout.equals(member.getMaxElectionTimeout())) {
+        Duration timeout = member.findBetterElectionTimeout().orElse(null);
+        if (timeout != null) {
             LOG.info(
                     "Restarting Raft member {} with election timeouts up to {} ms", member.getId(), timeout.toMillis());
             members.restartMember(member, timeout);
@@ -152,6 +148,7 @@ final class Membership {
         var request = new PeerRequest.ReplaceVoter(
                 joiningId, context.settings().findOwnAddress().orElseThrow());
         leaderClient.call(request, PeerReply.Accepted.class, CALL_TIMEOUT, _ -> {});
+        logObstacle("the leader has not yet made " + joiningId + " a voter");
     }
 
     private void deleteMembersOutside(List<String> voterIds) throws IOException {

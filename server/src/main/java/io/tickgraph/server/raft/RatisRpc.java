@@ -42,6 +42,7 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         String voterId = request.getServerRequest().getReplyId().toStringUtf8();
         if (!request.getPreVote()) {
+            member.recordCandidacy(request.getCandidateTerm());
             member.syncVote();
         }
         // An undecided candidate blocks other elections until every voter has answered or the round times out. The

@@ -3,6 +3,7 @@ package io.tickgraph.server.raft;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,6 +23,25 @@ class MembershipTest {
                 assertNotEquals(oldId, cluster.waitUntilVoting(name));
             }
             cluster.assertAllValuesPresent(cluster.getVoterNames());
+        }
+    }
+
+    @Test
+    void abandonedReplacementDoesNotBlockTheNextOne() throws Exception {
+        try (var cluster = TestCluster.createRunning(directory, 4)) {
+            String leader = cluster.waitForLeader();
+            String follower = leader.equals("A") ? "B" : "A";
+            String oldId = cluster.waitUntilVoting(follower);
+            cluster.stop(follower);
+            var request = new PeerRequest.ReplaceVoter(MemberIds.generateId(follower), cluster.getAddress(follower));
+            cluster.callVoter(leader, request, PeerReply.Accepted.class);
+            cluster.start(follower);
+            // The commits keep the leader busy.
+            TestCluster.waitUntil("the old member is deleted", () -> {
+                cluster.commitValues(leader, 1);
+                return !Files.exists(cluster.getDirectory(follower).resolve(oldId));
+            });
+            assertNotEquals(oldId, cluster.waitUntilVoting(follower));
         }
     }
 

@@ -243,7 +243,7 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    private <R extends PeerReply> R callVoter(String name, PeerRequest request, Class<R> replyType) throws IOException {
+    <R extends PeerReply> R callVoter(String name, PeerRequest request, Class<R> replyType) throws IOException {
         try (var client = new PeerClient(new PeerHandshake(credentials))) {
             return client.call(getAddress(name), request, replyType);
         }
