@@ -1,0 +1,125 @@
+package io.tickgraph.benchmarks;
+
+import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.ThreadMXBean;
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.engine.local.LocalRun;
+import io.tickgraph.engine.local.TickTotals;
+import io.tickgraph.engine.reference.ReferenceEngine;
+import io.tickgraph.engine.scenario.ModelLoader;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.engine.shard.ShardedEngine;
+import io.tickgraph.graph.Graph;
+import io.tickgraph.graph.GraphDirectory;
+import io.tickgraph.graph.GraphManifest;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine;
+
+/** Times the sharded engine alone: all shards in one process, without logs, replicas or network. */
+@Command(name = "engine-benchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
+public final class EngineBenchmark implements Callable<Integer> {
+    @Parameters(paramLabel = "SCENARIO", arity = "1..*", description = "Scenarios to run in turn in this JVM.")
+    private List<Path> scenarioFiles;
+
+    @Option(names = "--graph", required = true)
+    private Path graphDirectory;
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE")
+    private List<String> overrides = new ArrayList<>();
+
+    @Option(names = "--threads")
+    private int threadCount = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--warmup-ticks", description = "Untimed ticks after tick 0.")
+    private int warmupTickCount = 300;
+
+    @Option(names = "--timed-ticks")
+    private int timedTickCount = 100;
+
+    @Option(names = "--verify", description = "Afterwards, compare every tick's digest with the reference engine.")
+    private boolean verifies;
+
+    @Option(names = "--print-ticks", description = "Print one line per timed tick.")
+    private boolean printsTicks;
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new EngineBenchmark()).execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        GraphManifest manifest = GraphDirectory.readManifest(graphDirectory);
+        var engine = new ShardedEngine();
+        try (Arena arena = Arena.ofShared()) {
+            List<MemorySegment> shardFiles = LocalRun.mapShardFiles(graphDirectory, manifest, arena);
+            for (Path scenarioFile : scenarioFiles) {
+                Scenario scenario = Scenario.readFile(scenarioFile, overrides);
+                ModelDefinition model = ModelLoader.loadModel(scenario, manifest, scenario.getModelJar());
+                var digests = new LongArrayList();
+                try (var run = new LocalRun(engine.createProgram(model, manifest), shardFiles, threadCount)) {
+                    while (digests.size() <= warmupTickCount) {
+                        digests.add(run.executeNextTick().digest());
+                    }
+                    System.out.println("RESULT " + scenarioFile.getFileName() + " " + timeTicks(run, digests));
+                }
+                if (verifies) {
+                    verifyDigests(model, digests);
+                }
+            }
+        }
+        return 0;
+    }
+
+    private String timeTicks(LocalRun run, LongArrayList digests) {
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long startCpuNanos = system.getProcessCpuTime();
+        long startAllocatedBytes = threads.getTotalThreadAllocatedBytes();
+        double[] tickMillis = new double[timedTickCount];
+        long signalCount = 0;
+        long batchBytes = 0;
+        for (int index = 0; index < timedTickCount; index++) {
+            long startNanos = System.nanoTime();
+            TickTotals totals = run.executeNextTick();
+            tickMillis[index] = (System.nanoTime() - startNanos) / 1e6;
+            digests.add(totals.digest());
+            signalCount += totals.signalsApplied();
+            batchBytes += totals.batchBytes();
+            if (printsTicks) {
+                System.out.printf(Locale.ROOT, "tick=%d ms=%.3f shards=%d signals_applied=%d batch_bytes=%d counters=%s%n", totals.tick(), tickMillis[index],
+                        totals.executedShardCount(), totals.signalsApplied(), totals.batchBytes(), Arrays.toString(totals.counters()));
+            }
+        }
+        double cpuNanos = (double) (system.getProcessCpuTime() - startCpuNanos);
+        Arrays.sort(tickMillis);
+        return String.format(Locale.ROOT,
+                "ms/tick=%.3f median=%.3f max=%.1f cpu-ms/tick=%.2f cpu-ns/signal=%.2f signals/tick=%d batch-bytes/tick=%d allocated-bytes/tick=%d digest=%016x",
+                Arrays.stream(tickMillis).sum() / timedTickCount, tickMillis[timedTickCount / 2], tickMillis[timedTickCount - 1], cpuNanos / 1e6 / timedTickCount,
+                cpuNanos / signalCount, signalCount / timedTickCount, batchBytes / timedTickCount,
+                (threads.getTotalThreadAllocatedBytes() - startAllocatedBytes) / timedTickCount, digests.topLong());
+    }
+
+    private void verifyDigests(ModelDefinition model, LongArrayList digests) {
+        try (Graph graph = Graph.open(graphDirectory); var reference = new ReferenceEngine(graph, model, threadCount)) {
+            for (int tick = 0; tick < digests.size(); tick++) {
+                if (reference.executeTick().digest() != digests.getLong(tick)) {
+                    throw new IllegalStateException("The digest differs from the reference engine's at tick=" + tick);
+                }
+            }
+        }
+        System.out.println("All " + digests.size() + " digests equal the reference engine's");
+    }
+}
