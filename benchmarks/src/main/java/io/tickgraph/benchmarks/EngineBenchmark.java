@@ -12,6 +12,7 @@ import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.storage.HugePageMemory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -23,10 +24,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine;
 
 /** Times the sharded engine alone: all shards in one process, without logs, replicas or network. */
 @Command(name = "engine-benchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
@@ -64,7 +65,7 @@ public final class EngineBenchmark implements Callable<Integer> {
         GraphManifest manifest = GraphDirectory.readManifest(graphDirectory);
         var engine = new ShardedEngine();
         try (Arena arena = Arena.ofShared()) {
-            List<MemorySegment> shardFiles = LocalRun.mapShardFiles(graphDirectory, manifest, arena);
+            List<MemorySegment> shardFiles = loadShardFiles(manifest, arena);
             for (Path scenarioFile : scenarioFiles) {
                 Scenario scenario = Scenario.readFile(scenarioFile, overrides);
                 ModelDefinition model = ModelLoader.loadModel(scenario, manifest, scenario.getModelJar());
@@ -83,6 +84,15 @@ public final class EngineBenchmark implements Callable<Integer> {
         return 0;
     }
 
+    /** Copies the shard files to huge pages, as a worker does. */
+    private List<MemorySegment> loadShardFiles(GraphManifest manifest, Arena arena) throws IOException {
+        try (Arena mappings = Arena.ofShared()) {
+            return LocalRun.mapShardFiles(graphDirectory, manifest, mappings).parallelStream()
+                    .map(file -> HugePageMemory.allocate(arena, file.byteSize()).copyFrom(file))
+                    .toList();
+        }
+    }
+
     private String timeTicks(LocalRun run, LongArrayList digests) {
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
@@ -99,21 +109,36 @@ public final class EngineBenchmark implements Callable<Integer> {
             signalCount += totals.signalsApplied();
             batchBytes += totals.batchBytes();
             if (printsTicks) {
-                System.out.printf(Locale.ROOT, "tick=%d ms=%.3f shards=%d signals_applied=%d batch_bytes=%d counters=%s%n", totals.tick(), tickMillis[index],
-                        totals.executedShardCount(), totals.signalsApplied(), totals.batchBytes(), Arrays.toString(totals.counters()));
+                System.out.printf(
+                        Locale.ROOT,
+                        "tick=%d ms=%.3f shards=%d signals_applied=%d batch_bytes=%d counters=%s%n",
+                        totals.tick(),
+                        tickMillis[index],
+                        totals.executedShardCount(),
+                        totals.signalsApplied(),
+                        totals.batchBytes(),
+                        Arrays.toString(totals.counters()));
             }
         }
         double cpuNanos = (double) (system.getProcessCpuTime() - startCpuNanos);
         Arrays.sort(tickMillis);
-        return String.format(Locale.ROOT,
+        return String.format(
+                Locale.ROOT,
                 "ms/tick=%.3f median=%.3f max=%.1f cpu-ms/tick=%.2f cpu-ns/signal=%.2f signals/tick=%d batch-bytes/tick=%d allocated-bytes/tick=%d digest=%016x",
-                Arrays.stream(tickMillis).sum() / timedTickCount, tickMillis[timedTickCount / 2], tickMillis[timedTickCount - 1], cpuNanos / 1e6 / timedTickCount,
-                cpuNanos / signalCount, signalCount / timedTickCount, batchBytes / timedTickCount,
-                (threads.getTotalThreadAllocatedBytes() - startAllocatedBytes) / timedTickCount, digests.topLong());
+                Arrays.stream(tickMillis).sum() / timedTickCount,
+                tickMillis[timedTickCount / 2],
+                tickMillis[timedTickCount - 1],
+                cpuNanos / 1e6 / timedTickCount,
+                cpuNanos / signalCount,
+                signalCount / timedTickCount,
+                batchBytes / timedTickCount,
+                (threads.getTotalThreadAllocatedBytes() - startAllocatedBytes) / timedTickCount,
+                digests.topLong());
     }
 
     private void verifyDigests(ModelDefinition model, LongArrayList digests) {
-        try (Graph graph = Graph.open(graphDirectory); var reference = new ReferenceEngine(graph, model, threadCount)) {
+        try (Graph graph = Graph.open(graphDirectory);
+                var reference = new ReferenceEngine(graph, model, threadCount)) {
             for (int tick = 0; tick < digests.size(); tick++) {
                 if (reference.executeTick().digest() != digests.getLong(tick)) {
                     throw new IllegalStateException("The digest differs from the reference engine's at tick=" + tick);

@@ -12,7 +12,7 @@ import java.lang.invoke.MethodHandle;
 
 /** Allocates native memory that Linux may back with huge pages, which spares random reads most TLB misses. */
 @SuppressWarnings("restricted")
-final class HugePageMemory {
+public final class HugePageMemory {
     private static final long HUGE_PAGE_BYTES = 2L << 20;
     private static final long CACHE_LINE_BYTES = 64;
     private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
@@ -29,7 +29,7 @@ final class HugePageMemory {
     private HugePageMemory() {}
 
     /** Returns memory that is freed with {@code arena}. The arena's own allocator touches pages before they can be advised. */
-    static MemorySegment allocate(Arena arena, long sizeBytes) {
+    public static MemorySegment allocate(Arena arena, long sizeBytes) {
         if (!IS_LINUX || sizeBytes < HUGE_PAGE_BYTES) {
             return arena.allocate(sizeBytes, CACHE_LINE_BYTES);
         }
