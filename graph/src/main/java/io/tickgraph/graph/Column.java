@@ -1,16 +1,14 @@
 package io.tickgraph.graph;
 
-import java.lang.foreign.MemorySegment;
-
 /** A read-only array of 64-bit values, each stored as {@code base + (packed << shift)} in {@code bitWidth} bits. */
 public final class Column {
-    private final MemorySegment data;
+    private final Section data;
     private final long base;
     private final int bitWidth;
     private final int shift;
     private final long mask;
 
-    Column(MemorySegment data, long base, int bitWidth, int shift) {
+    Column(Section data, long base, int bitWidth, int shift) {
         this.data = data;
         this.base = base;
         this.bitWidth = bitWidth;
@@ -21,7 +19,7 @@ public final class Column {
     /** Returns an integer, a category code or the bits of a floating-point value. {@code index} must be valid. */
     public long getLong(int index) {
         long bitOffset = (long) index * bitWidth;
-        return base + (((data.get(ShardFormat.LONG, bitOffset >>> 3) >>> (bitOffset & 7)) & mask) << shift);
+        return base + (((data.getLong(bitOffset >>> 3) >>> (bitOffset & 7)) & mask) << shift);
     }
 
     /** Returns a value of a {@link AttributeType#FLOAT} column. */

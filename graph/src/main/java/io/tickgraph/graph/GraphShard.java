@@ -2,14 +2,14 @@ package io.tickgraph.graph;
 
 import static io.tickgraph.graph.InputChecks.checkEqual;
 import static io.tickgraph.graph.InputChecks.checkInput;
-import static io.tickgraph.graph.ShardFormat.INT;
 
 import io.tickgraph.api.InvalidInputException;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
 /**
- * A validated, immutable view of one shard file. Thread-safe; accessors do not allocate and expect valid arguments.
+ * An immutable view of one shard file, whose memory must stay allocated while the view is in use. Thread-safe;
+ * accessors do not allocate, expect valid arguments and never read outside the file.
  *
  * <ul>
  *   <li>A <b>vertex</b> is an index in 0..vertexCount-1, ascending by user id.
@@ -38,6 +38,10 @@ public final class GraphShard {
     public static final int TARGET_BYTES = 3;
     public static final int BOUNDARY_ENTRY_BYTES = Integer.BYTES;
 
+    /** A {@code copy...} method may overwrite this many elements after those that it was asked for. */
+    public static final int COPY_PADDING = 16;
+
+    private static final int SHORT_BLOCK_LENGTH = 4;
     private static final int TARGET_MASK = MAX_VERTEX_COUNT - 1;
     private static final long VERTEX_RECORD_BYTES = 3L * Integer.BYTES;
 
@@ -50,12 +54,12 @@ public final class GraphShard {
     private final int outgoingEdgeCount;
     private final int boundaryEntryCount;
     private final int groupCount;
-    private final MemorySegment vertexRecords;
-    private final MemorySegment rows;
-    private final MemorySegment boundaryListSizes;
-    private final MemorySegment groupStarts;
-    private final MemorySegment groupEdgeStarts;
-    private final MemorySegment incomingTargets;
+    private final Section vertexRecords;
+    private final Section rows;
+    private final Section boundaryListSizes;
+    private final Section groupStarts;
+    private final Section groupEdgeStarts;
+    private final Section incomingTargets;
     private final Column vertexIdOffsets;
     private final Column groupSourceIds;
     private final Column outgoingTargetIds;
@@ -208,23 +212,23 @@ public final class GraphShard {
 
     /** Returns the edge of the first target in the row of {@code vertex}. */
     public int getLocalEdgeStart(int vertex) {
-        return vertexRecords.get(INT, vertex * VERTEX_RECORD_BYTES);
+        return vertexRecords.getInt(vertex * VERTEX_RECORD_BYTES);
     }
 
     int getBoundaryEntryStart(int vertex) {
-        return vertexRecords.get(INT, vertex * VERTEX_RECORD_BYTES + Integer.BYTES);
+        return vertexRecords.getInt(vertex * VERTEX_RECORD_BYTES + Integer.BYTES);
     }
 
     /** Returns the first outgoing cut edge of {@code vertex}. */
     public int getOutgoingEdgeStart(int vertex) {
         return localEdgeCount
                 + incomingEdgeCount
-                + vertexRecords.get(INT, vertex * VERTEX_RECORD_BYTES + 2 * Integer.BYTES);
+                + vertexRecords.getInt(vertex * VERTEX_RECORD_BYTES + 2 * Integer.BYTES);
     }
 
     /** Returns all rows, little-endian and followed by at least 8 bytes of padding. */
     public MemorySegment getRows() {
-        return rows;
+        return rows.segment();
     }
 
     /** Returns the byte offset in {@link #getRows} of the local targets of {@code vertex}. */
@@ -239,12 +243,32 @@ public final class GraphShard {
 
     /** Returns the target vertex of local edge number {@code index} of the row at {@code rowOffset}. */
     public int getLocalTarget(long rowOffset, int index) {
-        return rows.get(INT, rowOffset + (long) index * TARGET_BYTES) & TARGET_MASK;
+        return rows.getInt(rowOffset + (long) index * TARGET_BYTES) & TARGET_MASK;
+    }
+
+    /** Copies the first {@code count} local targets of the row at {@code rowOffset}. */
+    public void copyLocalTargets(long rowOffset, int count, int[] output, int position) {
+        rows.copyElements(rowOffset, TARGET_BYTES, count, COPY_PADDING, output, position);
+    }
+
+    public void copyBoundaryEntries(long boundaryOffset, int count, int[] output, int position) {
+        rows.copyElements(boundaryOffset, BOUNDARY_ENTRY_BYTES, count, SHORT_BLOCK_LENGTH, output, position);
+    }
+
+    /** Copies the targets of {@code count} consecutive incoming cut edges. */
+    public void copyIncomingTargets(int firstEdge, int count, int[] output, int position) {
+        incomingTargets.copyElements(
+                (long) (firstEdge - localEdgeCount) * TARGET_BYTES,
+                TARGET_BYTES,
+                count,
+                SHORT_BLOCK_LENGTH,
+                output,
+                position);
     }
 
     /** Returns a value for {@link #getDestinationShard} and {@link #getBoundaryIndex}. */
     public int getBoundaryEntry(long boundaryOffset, int index) {
-        return rows.get(INT, boundaryOffset + (long) index * BOUNDARY_ENTRY_BYTES);
+        return rows.getInt(boundaryOffset + (long) index * BOUNDARY_ENTRY_BYTES);
     }
 
     public int getDestinationShard(int boundaryEntry) {
@@ -257,7 +281,7 @@ public final class GraphShard {
 
     /** Returns the number of vertices of this shard with an edge into {@code destinationShard}. */
     public int getBoundaryListSize(int destinationShard) {
-        return boundaryListSizes.getAtIndex(INT, destinationShard);
+        return boundaryListSizes.getIntAtIndex(destinationShard);
     }
 
     /** Returns the user id of the target of an outgoing cut edge. */
@@ -277,7 +301,7 @@ public final class GraphShard {
 
     /** Returns the first group whose source is in {@code sourceShard}. */
     public int getGroupStart(int sourceShard) {
-        return groupStarts.getAtIndex(INT, sourceShard);
+        return groupStarts.getIntAtIndex(sourceShard);
     }
 
     public long getGroupSourceId(int group) {
@@ -286,12 +310,12 @@ public final class GraphShard {
 
     /** Returns the first incoming cut edge of {@code group}. */
     public int getIncomingEdgeStart(int group) {
-        return localEdgeCount + groupEdgeStarts.getAtIndex(INT, group);
+        return localEdgeCount + groupEdgeStarts.getIntAtIndex(group);
     }
 
     /** Returns the target vertex of an incoming cut edge. */
     public int getIncomingTarget(int edge) {
-        return incomingTargets.get(INT, (long) (edge - localEdgeCount) * TARGET_BYTES) & TARGET_MASK;
+        return incomingTargets.getInt((long) (edge - localEdgeCount) * TARGET_BYTES) & TARGET_MASK;
     }
 
     private int getOutgoingIndex(int edge) {

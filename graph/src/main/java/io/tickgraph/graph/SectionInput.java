@@ -3,6 +3,7 @@ package io.tickgraph.graph;
 import static io.tickgraph.graph.InputChecks.checkInput;
 import static io.tickgraph.graph.InputChecks.checkRange;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 
 /** Splits a shard file into the sections that {@link SectionOutput} wrote, with bounds checks. */
@@ -11,7 +12,9 @@ final class SectionInput {
     private long offset;
 
     SectionInput(MemorySegment file) {
-        this.file = file;
+        this.file = file.isNative()
+                ? file
+                : Arena.ofAuto().allocate(file.byteSize()).copyFrom(file);
     }
 
     long readLong() {
@@ -25,8 +28,8 @@ final class SectionInput {
     }
 
     /** Returns the next {@code sizeBytes} bytes and the padding that ends their section. */
-    MemorySegment readSection(long sizeBytes) {
-        return advanceTo(ShardFormat.getNextSectionOffset(offset + sizeBytes));
+    Section readSection(long sizeBytes) {
+        return new Section(advanceTo(ShardFormat.getNextSectionOffset(offset + sizeBytes)));
     }
 
     Column readColumn(int count) {

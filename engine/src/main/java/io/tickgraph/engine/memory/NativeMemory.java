@@ -1,6 +1,5 @@
 package io.tickgraph.engine.memory;
 
-import java.nio.ByteOrder;
 import java.util.Objects;
 import org.agrona.UnsafeApi;
 
@@ -9,12 +8,6 @@ public final class NativeMemory {
     public static final int LONG_SHIFT = 3;
 
     private static final long BYTE_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(byte[].class);
-
-    static {
-        if (!ByteOrder.nativeOrder().equals(ByteOrder.LITTLE_ENDIAN)) {
-            throw new UnsupportedOperationException("The sharded engine requires a little-endian processor");
-        }
-    }
 
     private NativeMemory() {}
 

@@ -1,0 +1,70 @@
+package io.tickgraph.graph;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteOrder;
+import org.agrona.UnsafeApi;
+
+/**
+ * Bounds-checked reads of one section of a shard file in native memory. A {@link MemorySegment} access also checks that
+ * the memory is still allocated, which costs more than the read in the engine's loops (journal/engine-hot-path.md).
+ * Here the owner of the file guarantees that.
+ *
+ * @param segment keeps automatically managed memory reachable
+ * @param maxOffset the last offset at which 8 bytes can be read
+ */
+record Section(MemorySegment segment, long address, long maxOffset) {
+    static {
+        if (!ByteOrder.nativeOrder().equals(ByteOrder.LITTLE_ENDIAN)) {
+            throw new UnsupportedOperationException("tickgraph requires a little-endian processor");
+        }
+    }
+
+    Section(MemorySegment segment) {
+        this(segment, segment.address(), segment.byteSize() - Long.BYTES);
+    }
+
+    int getInt(long offset) {
+        return UnsafeApi.getInt(getAddress(offset));
+    }
+
+    int getIntAtIndex(int index) {
+        return getInt((long) index * Integer.BYTES);
+    }
+
+    long getLong(long offset) {
+        return UnsafeApi.getLong(getAddress(offset));
+    }
+
+    /**
+     * Copies {@code count} unsigned integers of {@code elementBytes} to {@code output}. It copies whole blocks of
+     * {@code blockLength} elements, and at least one, so that the number of iterations is predictable.
+     */
+    void copyElements(long offset, int elementBytes, int count, int blockLength, int[] output, int position) {
+        int mask = -1 >>> (Integer.SIZE - elementBytes * Byte.SIZE);
+        long blockBytes = (long) blockLength * elementBytes;
+        if (offset < 0 || count < 0 || offset + (long) count * elementBytes + blockBytes > maxOffset) {
+            for (int index = 0; index < count; index++) {
+                output[position + index] = getInt(offset + (long) index * elementBytes) & mask;
+            }
+            return;
+        }
+        long source = address + offset;
+        long end = source + (long) count * elementBytes;
+        int target = position;
+        do {
+            for (int lane = 0; lane < blockLength; lane++) {
+                output[target + lane] = UnsafeApi.getInt(source + (long) lane * elementBytes) & mask;
+            }
+            source += blockBytes;
+            target += blockLength;
+            // An unsigned comparison keeps the compiler from splitting and unrolling this short loop.
+        } while (Long.compareUnsigned(source, end) < 0);
+    }
+
+    private long getAddress(long offset) {
+        if (Long.compareUnsigned(offset, maxOffset) > 0) {
+            throw new IndexOutOfBoundsException(offset);
+        }
+        return address + offset;
+    }
+}
