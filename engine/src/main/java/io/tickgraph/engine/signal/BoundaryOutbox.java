@@ -45,22 +45,27 @@ final class BoundaryOutbox {
         partials = new PartialResults(type, fanIn.classCount());
     }
 
-    /** Activates the slots of {@code vertex} if they are inactive, and conversely. */
-    void toggleSender(int vertex) {
-        long offset = graph.getBoundaryOffset(vertex);
-        int entryCount = graph.getBoundaryDegree(vertex);
-        for (int index = 0; index < entryCount; index++) {
-            activeSlots.toggle(topology.getSlot(graph.getBoundaryEntry(offset, index)));
+    /** Activates the slots of the batch's sources if they are inactive, and conversely. */
+    void toggleSenders(EdgeBatch batch) {
+        batch.loadBoundaryEntries(graph);
+        for (int position = 0; position < batch.targetCount; position++) {
+            activeSlots.toggle(topology.getSlot(batch.targets[position]));
         }
     }
 
-    void setPayloadWord(int vertex, int wordIndex, long value) {
-        int sizeShift = getSizeShift(wordIndex);
-        long offset = graph.getBoundaryOffset(vertex);
-        int entryCount = graph.getBoundaryDegree(vertex);
-        for (int index = 0; index < entryCount; index++) {
-            long slot = topology.getSlot(graph.getBoundaryEntry(offset, index));
-            NativeMemory.putTruncated(payloadAddresses[wordIndex] + (slot << sizeShift), sizeShift, value);
+    /** Stores the words of the batch's sources in their slots. */
+    void setPayloads(EdgeBatch batch) {
+        batch.loadBoundaryEntries(graph);
+        int[] rows = batch.computeRowsByPosition();
+        for (int word = 0; word < payloadAddresses.length; word++) {
+            int sizeShift = getSizeShift(word);
+            for (int position = 0; position < batch.targetCount; position++) {
+                long slot = topology.getSlot(batch.targets[position]);
+                NativeMemory.putTruncated(
+                        payloadAddresses[word] + (slot << sizeShift),
+                        sizeShift,
+                        batch.words[rows[position] * payloadAddresses.length + word]);
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
+import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.state.ShardState;
@@ -65,18 +66,11 @@ public final class BroadcastSender implements Sender {
     @Override
     public void deliverLocalSignals(SignalChannel channel, Workspace workspace) {
         senders.listMembers(workspace.senders);
-        int[] vertices = workspace.senders.getValues();
-        int senderCount = workspace.senders.getSize();
+
         EdgeBatch batch = workspace.edges;
-        batch.reset(false, EdgeBatch.TARGET_ROW_COUNT, payloads.length);
-        for (int first = 0; first < senderCount; first += EdgeBatch.TARGET_ROW_COUNT) {
-            int rowCount = Math.min(EdgeBatch.TARGET_ROW_COUNT, senderCount - first);
-            for (int word = 0; word < payloads.length; word++) {
-                for (int row = 0; row < rowCount; row++) {
-                    batch.words[row * payloads.length + word] = payloads[word].getBits(vertices[first + row]);
-                }
-            }
-            batch.loadRows(graph, vertices, first, rowCount);
+        for (int first = 0; first < workspace.senders.getSize(); first += batch.rowCount) {
+            selectSenders(workspace.senders, first, payloads.length, batch);
+            batch.loadEdges(graph);
             channel.deliverEdges(workspace);
         }
     }
@@ -94,28 +88,19 @@ public final class BroadcastSender implements Sender {
     public long finishTick(Workspace workspace) {
         changed.listMembers(workspace.senders);
         changed.clear();
-        int[] vertices = workspace.senders.getValues();
-        long unrepeatedCutSignalCount = 0;
-        for (int index = 0; index < workspace.senders.getSize(); index++) {
-            int vertex = vertices[index];
-            long mode = modes.getBits(vertex);
-            int sends = mode == NONE ? 0 : 1;
-            int change = sends - senders.getBit(vertex);
-            int outDegree = graph.getOutDegree(vertex);
-            signalCount += (long) change * outDegree;
-            if (change != 0) {
-                senders.toggle(vertex);
-                outbox.toggleSender(vertex);
-            }
-            for (int word = 0; word < payloads.length * sends; word++) {
-                outbox.setPayloadWord(vertex, word, payloads[word].getBits(vertex));
-            }
-            if (mode == ONCE) {
-                changed.add(vertex);
-                unrepeatedCutSignalCount += outDegree - graph.getLocalDegree(vertex);
-            }
+        IndexList toggled = workspace.toggledSenders;
+        applyModes(workspace.senders, toggled);
+        EdgeBatch batch = workspace.edges;
+        for (int first = 0; first < toggled.getSize(); first += batch.rowCount) {
+            selectSenders(toggled, first, 0, batch);
+            outbox.toggleSenders(batch);
+            toggleSenders(batch);
         }
-        needsNextTick = signalCount > unrepeatedCutSignalCount;
+        for (int first = 0; payloads.length > 0 && first < workspace.senders.getSize(); first += batch.rowCount) {
+            selectSenders(workspace.senders, first, payloads.length, batch);
+            outbox.setPayloads(batch);
+        }
+        needsNextTick = findSenderThatNeedsNextTick();
         outbox.beginEncoding();
         return signalCount;
     }
@@ -141,5 +126,61 @@ public final class BroadcastSender implements Sender {
             }
         }
         finishTick(workspace);
+    }
+
+    /** Lists the {@code vertices} that start or stop sending in {@code toggled}, then retains only those that send. */
+    private void applyModes(IndexList vertices, IndexList toggled) {
+        int[] values = vertices.getValues();
+        int[] toggledValues = toggled.resize(vertices.getSize());
+        int toggledCount = 0;
+        int sendingCount = 0;
+        for (int index = 0; index < vertices.getSize(); index++) {
+            int vertex = values[index];
+            int mode = (int) modes.getBits(vertex);
+            int sends = Integer.signum(mode);
+            toggledValues[toggledCount] = vertex;
+            toggledCount += sends ^ senders.getBit(vertex);
+            values[sendingCount] = vertex;
+            sendingCount += sends;
+            if (mode == ONCE) {
+                changed.add(vertex);
+            }
+        }
+        toggled.resize(toggledCount);
+        vertices.resize(sendingCount);
+    }
+
+    private void toggleSenders(EdgeBatch batch) {
+        for (int row = 0; row < batch.rowCount; row++) {
+            int vertex = batch.sources[row];
+            senders.toggle(vertex);
+            signalCount += (2L * senders.getBit(vertex) - 1) * graph.getOutDegree(vertex);
+        }
+    }
+
+    private boolean findSenderThatNeedsNextTick() {
+        for (int word = senders.findNextWord(0);
+                signalCount > 0 && word < senders.getWordCount();
+                word = senders.findNextWord(word + 1)) {
+            for (long bits = senders.getWord(word); bits != 0; bits &= bits - 1) {
+                int vertex = (word << IndexSet.WORD_SHIFT) + Long.numberOfTrailingZeros(bits);
+                if ((changed.contains(vertex) ? graph.getLocalDegree(vertex) : graph.getOutDegree(vertex)) > 0) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Makes the next {@code vertices} from {@code first} the sources of {@code batch}, with {@code wordCount} payload words. */
+    private void selectSenders(IndexList vertices, int first, int wordCount, EdgeBatch batch) {
+        batch.reset(false, EdgeBatch.TARGET_ROW_COUNT, wordCount);
+        batch.appendSources(
+                vertices.getValues(), first, Math.min(EdgeBatch.TARGET_ROW_COUNT, vertices.getSize() - first));
+        for (int word = 0; word < wordCount; word++) {
+            for (int row = 0; row < batch.rowCount; row++) {
+                batch.words[row * wordCount + word] = payloads[word].getBits(batch.sources[row]);
+            }
+        }
     }
 }

@@ -87,11 +87,7 @@ public final class ShardSignals {
             }
             channel.startDelivery(sendingTick, wakeFlagsFinal, workspace);
         }
-        for (int sourceShard = 0; sourceShard < graph.getShardCount(); sourceShard++) {
-            if (batches.getSizeBytes(sourceShard) > 0) {
-                deliverBatch(batches, sourceShard, workspace);
-            }
-        }
+        deliverBatches(batches, workspace);
         long appliedCount = 0;
         for (int index = 0; index < channels.length; index++) {
             appliedCount += channels[index].finishDelivery();
@@ -158,12 +154,26 @@ public final class ShardSignals {
         }
     }
 
-    private void deliverBatch(BatchSet batches, int sourceShard, Workspace workspace) {
-        var input = new ByteReader(batches.data(), batches.offsets()[sourceShard], batches.offsets()[sourceShard + 1]);
-        while (input.getRemainingBytes() > 0) {
-            int header = input.readCount(channels.length * SectionKind.CODE_COUNT - 1);
-            channels[header / SectionKind.CODE_COUNT].deliverSection(
-                    header % SectionKind.CODE_COUNT, input, sourceShard, workspace);
+    private void deliverBatches(BatchSet batches, Workspace workspace) {
+        int lastTypeIndex = -1;
+        for (int sourceShard = 0; sourceShard < graph.getShardCount(); sourceShard++) {
+            if (batches.getSizeBytes(sourceShard) == 0) {
+                continue;
+            }
+            var input =
+                    new ByteReader(batches.data(), batches.offsets()[sourceShard], batches.offsets()[sourceShard + 1]);
+            while (input.getRemainingBytes() > 0) {
+                int header = input.readCount(channels.length * SectionKind.CODE_COUNT - 1);
+                int typeIndex = header / SectionKind.CODE_COUNT;
+                if (typeIndex != lastTypeIndex && lastTypeIndex >= 0) {
+                    channels[lastTypeIndex].flushSections(workspace);
+                }
+                lastTypeIndex = typeIndex;
+                channels[typeIndex].deliverSection(header % SectionKind.CODE_COUNT, input, sourceShard, workspace);
+            }
+        }
+        if (lastTypeIndex >= 0) {
+            channels[lastTypeIndex].flushSections(workspace);
         }
     }
 }

@@ -19,6 +19,7 @@ final class SignalChannel {
     private final @Nullable EdgeEvaluator evaluator;
     private @Nullable IndexSet skippedTargets;
     private boolean deliveryStarted;
+    private boolean hasQueuedGroups;
     private long appliedCount;
 
     SignalChannel(SignalType type, GraphShard graph, Sender sender, Inbox inbox) {
@@ -68,7 +69,19 @@ final class SignalChannel {
         }
     }
 
-    /** Delivers the rest of a section whose {@link SectionKind} is {@code code}. */
+    /** Delivers the broadcasts that {@link #deliverSection} left in the workspace. */
+    void flushSections(Workspace workspace) {
+        if (hasQueuedGroups) {
+            hasQueuedGroups = false;
+            workspace.edges.loadEdges(graph);
+            deliverEdges(workspace);
+        }
+    }
+
+    /**
+     * Delivers the rest of a section whose {@link SectionKind} is {@code code}. Small sections are merged, so
+     * {@link #flushSections} must precede any other use of the workspace.
+     */
     void deliverSection(int code, ByteReader input, int sourceShard, Workspace workspace) {
         switch (code) {
             case SectionKind.GAPS, SectionKind.BITMAP, SectionKind.ALL ->
@@ -112,16 +125,24 @@ final class SignalChannel {
     }
 
     private void deliverBroadcasts(int code, ByteReader input, int sourceShard, Workspace workspace) {
+        ByteReader.checkFormat(!type.perEdge(), "a per-edge type has broadcasts");
         int groupCount = getGroupCount(sourceShard);
         int senderCount = input.readCount(groupCount);
         int[] groups =
                 readSenders(code, input, graph.getGroupStart(sourceShard), groupCount, senderCount, workspace.senders);
         EdgeBatch batch = workspace.edges;
-        batch.reset(true, EdgeBatch.TARGET_ROW_COUNT, format.getWordCount());
-        for (int first = 0; first < senderCount; first += EdgeBatch.TARGET_ROW_COUNT) {
-            batch.loadRows(graph, groups, first, Math.min(EdgeBatch.TARGET_ROW_COUNT, senderCount - first));
-            readPayloads(input, batch, 0, batch.rowCount);
-            deliverEdges(workspace);
+        for (int first = 0; first < senderCount; ) {
+            if (!hasQueuedGroups) {
+                batch.reset(true, EdgeBatch.TARGET_GROUP_COUNT, format.getWordCount());
+                hasQueuedGroups = true;
+            }
+            int count = Math.min(EdgeBatch.TARGET_GROUP_COUNT - batch.rowCount, senderCount - first);
+            readPayloads(input, batch, batch.rowCount, count);
+            batch.appendSources(groups, first, count);
+            first += count;
+            if (batch.rowCount == EdgeBatch.TARGET_GROUP_COUNT) {
+                flushSections(workspace);
+            }
         }
     }
 
@@ -150,15 +171,17 @@ final class SignalChannel {
 
     private void deliverPartials(ByteReader input, int sourceShard, Workspace workspace) {
         EdgeBatch batch = workspace.edges;
-        batch.reset(true, 1, type.wordCount());
+        flushSections(workspace);
         int[] group = workspace.senders.resize(1);
         for (int remaining = input.readCount(); remaining > 0; remaining--) {
             group[0] = readGroup(input, sourceShard);
+            batch.reset(true, 1, type.wordCount());
+            batch.appendSources(group, 0, 1);
             int multiplicity = input.readCount(getGroupCount(sourceShard));
             for (int word = 0; word < type.wordCount(); word++) {
                 batch.words[word] = input.readFixed(Long.BYTES);
             }
-            batch.loadRows(graph, group, 0, 1);
+            batch.loadEdges(graph);
             inbox.deliverPartial(batch, multiplicity);
             appliedCount += (long) multiplicity * batch.targetCount;
         }

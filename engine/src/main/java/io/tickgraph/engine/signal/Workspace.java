@@ -8,6 +8,7 @@ final class Workspace {
     private static final ThreadLocal<Workspace> CURRENT = ThreadLocal.withInitial(Workspace::new);
 
     final IndexList senders = new IndexList();
+    final IndexList toggledSenders = new IndexList();
     final IndexList selectedPositions = new IndexList();
     final IndexList selectedRows = new IndexList();
     final EdgeBatch edges = new EdgeBatch();
