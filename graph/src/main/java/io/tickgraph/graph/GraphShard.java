@@ -38,12 +38,8 @@ public final class GraphShard {
     public static final int TARGET_BYTES = 3;
     public static final int BOUNDARY_ENTRY_BYTES = Integer.BYTES;
 
-    /** A {@code copy...} method may overwrite this many elements after those that it was asked for. */
-    public static final int COPY_PADDING = 16;
-
-    private static final int SHORT_BLOCK_LENGTH = 4;
     private static final int TARGET_MASK = MAX_VERTEX_COUNT - 1;
-    private static final long VERTEX_RECORD_BYTES = 3L * Integer.BYTES;
+    static final long VERTEX_RECORD_BYTES = 3L * Integer.BYTES;
 
     private final int shard;
     private final int shardCount;
@@ -54,12 +50,12 @@ public final class GraphShard {
     private final int outgoingEdgeCount;
     private final int boundaryEntryCount;
     private final int groupCount;
-    private final Section vertexRecords;
-    private final Section rows;
+    final Section vertexRecords;
+    final Section rows;
     private final Section boundaryListSizes;
     private final Section groupStarts;
-    private final Section groupEdgeStarts;
-    private final Section incomingTargets;
+    final Section groupEdgeStarts;
+    final Section incomingTargets;
     private final Column vertexIdOffsets;
     private final Column groupSourceIds;
     private final Column outgoingTargetIds;
@@ -246,26 +242,6 @@ public final class GraphShard {
         return rows.getInt(rowOffset + (long) index * TARGET_BYTES) & TARGET_MASK;
     }
 
-    /** Copies the first {@code count} local targets of the row at {@code rowOffset}. */
-    public void copyLocalTargets(long rowOffset, int count, int[] output, int position) {
-        rows.copyElements(rowOffset, TARGET_BYTES, count, COPY_PADDING, output, position);
-    }
-
-    public void copyBoundaryEntries(long boundaryOffset, int count, int[] output, int position) {
-        rows.copyElements(boundaryOffset, BOUNDARY_ENTRY_BYTES, count, SHORT_BLOCK_LENGTH, output, position);
-    }
-
-    /** Copies the targets of {@code count} consecutive incoming cut edges. */
-    public void copyIncomingTargets(int firstEdge, int count, int[] output, int position) {
-        incomingTargets.copyElements(
-                (long) (firstEdge - localEdgeCount) * TARGET_BYTES,
-                TARGET_BYTES,
-                count,
-                SHORT_BLOCK_LENGTH,
-                output,
-                position);
-    }
-
     /** Returns a value for {@link #getDestinationShard} and {@link #getBoundaryIndex}. */
     public int getBoundaryEntry(long boundaryOffset, int index) {
         return rows.getInt(boundaryOffset + (long) index * BOUNDARY_ENTRY_BYTES);
@@ -315,14 +291,18 @@ public final class GraphShard {
 
     /** Returns the target vertex of an incoming cut edge. */
     public int getIncomingTarget(int edge) {
-        return incomingTargets.getInt((long) (edge - localEdgeCount) * TARGET_BYTES) & TARGET_MASK;
+        return incomingTargets.getInt(getIncomingTargetOffset(edge)) & TARGET_MASK;
+    }
+
+    long getIncomingTargetOffset(int edge) {
+        return (long) (edge - localEdgeCount) * TARGET_BYTES;
     }
 
     private int getOutgoingIndex(int edge) {
         return edge - localEdgeCount - incomingEdgeCount;
     }
 
-    private static long computeRowOffset(int targetCount, int entryCount) {
+    static long computeRowOffset(int targetCount, int entryCount) {
         return (long) targetCount * TARGET_BYTES + (long) entryCount * BOUNDARY_ENTRY_BYTES;
     }
 }

@@ -61,6 +61,15 @@ record Section(MemorySegment segment, long address, long maxOffset) {
         } while (Long.compareUnsigned(source, end) < 0);
     }
 
+    /** Reads one byte at each offset {@code indexes[i] * strideBytes} and returns their sum. */
+    int touchElements(int[] indexes, int count, long strideBytes) {
+        int checksum = 0;
+        for (int position = 0; position < count; position++) {
+            checksum += UnsafeApi.getByte(getAddress(indexes[position] * strideBytes));
+        }
+        return checksum;
+    }
+
     private long getAddress(long offset) {
         if (Long.compareUnsigned(offset, maxOffset) > 0) {
             throw new IndexOutOfBoundsException(offset);
