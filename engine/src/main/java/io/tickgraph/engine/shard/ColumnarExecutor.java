@@ -63,7 +63,7 @@ final class ColumnarExecutor implements ShardExecutor {
         this.shardFile = shardFile;
         graph = topology.getGraph();
         state = new ShardState(graph, model.fields(), arena);
-        schedule = new ShardSchedule(model.timers(), state, graph.getVertexCount(), arena);
+        schedule = new ShardSchedule(model.timers(), state, graph.getVertexCount());
         signals = new ShardSignals(model.signalTypes(), topology, state, arena);
         output = new OutputCollector(model, graph, arena);
         cursor = new ShardVertex(model, plan, graph, state, schedule, signals, output);
@@ -164,7 +164,7 @@ final class ColumnarExecutor implements ShardExecutor {
                 ByteReader.checkFormat(
                         auxiliaryState.readCount() == graph.getShardIndex(), "the capture belongs to another shard");
                 lastTick = auxiliaryState.readCount() - 1;
-                schedule.restoreState(auxiliaryState, lastTick);
+                schedule.restoreState(auxiliaryState);
                 signals.restoreState(auxiliaryState);
                 return this;
             });

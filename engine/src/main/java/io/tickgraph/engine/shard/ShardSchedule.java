@@ -1,13 +1,14 @@
 package io.tickgraph.engine.shard;
 
 import io.tickgraph.api.Timer;
+import io.tickgraph.engine.TickResult;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.IndexSet;
-import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.engine.state.StateColumn;
-import io.tickgraph.engine.state.TimerQueue;
+import io.tickgraph.engine.state.TimerIndex;
+import java.util.Arrays;
 import java.util.List;
 
 /** The future updates that a shard's vertices have requested, by timer or for the next tick. */
@@ -15,11 +16,11 @@ final class ShardSchedule {
     private final ShardState state;
     private final int vertexCount;
     private final StateColumn[] timerColumns;
-    private final TimerQueue timerQueue;
+    private final TimerIndex[] timerIndexes;
     private IndexSet activeVertices;
     private IndexSet nextActiveVertices;
 
-    ShardSchedule(List<Timer> timers, ShardState state, int vertexCount, NativeArena arena) {
+    ShardSchedule(List<Timer> timers, ShardState state, int vertexCount) {
         this.state = state;
         this.vertexCount = vertexCount;
         timerColumns = timers.stream()
@@ -27,7 +28,9 @@ final class ShardSchedule {
                         ? state.addColumn("timer " + timer.name(), Integer.BYTES)
                         : state.getField(timer.fieldIndex()))
                 .toArray(StateColumn[]::new);
-        timerQueue = new TimerQueue(timerColumns, vertexCount, arena);
+        timerIndexes = Arrays.stream(timerColumns)
+                .map(column -> new TimerIndex(column, vertexCount))
+                .toArray(TimerIndex[]::new);
         activeVertices = new IndexSet(vertexCount);
         nextActiveVertices = new IndexSet(vertexCount);
     }
@@ -37,11 +40,7 @@ final class ShardSchedule {
     }
 
     void setTimer(Timer timer, int vertex, long vertexId, int dueTick) {
-        int oldDueTick = getTimer(timer, vertex);
-        if (oldDueTick == dueTick) {
-            return;
-        }
-        timerQueue.replaceTimer(vertex, oldDueTick, dueTick);
+        timerIndexes[timer.index()].addTimer(vertex, dueTick == 0 ? TickResult.NEVER : dueTick);
         if (timer.isDerived()) {
             timerColumns[timer.index()].setBits(vertex, dueTick);
         } else {
@@ -64,11 +63,20 @@ final class ShardSchedule {
 
     /** Adds the vertices with a due timer to the set that {@link #beginTick} returned. */
     void fireTimers(int tick) {
-        timerQueue.fireTimers(tick, activeVertices);
+        for (TimerIndex index : timerIndexes) {
+            index.fireTimers(tick, activeVertices);
+        }
     }
 
     int getNextUpdateTick(int lastTick) {
-        return nextActiveVertices.isEmpty() ? timerQueue.getNextDueTick() : lastTick + 1;
+        if (!nextActiveVertices.isEmpty()) {
+            return lastTick + 1;
+        }
+        int nextTick = TickResult.NEVER;
+        for (TimerIndex index : timerIndexes) {
+            nextTick = Math.min(nextTick, index.findNextDueTick(lastTick));
+        }
+        return nextTick;
     }
 
     /** Writes the state that is not in columns. */
@@ -76,8 +84,7 @@ final class ShardSchedule {
         nextActiveVertices.writeTo(output);
     }
 
-    void restoreState(ByteReader input, int lastTick) {
+    void restoreState(ByteReader input) {
         nextActiveVertices.readFrom(input, vertexCount);
-        timerQueue.rebuildIndex(Math.max(0, lastTick));
     }
 }

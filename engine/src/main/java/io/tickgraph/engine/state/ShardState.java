@@ -3,6 +3,7 @@ package io.tickgraph.engine.state;
 import io.tickgraph.api.Field;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.engine.memory.ByteReader;
+import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.GraphShard;
@@ -42,7 +43,8 @@ public final class ShardState {
     /** Adds a zeroed column that is captured but is outside the digest. {@code name} is part of the capture format. */
     public StateColumn addColumn(String name, int sizeBytes) {
         int sizeShift = NativeMemory.computeSizeShift(sizeBytes);
-        long address = arena.allocateZeroed((long) graph.getVertexCount() << sizeShift);
+        long address =
+                arena.allocateZeroed(((long) IndexSet.countWords(graph.getVertexCount()) * Long.SIZE) << sizeShift);
         var column = new StateColumn(new ColumnFormat(name, sizeShift), columns.size(), address);
         columns.add(column);
         return column;

@@ -1,0 +1,144 @@
+package io.tickgraph.engine.state;
+
+import io.tickgraph.engine.TickResult;
+import io.tickgraph.engine.memory.IndexSet;
+import org.agrona.UnsafeApi;
+
+/**
+ * Finds the due vertices of one timer column by scanning it, skipping the ranges that cannot have one. It keeps a lower
+ * bound of the pending due ticks for each block of 64 vertices and each region of 64 blocks. Unlike a timer wheel it has
+ * no scattered appends and no stale entries, and a dense scan prefetches the column (journal/engine-hot-path.md).
+ */
+public final class TimerIndex {
+    private static final int FAN_OUT_SHIFT = IndexSet.WORD_SHIFT;
+    private static final int FAN_OUT = 1 << FAN_OUT_SHIFT;
+    private static final int TOUCHED_STRIDE = 16;
+    private static final long LANE_LOW_BITS = 0x7FFFFFFF_7FFFFFFFL;
+    private static final long EVEN_BITS = 0x55555555_55555555L;
+
+    private final StateColumn column;
+    private final int[] blockBounds;
+    private final int[] regionBounds;
+    private final int[] candidateBlocks = new int[FAN_OUT];
+
+    /** The sum of the touched values. Storing it keeps the compiler from removing the loads. */
+    int touchChecksum;
+
+    /** Indexes a column of non-negative 32-bit ticks. It may be restored until the first other call. */
+    public TimerIndex(StateColumn column, int vertexCount) {
+        this.column = column;
+        blockBounds = new int[IndexSet.countWords(vertexCount)];
+        regionBounds = new int[IndexSet.countWords(blockBounds.length)];
+    }
+
+    /** Records that the timer of {@code vertex} is now {@code dueTick}, which is in the future. */
+    public void addTimer(int vertex, int dueTick) {
+        int block = vertex >>> FAN_OUT_SHIFT;
+        blockBounds[block] = Math.min(blockBounds[block], dueTick);
+        regionBounds[block >>> FAN_OUT_SHIFT] = Math.min(regionBounds[block >>> FAN_OUT_SHIFT], dueTick);
+    }
+
+    /** Adds the vertices whose timer equals {@code tick}, which is positive, to {@code dueVertices}. */
+    public void fireTimers(int tick, IndexSet dueVertices) {
+        for (int region = 0; region < regionBounds.length; region++) {
+            if (regionBounds[region] <= tick) {
+                fireRegion(region, tick, dueVertices);
+            }
+        }
+    }
+
+    /** Returns the earliest due tick after {@code lastTick}, or {@link TickResult#NEVER}. The result is exact. */
+    public int findNextDueTick(int lastTick) {
+        while (true) {
+            int bound = findMinimum(regionBounds, 0, regionBounds.length);
+            if (bound == TickResult.NEVER) {
+                return bound;
+            }
+            for (int region = 0; region < regionBounds.length; region++) {
+                if (regionBounds[region] == bound && tightenRegion(region, lastTick) == bound) {
+                    return bound;
+                }
+            }
+        }
+    }
+
+    private void fireRegion(int region, int tick, IndexSet dueVertices) {
+        int candidateCount = selectCandidates(region, tick);
+        for (int index = 0; index < candidateCount; index++) {
+            int block = candidateBlocks[index];
+            long due = matchBlock(block, tick);
+            dueVertices.addWord(block, due);
+            // A block with a due timer probably has one in the next tick too, so its minimum is not computed.
+            blockBounds[block] = due != 0 ? tick + 1 : computeBlockMinimum(block, tick);
+        }
+        updateRegionBound(region);
+    }
+
+    /** Makes the bounds exact that determine the region's bound, and returns its new bound. */
+    private int tightenRegion(int region, int lastTick) {
+        int candidateCount = selectCandidates(region, regionBounds[region]);
+        for (int index = 0; index < candidateCount; index++) {
+            blockBounds[candidateBlocks[index]] = computeBlockMinimum(candidateBlocks[index], lastTick);
+        }
+        return updateRegionBound(region);
+    }
+
+    /** Lists and prefetches the region's blocks whose bound is at most {@code tick}, and returns their number. */
+    private int selectCandidates(int region, int tick) {
+        int candidateCount = 0;
+        for (int block = region << FAN_OUT_SHIFT; block < getEndBlock(region); block++) {
+            candidateBlocks[candidateCount] = block;
+            candidateCount += (blockBounds[block] - tick - 1) >>> (Integer.SIZE - 1);
+        }
+        int checksum = 0;
+        for (int index = 0; index < candidateCount; index++) {
+            long address = column.getAddress(candidateBlocks[index] << FAN_OUT_SHIFT);
+            for (int offset = 0; offset < FAN_OUT; offset += TOUCHED_STRIDE) {
+                checksum += UnsafeApi.getInt(address + (long) offset * Integer.BYTES);
+            }
+        }
+        touchChecksum = checksum;
+        return candidateCount;
+    }
+
+    /** Returns a bit per vertex of the block whose timer equals {@code tick}, comparing two timers at a time. */
+    private long matchBlock(int block, int tick) {
+        long address = column.getAddress(block << FAN_OUT_SHIFT);
+        long tickPair = ((long) tick << Integer.SIZE) | tick;
+        long mismatches = 0;
+        for (int pair = 0; pair < FAN_OUT / 2; pair++) {
+            long difference = UnsafeApi.getLong(address + (long) pair * Long.BYTES) ^ tickPair;
+            mismatches = (mismatches >>> 1) | ((difference + LANE_LOW_BITS) & ~LANE_LOW_BITS);
+        }
+        return ~(Long.expand(mismatches, EVEN_BITS) | Long.expand(mismatches >>> Integer.SIZE, ~EVEN_BITS));
+    }
+
+    private int computeBlockMinimum(int block, int lastTick) {
+        long address = column.getAddress(block << FAN_OUT_SHIFT);
+        int minimum = TickResult.NEVER;
+        for (int index = 0; index < FAN_OUT; index++) {
+            // Masking keeps a flipped sign bit from producing a due tick in the past.
+            int dueTick = UnsafeApi.getInt(address + (long) index * Integer.BYTES) & Integer.MAX_VALUE;
+            int expiredMask = (dueTick - lastTick - 1) >> (Integer.SIZE - 1);
+            minimum = Math.min(minimum, (dueTick | expiredMask) & TickResult.NEVER);
+        }
+        return minimum;
+    }
+
+    private int updateRegionBound(int region) {
+        regionBounds[region] = findMinimum(blockBounds, region << FAN_OUT_SHIFT, getEndBlock(region));
+        return regionBounds[region];
+    }
+
+    private int getEndBlock(int region) {
+        return Math.min(blockBounds.length, (region + 1) << FAN_OUT_SHIFT);
+    }
+
+    private static int findMinimum(int[] bounds, int start, int end) {
+        int minimum = TickResult.NEVER;
+        for (int index = start; index < end; index++) {
+            minimum = Math.min(minimum, bounds[index]);
+        }
+        return minimum;
+    }
+}
