@@ -27,6 +27,10 @@ public final class Column {
         return Double.longBitsToDouble(getLong(index));
     }
 
+    boolean isConstant() {
+        return bitWidth == 0;
+    }
+
     /** Requires the first {@code count} values to be in 0..maximum, without a scan if the encoding implies it. */
     void checkValues(String name, int count, long maximum) {
         if (base >= 0 && base <= maximum && bitWidth + shift < Long.SIZE && (mask << shift) <= maximum - base) {

@@ -57,6 +57,10 @@ public final class GraphShard {
     final Section groupEdgeStarts;
     final Section incomingTargets;
     private final Column vertexIdOffsets;
+
+    /** The id of vertex 0 if all ids are consecutive; otherwise -1. */
+    private final long firstContiguousId;
+
     private final Column groupSourceIds;
     private final Column outgoingTargetIds;
     private final Column outgoingEntryIndexes;
@@ -92,6 +96,7 @@ public final class GraphShard {
         incomingTargets = input.readSection((long) incomingEdgeCount * TARGET_BYTES);
         groupSourceIds = input.readColumn(groupCount);
         vertexIdOffsets = input.readColumn(vertexCount);
+        firstContiguousId = vertexIdOffsets.isConstant() ? vertexIdOffsets.getLong(0) : -1;
         vertexAttributes = new Column[manifest.schema().vertexAttributes().size()];
         Arrays.setAll(vertexAttributes, _ -> input.readColumn(vertexCount));
         edgeAttributes = new Column[manifest.schema().edgeAttributes().size()];
@@ -105,9 +110,23 @@ public final class GraphShard {
      * @throws InvalidInputException if the file is malformed or does not fit {@code manifest}
      */
     public static GraphShard open(GraphManifest manifest, int shard, MemorySegment file) {
+        return openFile(manifest, shard, file, true);
+    }
+
+    /**
+     * Validates only the header and the section sizes, in constant time, for a file whose SHA-256 has been verified. If
+     * it is malformed nevertheless, accessors may throw or return any value.
+     */
+    public static GraphShard openWithoutScan(GraphManifest manifest, int shard, MemorySegment file) {
+        return openFile(manifest, shard, file, false);
+    }
+
+    private static GraphShard openFile(GraphManifest manifest, int shard, MemorySegment file, boolean scansContent) {
         try {
             var graphShard = new GraphShard(manifest, shard, file);
-            new ShardValidator(graphShard).validateShard(manifest.schema());
+            if (scansContent) {
+                new ShardValidator(graphShard).validateShard(manifest.schema());
+            }
             return graphShard;
         } catch (InvalidInputException exception) {
             throw new InvalidInputException(
@@ -153,7 +172,7 @@ public final class GraphShard {
     }
 
     public long getVertexId(int vertex) {
-        return vertexIdOffsets.getLong(vertex) + vertex;
+        return (firstContiguousId >= 0 ? firstContiguousId : vertexIdOffsets.getLong(vertex)) + vertex;
     }
 
     /** Returns whether {@code getVertexId(v) == getVertexId(0) + v} for every vertex. */

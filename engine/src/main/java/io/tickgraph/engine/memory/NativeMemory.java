@@ -1,13 +1,10 @@
 package io.tickgraph.engine.memory;
 
-import java.util.Objects;
 import org.agrona.UnsafeApi;
 
 /** Unchecked access to off-heap integers of {@code 1 << sizeShift} bytes. The caller guarantees the bounds. */
 public final class NativeMemory {
     public static final int LONG_SHIFT = 3;
-
-    private static final long BYTE_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(byte[].class);
 
     private NativeMemory() {}
 
@@ -38,13 +35,10 @@ public final class NativeMemory {
         }
     }
 
-    public static void copyToArray(long address, byte[] array, int offset, int sizeBytes) {
-        Objects.checkFromIndexSize(offset, sizeBytes, array.length);
-        UnsafeApi.copyMemory(null, address, array, BYTE_ARRAY_OFFSET + offset, sizeBytes);
-    }
-
-    public static void copyFromArray(byte[] array, int offset, long address, int sizeBytes) {
-        Objects.checkFromIndexSize(offset, sizeBytes, array.length);
-        UnsafeApi.copyMemory(array, BYTE_ARRAY_OFFSET + offset, null, address, sizeBytes);
+    /** Reads {@code count} consecutive integers into {@code output}. */
+    public static void getAllUnsigned(long address, int sizeShift, int count, long[] output) {
+        for (int index = 0; index < count; index++) {
+            output[index] = getUnsigned(address + ((long) index << sizeShift), sizeShift);
+        }
     }
 }

@@ -197,6 +197,10 @@ final class ColumnarExecutor implements ShardExecutor {
         }
         IndexList vertices = VERTEX_LIST.get();
         activeVertices.listMembers(vertices);
+        if (vertices.getSize() > 0) {
+            // A malformed graph can address the padding of the per-vertex arrays.
+            Objects.checkIndex(vertices.getValues()[vertices.getSize() - 1], graph.getVertexCount());
+        }
         runModelCode(view.tick(), () -> {
             VertexProgram program = model.program();
             int[] values = vertices.getValues();

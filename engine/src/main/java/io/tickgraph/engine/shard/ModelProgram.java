@@ -7,7 +7,9 @@ import io.tickgraph.engine.GlobalPlan;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.global.DeclaredPlan;
+import io.tickgraph.engine.signal.ShardTopology;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.GraphShard;
 import io.tickgraph.graph.ShardStatistics;
 import java.lang.foreign.MemorySegment;
 
@@ -17,13 +19,13 @@ final class ModelProgram implements ShardProgram {
 
     private final ModelDefinition model;
     private final GraphManifest manifest;
-    private final TopologyCache topologies;
+
     private final DeclaredPlan plan;
 
-    ModelProgram(ModelDefinition model, GraphManifest manifest, TopologyCache topologies) {
+    ModelProgram(ModelDefinition model, GraphManifest manifest) {
         this.model = model;
         this.manifest = manifest;
-        this.topologies = topologies;
+
         plan = DeclaredPlan.createFor(model);
     }
 
@@ -64,6 +66,8 @@ final class ModelProgram implements ShardProgram {
 
     @Override
     public ShardExecutor createExecutor(int shard, MemorySegment shardFile) {
-        return new ColumnarExecutor(model, plan, topologies.openTopology(manifest, shard, shardFile), shardFile);
+        // A scan would delay every takeover. The executor checks each index from the file before it uses it off-heap.
+        var topology = new ShardTopology(GraphShard.openWithoutScan(manifest, shard, shardFile), manifest.maxDegree());
+        return new ColumnarExecutor(model, plan, topology, shardFile);
     }
 }

@@ -36,7 +36,7 @@ final class ShardSchedule {
     }
 
     int getTimer(Timer timer, int vertex) {
-        return (int) timerColumns[timer.index()].getBits(vertex);
+        return (int) timerColumns[timer.index()].get(vertex);
     }
 
     void setTimer(Timer timer, int vertex, long vertexId, int dueTick) {
@@ -44,7 +44,7 @@ final class ShardSchedule {
         if (timer.isDerived()) {
             timerColumns[timer.index()].setBits(vertex, dueTick);
         } else {
-            state.setField(timer.fieldIndex(), vertex, vertexId, dueTick);
+            state.setField(timerColumns[timer.index()], vertex, vertexId, dueTick);
         }
     }
 

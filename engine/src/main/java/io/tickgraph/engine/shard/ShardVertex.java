@@ -4,6 +4,7 @@ import io.tickgraph.api.Aggregate;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.Edge;
 import io.tickgraph.api.Field;
+import io.tickgraph.api.FieldType;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RowTable;
@@ -19,10 +20,13 @@ import io.tickgraph.engine.output.OutputCollector;
 import io.tickgraph.engine.signal.AttributeValues;
 import io.tickgraph.engine.signal.BroadcastSender;
 import io.tickgraph.engine.signal.EdgeSender;
+import io.tickgraph.engine.signal.Inbox;
 import io.tickgraph.engine.signal.ShardSignals;
+import io.tickgraph.engine.state.FieldColumn;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.graph.GraphShard;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cursor through which model code accesses one shard. It is the sharded engine's only implementation of
@@ -31,7 +35,12 @@ import java.util.List;
 final class ShardVertex implements Vertex {
     private final GraphShard graph;
     private final ShardState state;
-    private final FieldAccess[] fields;
+
+    // Indexed by field; null for a field of the other kind.
+    private final @Nullable FieldColumn[] integerFields;
+    private final @Nullable FieldColumn[] realFields;
+
+    private final Inbox[] inboxes;
     private final ShardSchedule schedule;
     private final ShardSignals signals;
     private final OutputCollector output;
@@ -60,9 +69,13 @@ final class ShardVertex implements Vertex {
         this.schedule = schedule;
         this.signals = signals;
         this.output = output;
-        fields = model.fields().stream()
-                .map(field -> FieldAccess.create(field, state))
-                .toArray(FieldAccess[]::new);
+        integerFields = new FieldColumn[model.fields().size()];
+        realFields = new FieldColumn[integerFields.length];
+        for (Field field : model.fields()) {
+            (field.type() == FieldType.DOUBLE ? realFields : integerFields)[field.index()] =
+                    state.getField(field.index());
+        }
+        inboxes = model.signalTypes().stream().map(signals::getInbox).toArray(Inbox[]::new);
         randomStreams = model.randomStreams();
         tickKeys = new long[randomStreams.size()];
         view = plan.createView(0, plan.createInitialGlobals());
@@ -108,7 +121,7 @@ final class ShardVertex implements Vertex {
 
     @Override
     public long getLong(Field field) {
-        return fields[field.index()].checkReal(false).getValue(vertex);
+        return getColumn(integerFields, field).getValue(vertex);
     }
 
     @Override
@@ -119,23 +132,18 @@ final class ShardVertex implements Vertex {
 
     @Override
     public double getDouble(Field field) {
-        return Double.longBitsToDouble(
-                fields[field.index()].checkReal(true).column().getBits(vertex));
+        return Double.longBitsToDouble(getColumn(realFields, field).get(vertex));
     }
 
     @Override
     public void setLong(Field field, long value) {
-        state.setField(
-                field.index(),
-                vertex,
-                vertexId,
-                fields[field.index()].checkReal(false).convertToBits(value));
+        FieldColumn column = getColumn(integerFields, field);
+        state.setField(column, vertex, vertexId, column.convertToBits(value));
     }
 
     @Override
     public void setDouble(Field field, double value) {
-        fields[field.index()].checkReal(true);
-        state.setField(field.index(), vertex, vertexId, Double.doubleToLongBits(value));
+        state.setField(getColumn(realFields, field), vertex, vertexId, Double.doubleToLongBits(value));
     }
 
     @Override
@@ -146,8 +154,7 @@ final class ShardVertex implements Vertex {
     @Override
     public void setTimer(Timer timer, int dueTick) {
         if (dueTick <= tick && dueTick != 0) {
-            throw new IllegalArgumentException(
-                    "dueTick=" + dueTick + " of timer '" + timer.name() + "' must be 0 or later than tick=" + tick);
+            throw createTimerError(timer, dueTick);
         }
         schedule.setTimer(timer, vertex, vertexId, dueTick);
     }
@@ -159,27 +166,27 @@ final class ShardVertex implements Vertex {
 
     @Override
     public void setWakeOnSignal(SignalType type, boolean wakes) {
-        signals.getInbox(type).setWakeFlag(vertex, wakes);
+        inboxes[type.index()].setWakeFlag(vertex, wakes);
     }
 
     @Override
     public int getSignalCount(SignalType type) {
-        return signals.getInbox(type).getSignalCount(vertex);
+        return inboxes[type.index()].getSignalCount(vertex);
     }
 
     @Override
     public long getCombined(SignalType type, int wordIndex) {
-        return signals.getInbox(type).getCombined(vertex, wordIndex);
+        return inboxes[type.index()].getCombined(vertex, wordIndex);
     }
 
     @Override
     public long getSignalWord(SignalType type, int signalIndex, int wordIndex) {
-        return signals.getInbox(type).getSignalWord(vertex, signalIndex, wordIndex);
+        return inboxes[type.index()].getSignalWord(vertex, signalIndex, wordIndex);
     }
 
     @Override
     public long getSignalSourceId(SignalType type, int signalIndex) {
-        return signals.getInbox(type).getSignalSourceId(vertex, signalIndex);
+        return inboxes[type.index()].getSignalSourceId(vertex, signalIndex);
     }
 
     @Override
@@ -318,5 +325,25 @@ final class ShardVertex implements Vertex {
         EdgeSender sender = signals.getEdgeSender(type);
         sender.beginSignal(vertex, edgeIndex, payloadWordCount);
         return sender;
+    }
+
+    private static FieldColumn getColumn(@Nullable FieldColumn[] columns, Field field) {
+        FieldColumn column = columns[field.index()];
+        if (column == null) {
+            throw createTypeError(field);
+        }
+        return column;
+    }
+
+    // Messages are built in separate methods, because their bytecode would count against the JIT compiler's inlining
+    // limits.
+    private static IllegalArgumentException createTypeError(Field field) {
+        return new IllegalArgumentException("Field '" + field.name() + "' has type " + field.type() + "; use "
+                + (field.type() == FieldType.DOUBLE ? "getDouble and setDouble" : "getLong and setLong"));
+    }
+
+    private IllegalArgumentException createTimerError(Timer timer, int dueTick) {
+        return new IllegalArgumentException(
+                "dueTick=" + dueTick + " of timer '" + timer.name() + "' must be 0 or later than tick=" + tick);
     }
 }

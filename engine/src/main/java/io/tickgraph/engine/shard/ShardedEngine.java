@@ -9,9 +9,8 @@ import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.GraphManifest;
 
-/** The sharded engine. A process needs one instance, which caches what it derives from mapped graph files. */
+/** The sharded engine, which workers execute. */
 public final class ShardedEngine implements Engine {
-    private final TopologyCache topologies = new TopologyCache();
 
     @Override
     public ShardProgram loadProgram(String scenarioJson, String graphManifestJson, byte[] modelJar) {
@@ -21,7 +20,7 @@ public final class ShardedEngine implements Engine {
 
     /** Returns the program of a model that was configured for the graph of {@code manifest}. */
     public ShardProgram createProgram(ModelDefinition model, GraphManifest manifest) {
-        return new ModelProgram(model, manifest, topologies);
+        return new ModelProgram(model, manifest);
     }
 
     @Override

@@ -5,9 +5,10 @@ import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
-import io.tickgraph.engine.memory.NativeMemory;
+import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.graph.GraphShard;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The current broadcasts of one type by slot, which is the order of the batches. Encoding is therefore a sequential
@@ -20,11 +21,11 @@ final class BoundaryOutbox {
     private final GraphShard graph;
     private final IndexSet activeSlots;
 
-    /** For each payload word, the address of its values by slot. */
-    private final long[] payloadAddresses;
+    /** For each payload word, its values by slot. */
+    private final NativeArray[] payloads;
 
-    private final FanInClasses fanIn;
-    private final PartialResults partials;
+    private final boolean combinesFanIn;
+    private @Nullable PartialResults partials;
 
     /** The first non-empty word of {@link #activeSlots} that has not been encoded in this tick. */
     private int nextWord;
@@ -35,14 +36,12 @@ final class BoundaryOutbox {
         format = new PayloadFormat(type);
         graph = topology.getGraph();
         activeSlots = new IndexSet(topology.getSlotCount());
-        payloadAddresses = new long[format.getWordCount()];
-        Arrays.setAll(
-                payloadAddresses, word -> arena.allocateZeroed((long) topology.getSlotCount() << getSizeShift(word)));
+        payloads = new NativeArray[format.getWordCount()];
+        Arrays.setAll(payloads, word -> new NativeArray(topology.getSlotCount(), format.getWordBytes(word), arena));
         // Without a payload, a dense broadcast already costs at most one bit.
-        fanIn = PayloadFormat.combinesPayloads(type) && type.payloadBytes() > 0
-                ? topology.getFanInClasses()
-                : FanInClasses.NONE;
-        partials = new PartialResults(type, fanIn.classCount());
+        combinesFanIn = PayloadFormat.combinesPayloads(type)
+                && type.payloadBytes() > 0
+                && topology.getMaxDegree() >= FanInClasses.MIN_CLASS_SIZE;
     }
 
     /** Activates the slots of the batch's sources if they are inactive, and conversely. */
@@ -57,14 +56,13 @@ final class BoundaryOutbox {
     void setPayloads(EdgeBatch batch) {
         batch.loadBoundaryEntries(graph);
         int[] rows = batch.computeRowsByPosition();
-        for (int word = 0; word < payloadAddresses.length; word++) {
-            int sizeShift = getSizeShift(word);
+        for (int word = 0; word < payloads.length; word++) {
+            NativeArray values = payloads[word];
+            values.allocate();
             for (int position = 0; position < batch.targetCount; position++) {
-                long slot = topology.getSlot(batch.targets[position]);
-                NativeMemory.putTruncated(
-                        payloadAddresses[word] + (slot << sizeShift),
-                        sizeShift,
-                        batch.words[rows[position] * payloadAddresses.length + word]);
+                values.put(
+                        topology.getSlot(batch.targets[position]),
+                        batch.words[rows[position] * payloads.length + word]);
             }
         }
     }
@@ -81,34 +79,45 @@ final class BoundaryOutbox {
         int firstSlot = topology.getFirstSlot(destinationShard);
         boundaryIndexes.resize(0);
         for (; nextWord < endWord; nextWord = activeSlots.findNextWord(nextWord + 1)) {
-            int wordSlot = nextWord << IndexSet.WORD_SHIFT;
-            long uncombined = getUncombinedSlots(nextWord);
-            boundaryIndexes.appendBits(wordSlot - firstSlot, uncombined);
-            for (long bits = activeSlots.getWord(nextWord) ^ uncombined; bits != 0; bits &= bits - 1) {
-                combineSlot(wordSlot + Long.numberOfTrailingZeros(bits), firstSlot);
-            }
+            boundaryIndexes.appendBits((nextWord << IndexSet.WORD_SHIFT) - firstSlot, activeSlots.getWord(nextWord));
+        }
+        if (combinesFanIn
+                && boundaryIndexes.getSize() >= FanInClasses.MIN_CLASS_SIZE
+                && topology.getFanInClasses().classCount() > 0) {
+            writePartials(firstSlot, boundaryIndexes, output);
         }
         if (boundaryIndexes.getSize() > 0) {
             writeSenders(destinationShard, boundaryIndexes, output);
             writePayloads(firstSlot, boundaryIndexes, output);
         }
+    }
+
+    /** Combines the broadcasts that belong to a fan-in class and removes them from {@code boundaryIndexes}. */
+    private void writePartials(int firstSlot, IndexList boundaryIndexes, ByteWriter output) {
+        FanInClasses fanIn = topology.getFanInClasses();
+        if (partials == null) {
+            partials = new PartialResults(type, fanIn.classCount());
+        }
+        int[] indexes = boundaryIndexes.getValues();
+        int retainedCount = 0;
+        for (int position = 0; position < boundaryIndexes.getSize(); position++) {
+            int slot = firstSlot + indexes[position];
+            if (!fanIn.slots().contains(slot)) {
+                indexes[retainedCount++] = indexes[position];
+                continue;
+            }
+            int classIndex = fanIn.classIndexes()[slot];
+            partials.addBroadcast(classIndex, indexes[position]);
+            for (int word = 0; word < payloads.length; word++) {
+                partials.combineWord(classIndex, word, payloads[word].get(slot));
+            }
+        }
+        boundaryIndexes.resize(retainedCount);
         partials.drainTo(output);
     }
 
-    private long getUncombinedSlots(int wordIndex) {
-        long bits = activeSlots.getWord(wordIndex);
-        return fanIn.classCount() == 0 ? bits : bits & ~fanIn.slots().getWord(wordIndex);
-    }
-
-    private void combineSlot(int slot, int firstSlot) {
-        int classIndex = fanIn.classIndexes()[slot];
-        partials.addBroadcast(classIndex, slot - firstSlot);
-        for (int word = 0; word < payloadAddresses.length; word++) {
-            partials.combineWord(classIndex, word, getPayloadWord(slot, word));
-        }
-    }
-
     private void writeSenders(int destinationShard, IndexList boundaryIndexes, ByteWriter output) {
+        int[] indexes = boundaryIndexes.getValues();
         int senderCount = boundaryIndexes.getSize();
         int listSize = graph.getBoundaryListSize(destinationShard);
         int wordCount = IndexSet.countWords(listSize);
@@ -116,13 +125,16 @@ final class BoundaryOutbox {
             SectionKind.writeHeader(output, type, SectionKind.ALL, senderCount);
         } else if (senderCount > wordCount * Long.BYTES) {
             SectionKind.writeHeader(output, type, SectionKind.BITMAP, senderCount);
-            int firstWord = topology.getFirstSlot(destinationShard) >>> IndexSet.WORD_SHIFT;
+            int position = 0;
             for (int word = 0; word < wordCount; word++) {
-                output.writeFixed(getUncombinedSlots(firstWord + word), Long.BYTES);
+                long bits = 0;
+                while (position < senderCount && indexes[position] >>> IndexSet.WORD_SHIFT == word) {
+                    bits |= 1L << indexes[position++];
+                }
+                output.writeFixed(bits, Long.BYTES);
             }
         } else {
             SectionKind.writeHeader(output, type, SectionKind.GAPS, senderCount);
-            int[] indexes = boundaryIndexes.getValues();
             int previous = -1;
             for (int position = 0; position < senderCount; position++) {
                 output.writeVarint(indexes[position] - previous - 1);
@@ -133,19 +145,10 @@ final class BoundaryOutbox {
 
     private void writePayloads(int firstSlot, IndexList boundaryIndexes, ByteWriter output) {
         int[] indexes = boundaryIndexes.getValues();
-        for (int position = 0; payloadAddresses.length > 0 && position < boundaryIndexes.getSize(); position++) {
-            for (int word = 0; word < payloadAddresses.length; word++) {
-                output.writeFixed(getPayloadWord(firstSlot + indexes[position], word), format.getWordBytes(word));
+        for (int position = 0; payloads.length > 0 && position < boundaryIndexes.getSize(); position++) {
+            for (int word = 0; word < payloads.length; word++) {
+                output.writeFixed(payloads[word].get(firstSlot + indexes[position]), format.getWordBytes(word));
             }
         }
-    }
-
-    private long getPayloadWord(int slot, int wordIndex) {
-        int sizeShift = getSizeShift(wordIndex);
-        return NativeMemory.getUnsigned(payloadAddresses[wordIndex] + ((long) slot << sizeShift), sizeShift);
-    }
-
-    private int getSizeShift(int wordIndex) {
-        return NativeMemory.computeSizeShift(format.getWordBytes(wordIndex));
     }
 }

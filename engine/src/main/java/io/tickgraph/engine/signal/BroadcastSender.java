@@ -121,7 +121,7 @@ public final class BroadcastSender implements Sender {
     @Override
     public void restoreState(ByteReader input, Workspace workspace) {
         for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
-            if (modes.getBits(vertex) != NONE) {
+            if (modes.get(vertex) != NONE) {
                 changed.add(vertex);
             }
         }
@@ -136,7 +136,7 @@ public final class BroadcastSender implements Sender {
         int sendingCount = 0;
         for (int index = 0; index < vertices.getSize(); index++) {
             int vertex = values[index];
-            int mode = (int) modes.getBits(vertex);
+            int mode = (int) modes.get(vertex);
             int sends = Integer.signum(mode);
             toggledValues[toggledCount] = vertex;
             toggledCount += sends ^ senders.getBit(vertex);
@@ -179,7 +179,7 @@ public final class BroadcastSender implements Sender {
                 vertices.getValues(), first, Math.min(EdgeBatch.TARGET_ROW_COUNT, vertices.getSize() - first));
         for (int word = 0; word < wordCount; word++) {
             for (int row = 0; row < batch.rowCount; row++) {
-                batch.words[row * wordCount + word] = payloads[word].getBits(batch.sources[row]);
+                batch.words[row * wordCount + word] = payloads[word].get(batch.sources[row]);
             }
         }
     }

@@ -18,15 +18,13 @@ import java.util.function.ObjIntConsumer;
  * @param classIndexes the class of each of those slots, indexed by slot
  */
 record FanInClasses(int classCount, IndexSet slots, int[] classIndexes) {
-    static final FanInClasses NONE = new FanInClasses(0, new IndexSet(0), new int[0]);
+    private static final FanInClasses NONE = new FanInClasses(0, new IndexSet(0), new int[0]);
 
     /** Determines the bytes of batches, which replay verifies, so changing it breaks the resumption of stored runs. */
-    private static final int MIN_CLASS_SIZE = 256;
+    static final int MIN_CLASS_SIZE = 256;
 
     static FanInClasses findClasses(ShardTopology topology) {
-        if (topology.getMaxDegree() < MIN_CLASS_SIZE || topology.getSlotCount() < MIN_CLASS_SIZE) {
-            return NONE;
-        }
+
         // A histogram of hash codes rules out nearly all slots without storing their target lists.
         int[] histogram = new int[topology.getSlotCount() / 8];
         visitSlots(topology, (targetIds, _) -> histogram[computeBin(targetIds, histogram.length)]++);

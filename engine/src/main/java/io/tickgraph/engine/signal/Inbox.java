@@ -55,14 +55,14 @@ public final class Inbox {
     }
 
     public int getSignalCount(int vertex) {
-        return counts.getCount(vertex) & -recipients.getBit(vertex);
+        return recipients.contains(vertex) ? counts.getCount(vertex) : 0;
     }
 
     public long getCombined(int vertex, int wordIndex) {
         if (lists != null) {
             throw new IllegalArgumentException("Signal type '" + type.name() + "' is uncombined; use getSignalWord");
         }
-        return accumulators[wordIndex].getCombined(vertex, -recipients.getBit(vertex));
+        return accumulators[wordIndex].getCombined(vertex, recipients.contains(vertex));
     }
 
     public long getSignalWord(int vertex, int signalIndex, int wordIndex) {
@@ -112,6 +112,9 @@ public final class Inbox {
 
     /** Makes the delivered signals readable and adds the vertices that they wake to {@code activeVertices}. */
     void openInbox(IndexSet activeVertices, IndexList scratch) {
+        if (signalCount == 0) {
+            return;
+        }
         if (isDense()) {
             counts.collectNonZero(targets);
         }
@@ -125,6 +128,9 @@ public final class Inbox {
 
     /** Ends the visibility of the signals. */
     void closeInbox() {
+        if (signalCount == 0) {
+            return;
+        }
         recipients.clear();
         if (lists != null) {
             lists.clear();
@@ -133,6 +139,9 @@ public final class Inbox {
 
     /** Resets counts and words. It runs just before a delivery, which then finds them in the cache. */
     void clearAccumulators(IndexList scratch) {
+        if (signalCount == 0) {
+            return;
+        }
         IndexList modified = null;
         if (!isDense()) {
             targets.listMembers(scratch);

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A graph shard with a numbering of its boundary entries. A <b>slot</b> is one entry of one boundary list; the slots of
- * each destination shard are consecutive and start at a multiple of 64. Thread-safe and shared by runs.
+ * each destination shard are consecutive and start at a multiple of 64.
  */
 public final class ShardTopology {
     private final GraphShard graph;
@@ -22,8 +22,8 @@ public final class ShardTopology {
         this.maxDegree = maxDegree;
         firstSlots = new int[graph.getShardCount() + 1];
         for (int shard = 0; shard < graph.getShardCount(); shard++) {
-            firstSlots[shard + 1] =
-                    firstSlots[shard] + IndexSet.countWords(graph.getBoundaryListSize(shard)) * Long.SIZE;
+            int listSize = Objects.checkIndex(graph.getBoundaryListSize(shard), graph.getVertexCount() + 1);
+            firstSlots[shard + 1] = Math.addExact(firstSlots[shard], IndexSet.countWords(listSize) * Long.SIZE);
         }
         slotCount = firstSlots[graph.getShardCount()];
     }
@@ -50,7 +50,7 @@ public final class ShardTopology {
                 slotCount);
     }
 
-    synchronized FanInClasses getFanInClasses() {
+    FanInClasses getFanInClasses() {
         if (fanInClasses == null) {
             fanInClasses = FanInClasses.findClasses(this);
         }

@@ -22,11 +22,12 @@ final class SignalCounts {
     /** Multiplication by this moves the high bit of byte {@code i} to bit {@code 56 + i}. */
     private static final long GATHER_FACTOR = 0x0002040810204081L;
 
-    private final byte[] counts;
+    private final int paddedLength;
+    private byte[] counts = new byte[0];
     private final Int2IntOpenHashMap carries = new Int2IntOpenHashMap();
 
     SignalCounts(int vertexCount) {
-        counts = new byte[IndexSet.countWords(vertexCount) * Long.SIZE];
+        paddedLength = IndexSet.countWords(vertexCount) * Long.SIZE;
     }
 
     int getCount(int vertex) {
@@ -35,6 +36,9 @@ final class SignalCounts {
     }
 
     void incrementAll(int[] vertices, int vertexCount) {
+        if (counts.length < paddedLength) {
+            counts = new byte[paddedLength];
+        }
         byte[] bytes = counts;
         for (int index = 0; index < vertexCount; index++) {
             int vertex = vertices[index];

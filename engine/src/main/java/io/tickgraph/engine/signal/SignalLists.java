@@ -2,6 +2,7 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.engine.memory.NativeBuffer;
 import io.tickgraph.graph.GraphShard;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -22,8 +23,8 @@ final class SignalLists {
     private final NativeBuffer signals;
     private final NativeBuffer messagesByTarget;
 
-    /** The address of each target's 32-bit start position in {@link #messagesByTarget}. */
-    private final long startsAddress;
+    /** Each target's start position in {@link #messagesByTarget}. */
+    private final NativeArray starts;
 
     private int messageCount;
     private int signalCount;
@@ -38,7 +39,7 @@ final class SignalLists {
         messages = new NativeBuffer(arena);
         signals = new NativeBuffer(arena);
         messagesByTarget = new NativeBuffer(arena);
-        startsAddress = arena.allocateZeroed((long) graph.getVertexCount() * Integer.BYTES);
+        starts = new NativeArray(graph.getVertexCount(), Integer.BYTES, arena);
     }
 
     void appendBatch(EdgeBatch batch) {
@@ -61,16 +62,17 @@ final class SignalLists {
 
     /** Groups the signals by a counting sort. {@code targets} has every vertex with a positive count. */
     void groupByTarget(IndexList targets, SignalCounts counts) {
+        starts.allocate();
         int end = 0;
         for (int index = 0; index < targets.getSize(); index++) {
             int target = targets.getValues()[index];
             end += counts.getCount(target);
-            UnsafeApi.putInt(getStartAddress(target), end);
+            UnsafeApi.putInt(starts.getAddress(target), end);
         }
         long outputAddress = messagesByTarget.reserveBytes((long) signalCount * Integer.BYTES);
         for (int index = signalCount - 1; index >= 0; index--) {
             long signal = signals.getAddress() + index * SIGNAL_BYTES;
-            long startAddress = getStartAddress(UnsafeApi.getInt(signal));
+            long startAddress = starts.getAddress(UnsafeApi.getInt(signal));
             int position = UnsafeApi.getInt(startAddress) - 1;
             UnsafeApi.putInt(startAddress, position);
             UnsafeApi.putInt(outputAddress + (long) position * Integer.BYTES, UnsafeApi.getInt(signal + Integer.BYTES));
@@ -100,7 +102,8 @@ final class SignalLists {
     private void sortSignals(int vertex, int count) {
         sortedMessages = IntArrays.grow(sortedMessages, count, 0);
         sortBuffer = IntArrays.grow(sortBuffer, count, 0);
-        long address = messagesByTarget.getAddress() + (long) UnsafeApi.getInt(getStartAddress(vertex)) * Integer.BYTES;
+        long address =
+                messagesByTarget.getAddress() + (long) UnsafeApi.getInt(starts.getAddress(vertex)) * Integer.BYTES;
         for (int index = 0; index < count; index++) {
             sortedMessages[index] = UnsafeApi.getInt(address + (long) index * Integer.BYTES);
         }
@@ -122,9 +125,5 @@ final class SignalLists {
 
     private long getElementAddress(int message, int elementIndex) {
         return messages.getAddress() + message * messageBytes + (long) elementIndex * Long.BYTES;
-    }
-
-    private long getStartAddress(int vertex) {
-        return startsAddress + (long) vertex * Integer.BYTES;
     }
 }

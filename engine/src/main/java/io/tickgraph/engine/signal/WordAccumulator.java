@@ -4,8 +4,8 @@ import io.tickgraph.api.Combiner;
 import io.tickgraph.api.Reduction;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.engine.memory.NativeMemory;
-import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /** One combined word per vertex, in 32 bits if the bounds permit. The encoding maps the combiner's identity to zero. */
@@ -13,28 +13,23 @@ final class WordAccumulator {
     private static final long MAX_NARROW_VALUE = (1L << Integer.SIZE) - 2;
 
     private final Reduction reduction;
-    private final int sizeShift;
 
     /** For a minimum or maximum, a value just beyond the valid words. A word is stored as its distance from it. */
     private final long origin;
 
-    private final long address;
-    private final long sizeBytes;
+    private final NativeArray values;
 
     WordAccumulator(Combiner combiner, long maxDegree, int vertexCount, NativeArena arena) {
         reduction = combiner.reduction();
         long operandCount = reduction == Reduction.SUM ? Math.max(1, maxDegree) : 1;
         boolean narrow = combiner.isBounded() && combiner.maxValue() <= MAX_NARROW_VALUE / operandCount;
-        sizeShift = NativeMemory.computeSizeShift(narrow ? Integer.BYTES : Long.BYTES);
+        values = new NativeArray(vertexCount, narrow ? Integer.BYTES : Long.BYTES, arena);
         long narrowOrigin = reduction == Reduction.MIN ? combiner.maxValue() + 1 : -1;
         origin = narrow ? narrowOrigin : reduction.getIdentity();
-        sizeBytes = (long) vertexCount << sizeShift;
-        address = arena.allocateZeroed(sizeBytes);
     }
 
-    /** Returns the combined word; the identity if {@code visibilityMask} is 0 instead of -1. */
-    long getCombined(int vertex, long visibilityMask) {
-        long stored = NativeMemory.getUnsigned(getAddress(vertex), sizeShift) & visibilityMask;
+    long getCombined(int vertex, boolean visible) {
+        long stored = visible ? values.get(vertex) : 0;
         if (reduction == Reduction.SUM || reduction == Reduction.OR) {
             return stored;
         }
@@ -46,12 +41,14 @@ final class WordAccumulator {
 
     /** Combines word {@code wordIndex} of each row into the row's targets, which must be valid vertices. */
     void combineBatch(EdgeBatch batch, int wordIndex, int wordCount) {
+        values.allocate();
+        int sizeShift = values.getSizeShift();
         int[] targets = batch.targets;
         for (int row = 0; row < batch.rowCount; row++) {
             long operand = encodeWord(batch.words[row * wordCount + wordIndex]);
             int end = batch.getRowStart(row + 1);
             for (int position = batch.getRowStart(row); position < end; position++) {
-                long target = getAddress(targets[position]);
+                long target = values.getAddress(targets[position]);
                 NativeMemory.putTruncated(
                         target, sizeShift, combineEncoded(NativeMemory.getUnsigned(target, sizeShift), operand));
             }
@@ -61,11 +58,11 @@ final class WordAccumulator {
     /** Resets the words of {@code vertices}, or all words if it is null. */
     void clearWords(@Nullable IndexList vertices) {
         if (vertices == null) {
-            UnsafeApi.setMemory(address, sizeBytes, (byte) 0);
+            values.clear();
             return;
         }
         for (int index = 0; index < vertices.getSize(); index++) {
-            NativeMemory.putTruncated(getAddress(vertices.getValues()[index]), sizeShift, 0);
+            values.put(vertices.getValues()[index], 0);
         }
     }
 
@@ -83,9 +80,5 @@ final class WordAccumulator {
         return reduction == Reduction.OR
                 ? left | right
                 : Math.max(left ^ Long.MIN_VALUE, right ^ Long.MIN_VALUE) ^ Long.MIN_VALUE;
-    }
-
-    private long getAddress(int vertex) {
-        return address + ((long) vertex << sizeShift);
     }
 }

@@ -28,15 +28,17 @@ final class BlockReader {
         return stored.length == sizeBytes ? stored : decompressBlock(stored, new byte[sizeBytes], sizeBytes);
     }
 
-    /** Reads a block of exactly {@code expectedBytes} into {@code content}. */
-    void readBlock(byte[] content, int expectedBytes) throws IOException {
-        checkSize(input.readInt(), expectedBytes);
-        int storedBytes = readStoredSize(expectedBytes);
-        if (storedBytes == expectedBytes) {
-            input.readFully(content, 0, expectedBytes);
+    /** Reads a block into {@code content} and returns its size. */
+    int readBlock(byte[] content) throws IOException {
+        int sizeBytes = input.readInt();
+        checkSize(sizeBytes, Math.min(sizeBytes, content.length));
+        int storedBytes = readStoredSize(sizeBytes);
+        if (storedBytes == sizeBytes) {
+            input.readFully(content, 0, sizeBytes);
         } else {
-            decompressBlock(readStoredBytes(storedBytes), content, expectedBytes);
+            decompressBlock(readStoredBytes(storedBytes), content, sizeBytes);
         }
+        return sizeBytes;
     }
 
     private int readStoredSize(int sizeBytes) throws IOException {
@@ -63,7 +65,7 @@ final class BlockReader {
         }
     }
 
-    private static void checkSize(int actualBytes, int expectedBytes) throws IOException {
+    static void checkSize(int actualBytes, int expectedBytes) throws IOException {
         if (actualBytes != expectedBytes) {
             throw new IOException("A state capture block has " + actualBytes + " bytes, expected " + expectedBytes);
         }

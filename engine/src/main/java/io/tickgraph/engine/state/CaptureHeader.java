@@ -75,4 +75,20 @@ record CaptureHeader(
     int getRowCount(int groupIndex) {
         return Math.min(1 << groupShift, vertexCount - (groupIndex << groupShift));
     }
+
+    int getPageCount() {
+        return columns.size() + (hasVertexIds ? 1 : 0);
+    }
+
+    int getMaxBitWidth(int page) {
+        return page < columns.size() ? Byte.SIZE << columns.get(page).sizeShift() : Long.SIZE;
+    }
+
+    /** Returns the size of the largest row group plus 8 bytes of padding. */
+    int computeBufferBytes() {
+        long sizeBytes = IntStream.range(0, getPageCount())
+                .mapToLong(page -> PagePacker.computePageBytes(getRowCount(0), getMaxBitWidth(page)))
+                .sum();
+        return Math.toIntExact(sizeBytes + Long.BYTES);
+    }
 }

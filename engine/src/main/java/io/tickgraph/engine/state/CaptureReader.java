@@ -11,6 +11,7 @@ public final class CaptureReader {
     private final RowGroup group;
     private int nextGroupIndex;
     private int row = -1;
+    private long vertexId;
 
     /** Reads the header. The caller closes {@code input}. */
     public CaptureReader(InputStream input) throws IOException {
@@ -32,24 +33,24 @@ public final class CaptureReader {
 
     /** Advances to the next vertex; returns false after the last. */
     public boolean readNextRow() throws IOException {
-        if (row + 1 < group.getRowCount()) {
-            row++;
-            return true;
+        if (row + 1 >= group.getRowCount()) {
+            if (nextGroupIndex == header.getGroupCount()) {
+                return false;
+            }
+            group.readGroup(nextGroupIndex++, blocks);
+            row = -1;
         }
-        if (nextGroupIndex == header.getGroupCount()) {
-            return false;
-        }
-        group.readGroup(nextGroupIndex++, blocks);
-        row = 0;
+        row++;
+        vertexId += group.getValue(header.columns().size(), row);
         return true;
     }
 
     public long getVertexId() {
-        return group.getVertexId(row);
+        return vertexId;
     }
 
     /** Returns the raw bits of a field of the current vertex, zero-extended. */
     public long getFieldBits(int fieldIndex) {
-        return group.getBits(Objects.checkIndex(fieldIndex, header.fieldCount()), row);
+        return group.getValue(Objects.checkIndex(fieldIndex, header.fieldCount()), row);
     }
 }

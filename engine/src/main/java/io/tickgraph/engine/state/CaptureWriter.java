@@ -4,9 +4,11 @@ import io.tickgraph.engine.StateCapture;
 import io.tickgraph.graph.GraphShard;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 
-/** Writes a capture, one row group at a time. Equal states give equal bytes. */
+/** Writes a capture, one {@link RowGroup} at a time. Equal states give equal bytes. */
 record CaptureWriter(
         CaptureHeader header, byte[] auxiliaryState, GraphShard graph, List<StateColumn> columns, PreservedPages pages)
         implements StateCapture {
@@ -16,15 +18,13 @@ record CaptureWriter(
             var blocks = new BlockWriter(output);
             byte[] encodedHeader = header.encode();
             blocks.writeBlock(encodedHeader, encodedHeader.length);
-            var group = new RowGroup(header);
+            ByteBuffer buffer = ByteBuffer.allocate(header.computeBufferBytes()).order(ByteOrder.LITTLE_ENDIAN);
+            long[] vertexIds = new long[header.getRowCount(0)];
+            long[] values = new long[vertexIds.length];
             long digest = 0;
             for (int groupIndex = 0; groupIndex < header.getGroupCount(); groupIndex++) {
-                group.selectGroup(groupIndex);
-                for (StateColumn column : columns) {
-                    pages.transferPage(column, group);
-                }
-                digest += group.computeDigest(graph);
-                group.writeGroup(blocks);
+                digest += packGroup(groupIndex, vertexIds, values, buffer.clear());
+                blocks.writeBlock(buffer.array(), buffer.position());
             }
             blocks.writeBlock(auxiliaryState, auxiliaryState.length);
             return digest;
@@ -34,5 +34,29 @@ record CaptureWriter(
     @Override
     public void close() {
         pages.close();
+    }
+
+    /** Packs one row group and returns the digest of its fields. Both arrays are scratch space. */
+    private long packGroup(int groupIndex, long[] vertexIds, long[] values, ByteBuffer output) throws IOException {
+        int firstVertex = groupIndex << header.groupShift();
+        int rowCount = header.getRowCount(groupIndex);
+        StateDigest.loadVertexIds(graph, firstVertex, rowCount, vertexIds);
+        long digest = 0;
+        for (StateColumn column : columns) {
+            pages.transferPage(column, firstVertex, values);
+            if (column.getIndex() < header.fieldCount()) {
+                digest += StateDigest.sumTerms(vertexIds, column.getIndex(), values, rowCount);
+            }
+            PagePacker.packPage(values, rowCount, output);
+        }
+        if (header.hasVertexIds()) {
+            long previousId = firstVertex == 0 ? 0 : graph.getVertexId(firstVertex - 1);
+            for (int row = 0; row < rowCount; row++) {
+                values[row] = vertexIds[row] - previousId;
+                previousId = vertexIds[row];
+            }
+            PagePacker.packPage(values, rowCount, output);
+        }
+        return digest;
     }
 }

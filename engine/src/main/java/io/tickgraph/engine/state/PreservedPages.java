@@ -4,6 +4,8 @@ import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeMemory;
 import java.io.IOException;
 import java.lang.ref.Reference;
+import java.util.Arrays;
+import java.util.List;
 import org.agrona.UnsafeApi;
 
 /**
@@ -26,6 +28,9 @@ final class PreservedPages implements AutoCloseable {
     private final NativeArena columnArena;
     private final NativeArena arena = new NativeArena();
 
+    /** The columns that were unallocated, and therefore zero, when the capture started. */
+    private final boolean[] zeroColumns;
+
     /** Confined to the executing thread: whether modifications of a page no longer need the barrier. */
     private final boolean[] unguarded;
 
@@ -36,7 +41,9 @@ final class PreservedPages implements AutoCloseable {
     private long copiedBytes;
     private boolean closed;
 
-    PreservedPages(CaptureHeader header, NativeArena columnArena) {
+    PreservedPages(CaptureHeader header, List<StateColumn> columns, NativeArena columnArena) {
+        zeroColumns = new boolean[columns.size()];
+        columns.forEach(column -> zeroColumns[column.getIndex()] = !column.isAllocated());
         this.header = header;
         this.columnArena = columnArena;
         groupShift = header.groupShift();
@@ -56,20 +63,24 @@ final class PreservedPages implements AutoCloseable {
         }
     }
 
-    /** Copies the captured content of one page into {@code group} and releases its memory. */
-    synchronized void transferPage(StateColumn column, RowGroup group) throws IOException {
+    /** Reads the captured content of the page that starts at {@code vertex}, and releases its memory. */
+    synchronized void transferPage(StateColumn column, int vertex, long[] values) throws IOException {
         if (closed) {
             throw new IOException("The state capture or its executor is closed");
         }
-        int vertex = group.getFirstVertex();
+
         int page = getPageIndex(column, vertex);
         if (entryCounts[page] > 0) {
             copyPage(column, vertex, page);
         }
-        if (blocks[page] == 0) {
-            group.copyPageFrom(column.getIndex(), column.getAddress(vertex));
+        if (zeroColumns[column.getIndex()]) {
+            Arrays.fill(values, 0);
         } else {
-            group.copyPageFrom(column.getIndex(), blocks[page]);
+            long address = blocks[page] == 0 ? column.getAddress(vertex) : blocks[page];
+            NativeMemory.getAllUnsigned(
+                    address, column.getSizeShift(), header.getRowCount(vertex >>> groupShift), values);
+        }
+        if (blocks[page] != 0) {
             arena.free(blocks[page]);
             copiedBytes -= getPageBytes(column, vertex);
         }
@@ -93,7 +104,7 @@ final class PreservedPages implements AutoCloseable {
 
     /** Returns whether later modifications of the page need no barrier. */
     private synchronized boolean preserveGuardedValue(StateColumn column, int vertex, int page) {
-        if (closed || transferred[page]) {
+        if (closed || transferred[page] || zeroColumns[column.getIndex()]) {
             return true;
         }
         int entryCount = entryCounts[page];
@@ -106,7 +117,7 @@ final class PreservedPages implements AutoCloseable {
             blocks[page] = arena.reallocate(blocks[page], Math.max(2 * entryCount, MIN_LOG_CAPACITY) * ENTRY_BYTES);
         }
         long entry = blocks[page] + entryCount * ENTRY_BYTES;
-        UnsafeApi.putLong(entry, column.getBits(vertex));
+        UnsafeApi.putLong(entry, column.get(vertex));
         UnsafeApi.putChar(entry + Long.BYTES, (char) (vertex & ((1 << groupShift) - 1)));
         entryCounts[page] = entryCount + 1;
         return false;
@@ -114,7 +125,7 @@ final class PreservedPages implements AutoCloseable {
 
     /** Replaces the page's undo log, which may be empty, with a copy of its captured content. */
     private void copyPage(StateColumn column, int vertex, int page) {
-        int sizeShift = column.getFormat().sizeShift();
+        int sizeShift = column.getSizeShift();
         long pageBytes = getPageBytes(column, vertex);
         long copy = arena.reallocate(0, pageBytes);
         UnsafeApi.copyMemory(column.getAddress((vertex >>> groupShift) << groupShift), copy, pageBytes);
@@ -134,7 +145,6 @@ final class PreservedPages implements AutoCloseable {
     }
 
     private long getPageBytes(StateColumn column, int vertex) {
-        return (long) header.getRowCount(vertex >>> groupShift)
-                << column.getFormat().sizeShift();
+        return (long) header.getRowCount(vertex >>> groupShift) << column.getSizeShift();
     }
 }

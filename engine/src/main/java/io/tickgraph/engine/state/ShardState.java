@@ -3,14 +3,13 @@ package io.tickgraph.engine.state;
 import io.tickgraph.api.Field;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.engine.memory.ByteReader;
-import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
-import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.GraphShard;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -19,10 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The columns of one shard and their digest. The fields come first, in declaration order. */
 public final class ShardState {
+    private static final int DIGEST_BATCH_SIZE = 2048;
+
     private final GraphShard graph;
     private final NativeArena arena;
     private final List<StateColumn> columns = new ArrayList<>();
-    private final StateColumn[] fields;
+    private final FieldColumn[] fields;
 
     /** Less than the field count between restoring the parent of a fork that appends fields and the first tick. */
     private int digestFieldCount;
@@ -34,31 +35,26 @@ public final class ShardState {
         this.graph = graph;
         this.arena = arena;
         fields = declaredFields.stream()
-                .map(field -> addColumn(
-                        "field " + field.index() + " " + field.name(),
-                        field.type().getSizeBytes()))
-                .toArray(StateColumn[]::new);
+                .map(field -> new FieldColumn(field, graph.getVertexCount(), arena))
+                .toArray(FieldColumn[]::new);
+        Collections.addAll(columns, fields);
     }
 
     /** Adds a zeroed column that is captured but is outside the digest. {@code name} is part of the capture format. */
     public StateColumn addColumn(String name, int sizeBytes) {
-        int sizeShift = NativeMemory.computeSizeShift(sizeBytes);
-        long address =
-                arena.allocateZeroed(((long) IndexSet.countWords(graph.getVertexCount()) * Long.SIZE) << sizeShift);
-        var column = new StateColumn(new ColumnFormat(name, sizeShift), columns.size(), address);
+        var column = new StateColumn(name, columns.size(), graph.getVertexCount(), sizeBytes, arena);
         columns.add(column);
         return column;
     }
 
     /** Returns the column of a field, for reading; {@link #setField} writes it. */
-    public StateColumn getField(int fieldIndex) {
+    public FieldColumn getField(int fieldIndex) {
         return fields[fieldIndex];
     }
 
     /** Sets the zero-extended {@code bits} of a field and updates the digest. */
-    public void setField(int fieldIndex, int vertex, long vertexId, long bits) {
-        StateColumn column = fields[fieldIndex];
-        digest += StateDigest.computeChange(vertexId, fieldIndex, column.getBits(vertex), bits);
+    public void setField(StateColumn column, int vertex, long vertexId, long bits) {
+        digest += StateDigest.computeChange(vertexId, column.getIndex(), column.get(vertex), bits);
         column.setBits(vertex, bits);
     }
 
@@ -68,8 +64,10 @@ public final class ShardState {
 
     /** Extends the digest to the fields that it does not cover yet, and removes the barrier of a finished capture. */
     public void beginTick() {
-        digest += computeDigest(digestFieldCount, fields.length);
-        digestFieldCount = fields.length;
+        if (digestFieldCount < fields.length) {
+            digest += computeDigest(digestFieldCount, fields.length);
+            digestFieldCount = fields.length;
+        }
         if (preservedPages != null && preservedPages.isClosed()) {
             setPreservedPages(null);
         }
@@ -89,7 +87,7 @@ public final class ShardState {
                 includeVertexIds,
                 digestFieldCount,
                 columns.stream().map(StateColumn::getFormat).toList());
-        var pages = new PreservedPages(header, arena);
+        var pages = new PreservedPages(header, columns, arena);
         setPreservedPages(pages);
         return new CaptureWriter(header, auxiliaryState, graph, columns, pages);
     }
@@ -124,10 +122,10 @@ public final class ShardState {
         for (int groupIndex = 0; groupIndex < header.getGroupCount(); groupIndex++) {
             group.readGroup(groupIndex, blocks);
             for (int index = 0; index < restoredColumns.size(); index++) {
-                group.copyPageTo(index, restoredColumns.get(index).getAddress(group.getFirstVertex()));
+                group.unpackPage(index, restoredColumns.get(index), groupIndex << header.groupShift());
             }
-            digest += group.computeDigest(graph);
         }
+        digest = computeFullDigest();
         return blocks.readBlock();
     }
 
@@ -143,15 +141,19 @@ public final class ShardState {
         while (bitInRow >= getValueBits(fields[fieldIndex])) {
             bitInRow -= getValueBits(fields[fieldIndex++]);
         }
-        fields[fieldIndex].setBits(vertex, fields[fieldIndex].getBits(vertex) ^ (1L << bitInRow));
+        fields[fieldIndex].setBits(vertex, fields[fieldIndex].get(vertex) ^ (1L << bitInRow));
     }
 
     private long computeDigest(int firstField, int endField) {
+        long[] vertexIds = new long[Math.min(DIGEST_BATCH_SIZE, graph.getVertexCount())];
+        long[] bits = new long[vertexIds.length];
         long sum = 0;
-        for (int fieldIndex = firstField; fieldIndex < endField; fieldIndex++) {
-            StateColumn column = fields[fieldIndex];
-            for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
-                sum += StateDigest.computeTerm(graph.getVertexId(vertex), fieldIndex, column.getBits(vertex));
+        for (int firstVertex = 0; firstVertex < graph.getVertexCount(); firstVertex += DIGEST_BATCH_SIZE) {
+            int count = Math.min(DIGEST_BATCH_SIZE, graph.getVertexCount() - firstVertex);
+            StateDigest.loadVertexIds(graph, firstVertex, count, vertexIds);
+            for (int fieldIndex = firstField; fieldIndex < endField; fieldIndex++) {
+                fields[fieldIndex].getAll(firstVertex, count, bits);
+                sum += StateDigest.sumTerms(vertexIds, fieldIndex, bits, count);
             }
         }
         return sum;

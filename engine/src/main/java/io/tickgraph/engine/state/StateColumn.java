@@ -1,48 +1,54 @@
 package io.tickgraph.engine.state;
 
-import io.tickgraph.engine.memory.NativeMemory;
+import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.engine.memory.NativeArray;
 import org.jspecify.annotations.Nullable;
 
-/** One off-heap value per vertex, included in captures. Vertex indexes are not checked. */
-public final class StateColumn {
+/** One value per vertex, included in captures. It must be written through {@link #setBits}, which has the barrier. */
+public class StateColumn extends NativeArray {
     private final ColumnFormat format;
     private final int index;
-    private final int sizeShift;
-    private final long address;
     private @Nullable PreservedPages preservedPages;
 
-    StateColumn(ColumnFormat format, int index, long address) {
-        this.format = format;
+    /** Whether the column is allocated and no capture is open. */
+    private boolean writable;
+
+    StateColumn(String name, int index, int vertexCount, int sizeBytes, NativeArena arena) {
+        super(vertexCount, sizeBytes, arena);
         this.index = index;
-        this.sizeShift = format.sizeShift();
-        this.address = address;
+        format = new ColumnFormat(name, getSizeShift());
     }
 
-    /** Returns the value of {@code vertex}, zero-extended. */
-    public long getBits(int vertex) {
-        return NativeMemory.getUnsigned(getAddress(vertex), sizeShift);
-    }
-
-    public void setBits(int vertex, long bits) {
-        if (preservedPages != null) {
-            preservedPages.preserveValue(this, vertex);
+    public final void setBits(int vertex, long bits) {
+        if (writable) {
+            put(vertex, bits);
+        } else {
+            setBitsWithBarrier(vertex, bits);
         }
-        NativeMemory.putTruncated(getAddress(vertex), sizeShift, bits);
     }
 
-    long getAddress(int vertex) {
-        return address + ((long) vertex << sizeShift);
-    }
-
-    int getIndex() {
+    final int getIndex() {
         return index;
     }
 
-    ColumnFormat getFormat() {
+    final ColumnFormat getFormat() {
         return format;
     }
 
-    void setPreservedPages(@Nullable PreservedPages pages) {
+    final void setPreservedPages(@Nullable PreservedPages pages) {
         preservedPages = pages;
+        writable = pages == null && isAllocated();
+    }
+
+    private void setBitsWithBarrier(int vertex, long bits) {
+        if (bits == get(vertex)) {
+            return;
+        }
+        if (preservedPages != null) {
+            preservedPages.preserveValue(this, vertex);
+        }
+        allocate();
+        writable = preservedPages == null;
+        put(vertex, bits);
     }
 }

@@ -1,0 +1,47 @@
+package io.tickgraph.engine.state;
+
+import io.tickgraph.api.Field;
+import io.tickgraph.engine.memory.NativeArena;
+
+/** The column of a field, with the conversion between its integer values and its stored bits. */
+public final class FieldColumn extends StateColumn {
+    private final Field field;
+    private final long bitMask;
+
+    /** The sign bit of the stored value; 0 if it is unsigned. */
+    private final long signBit;
+
+    /** The largest valid value plus {@link #signBit}, as an unsigned number. */
+    private final long maxOffsetValue;
+
+    FieldColumn(Field field, int vertexCount, NativeArena arena) {
+        super(
+                "field " + field.index() + " " + field.name(),
+                field.index(),
+                vertexCount,
+                field.type().getSizeBytes(),
+                arena);
+        this.field = field;
+        int bitCount = field.type().getSizeBytes() * Byte.SIZE;
+        bitMask = -1L >>> (Long.SIZE - bitCount);
+        signBit = field.type().isSigned() ? 1L << (bitCount - 1) : 0;
+        maxOffsetValue = field.labels().isEmpty() ? bitMask : field.labels().size() - 1;
+    }
+
+    public long getValue(int vertex) {
+        return (get(vertex) ^ signBit) - signBit;
+    }
+
+    /** Returns the stored bits of {@code value}, which must be in the range of the field. */
+    public long convertToBits(long value) {
+        if (Long.compareUnsigned(value + signBit, maxOffsetValue) > 0) {
+            throw createRangeError(value);
+        }
+        return value & bitMask;
+    }
+
+    private IllegalArgumentException createRangeError(long value) {
+        return new IllegalArgumentException("value=" + value + " is outside the range " + -signBit + ".."
+                + (maxOffsetValue - signBit) + " of field '" + field.name() + "'");
+    }
+}
