@@ -40,7 +40,10 @@ final class ScratchDatabase implements AutoCloseable {
         try {
             // ATTACH accepts any path, whereas a JDBC URL gives a meaning to ';'.
             connection = DriverManager.getConnection("jdbc:duckdb:", settings).unwrap(DuckDBConnection.class);
-            executeSql("ATTACH " + quoteLiteral(directory.resolve("rows.duckdb")) + " AS scratch; USE scratch");
+            executeSql("ATTACH " + quoteLiteral(directory.resolve("rows.duckdb"))
+                    + " AS scratch (RECOVERY_MODE no_wal_writes); USE scratch");
+            // After an underestimate of a row count, an ASOF join would run as a nested loop, in quadratic time.
+            executeSql("SET asof_loop_join_threshold = 0");
         } catch (SQLException exception) {
             deleteDirectory();
             throw convertException(exception);
