@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.file.PathUtils;
 
 /** Downloaded blobs in a temporary directory. It lies beside the output, since {@code /tmp} is often small. */
@@ -16,11 +17,14 @@ final class DownloadDirectory implements AutoCloseable {
     private final ClusterClient client;
     private final TransferListener listener;
     private final Path directory;
+    private final Thread shutdownHook;
 
     DownloadDirectory(ClusterClient client, Path parentDirectory, TransferListener listener) throws IOException {
         this.client = client;
         this.listener = listener;
         directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), ".download-");
+        shutdownHook = new Thread(() -> FileUtils.deleteQuietly(directory.toFile()), "delete-downloads");
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
     /** Returns false if a blob has no live holder. */
@@ -43,6 +47,11 @@ final class DownloadDirectory implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        try {
+            Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        } catch (IllegalStateException shutdownInProgress) {
+            return;
+        }
         PathUtils.deleteDirectory(directory);
     }
 }
