@@ -18,7 +18,7 @@ final class SimulatedClient {
     private static final String RUN_REQUEST = "run";
     private static final String FORK_REQUEST = "fork";
 
-    /** The number of disks lost or damaged. Uploading the graph again is an allowed remedy only beyond two. */
+    /** The number of disks lost or damaged. Up to two must not lose the graph; up to one if there is one worker machine. */
     int diskLossCount;
 
     boolean pausesRun;
@@ -102,7 +102,7 @@ final class SimulatedClient {
         } else if (run.lifecycle().isPausedByUser() != pausesRun
                 && !run.lifecycle().phase().isTerminal()) {
             service.propose(new Command.SetPaused(run.id(), pausesRun), _ -> {});
-        } else if (diskLossCount > 2
+        } else if (diskLossCount > Math.min(2, run.submission().replicaCount())
                 && state.runs().stream()
                         .anyMatch(other -> other.lifecycle().getReason().contains("upload it again"))) {
             world.recordPath("recovery: graph uploaded again", "");

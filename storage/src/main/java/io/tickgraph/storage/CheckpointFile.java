@@ -6,6 +6,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** The format of checkpoints and snapshot blobs: checksummed blocks with a version, a header and a state capture. */
@@ -15,6 +16,7 @@ public final class CheckpointFile {
 
     private static final int MAGIC = 0x54474350;
     private static final int FORMAT_VERSION = 1;
+    private static final byte COMMIT_MARKER = 'C';
     private static final RecordCodec<Header> CODEC = RecordCodec.create(Header.class);
 
     private CheckpointFile() {}
@@ -70,10 +72,21 @@ public final class CheckpointFile {
         return new Reader(header, input);
     }
 
-    /** Verifies every block of a file, and returns its position. */
+    /** Appends the marker without which a file is no checkpoint, once its tick is committed. Returns the synced size. */
+    public static long seal(DiskFile file) throws IOException {
+        file.append(ByteBuffer.wrap(new byte[] {COMMIT_MARKER}));
+        file.sync();
+        return file.getSizeBytes();
+    }
+
+    /** Verifies every block of a sealed file, and returns its position. */
     public static LogPosition verify(DiskFile file, long runKey, int shard) throws IOException {
-        Reader reader = open(DiskStreams.openInput(file), runKey, shard);
+        InputStream source = DiskStreams.openInput(file);
+        Reader reader = open(source, runKey, shard);
         reader.state().transferTo(OutputStream.nullOutputStream());
+        if (source.read() != COMMIT_MARKER) {
+            throw new IOException("The checkpoint for shard=" + shard + " has no commit marker");
+        }
         return reader.header().position();
     }
 

@@ -5,12 +5,15 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.Role;
+import io.tickgraph.storage.CheckpointFile;
 import io.tickgraph.storage.DiskFile;
 import io.tickgraph.storage.DiskStreams;
 import io.tickgraph.storage.LogPosition;
 import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -41,9 +44,10 @@ final class CheckpointWriter {
     private final IntPredicate isBeingDownloaded;
     private final Map<Integer, Written> uncommitted = new TreeMap<>();
     private final Map<Integer, Long> dirtySinceNanos = new HashMap<>();
+    private final BitSet sealingShards = new BitSet();
     private boolean isWriting;
 
-    private record Written(int shard, String path, LogPosition position, long sizeBytes) {}
+    private record Written(int shard, String path, LogPosition position, DiskFile file) {}
 
     CheckpointWriter(
             RunContext context, ReplicaStore store, IntFunction<ShardRunner> runners, IntPredicate isBeingDownloaded) {
@@ -84,6 +88,7 @@ final class CheckpointWriter {
                 || !runner.canCapture()
                 || context.placement.hasRole(shard, Role.AUDITOR)
                 || uncommitted.containsKey(shard)
+                || sealingShards.get(shard)
                 || !replica.fileOperations.isEmpty()
                 || loaded.position.tick() <= replica.checkpoint.tick()) {
             return 0;
@@ -106,10 +111,10 @@ final class CheckpointWriter {
         context.scope.submit(
                 Environment.Lane.DISK,
                 () -> writeFile(capture, path),
-                sizeBytes -> {
+                file -> {
                     capture.release().accept(Optional.empty());
                     uncommitted.put(
-                            shard, new Written(shard, path, capture.header().position(), sizeBytes));
+                            shard, new Written(shard, path, capture.header().position(), file));
                     isWriting = false;
                     advance();
                 },
@@ -121,23 +126,51 @@ final class CheckpointWriter {
                 });
     }
 
-    private long writeFile(Capture capture, String path) throws IOException {
-        try (DiskFile file = context.worker.disk.create(path)) {
+    private DiskFile writeFile(Capture capture, String path) throws IOException {
+        DiskFile file = context.worker.disk.create(path);
+        try {
             capture.writeTo(new PacedOutput(file));
-            file.sync();
-            return file.getSizeBytes();
+            return file;
+        } catch (IOException exception) {
+            file.close();
+            throw exception;
         }
+    }
+
+    List<DiskFile> getOpenFiles() {
+        return uncommitted.values().stream().map(Written::file).toList();
     }
 
     private boolean installIfCommitted(Written written) {
         if (!store.getReplica(written.shard()).contains(written.position())) {
-            context.discardFile(written.path(), null);
+            context.discardFile(written.path(), written.file());
             return true;
         }
         if (written.position().tick() > context.committedTick || isBeingDownloaded.test(written.shard())) {
             return false;
         }
-        store.installCheckpoint(written.shard(), written.path(), written.position(), written.sizeBytes());
+        int shard = written.shard();
+        sealingShards.set(shard);
+        context.scope.submit(
+                Environment.Lane.DISK,
+                () -> {
+                    try (DiskFile file = written.file()) {
+                        return CheckpointFile.seal(file);
+                    }
+                },
+                sizeBytes -> {
+                    sealingShards.clear(shard);
+                    if (store.getReplica(shard).contains(written.position())) {
+                        store.installCheckpoint(shard, written.path(), written.position(), sizeBytes);
+                    } else {
+                        context.discardFile(written.path(), null);
+                    }
+                },
+                failure -> {
+                    sealingShards.clear(shard);
+                    context.reportStorageError(failure);
+                    context.discardFile(written.path(), null);
+                });
         return true;
     }
 

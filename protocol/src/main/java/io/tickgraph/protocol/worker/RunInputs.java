@@ -116,8 +116,7 @@ final class RunInputs {
                                 DiskStreams.openOutput(file),
                                 reader.header().withRunKey(context.runKey),
                                 reader.state()::transferTo);
-                        file.sync();
-                        return file.getSizeBytes();
+                        return CheckpointFile.seal(file);
                     }
                 },
                 sizeBytes -> {

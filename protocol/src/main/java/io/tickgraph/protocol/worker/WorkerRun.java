@@ -105,6 +105,7 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
     List<AutoCloseable> takeResources() {
         var resources = new ArrayList<AutoCloseable>(store.log.getOpenFiles());
         resources.addAll(checkpointDownloader.getOpenFiles());
+        resources.addAll(checkpointWriter.getOpenFiles());
         runners.values().forEach(runner -> resources.addAll(runner.slot.takeResources()));
         return resources;
     }
