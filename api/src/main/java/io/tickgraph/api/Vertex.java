@@ -47,15 +47,6 @@ public interface Vertex extends VertexView, TickView {
      */
     long getSignalWord(SignalType type, int signalIndex, int wordIndex);
 
-    /** Reduces one word of the signals of an uncombined type. Unlike reading them by index, it needs no sorting. */
-    default long reduceSignalWords(SignalType type, int wordIndex, Reduction reduction) {
-        long result = reduction.getIdentity();
-        for (int signalIndex = 0; signalIndex < getSignalCount(type); signalIndex++) {
-            result = reduction.apply(result, getSignalWord(type, signalIndex, wordIndex));
-        }
-        return result;
-    }
-
     /** Returns the sender of a signal of an uncombined type. */
     long getSignalSourceId(SignalType type, int signalIndex);
 

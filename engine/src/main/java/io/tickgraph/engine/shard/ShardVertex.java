@@ -7,7 +7,6 @@ import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.RandomStream;
-import io.tickgraph.api.Reduction;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.api.Sample;
 import io.tickgraph.api.SignalType;
@@ -183,11 +182,6 @@ final class ShardVertex implements Vertex {
     @Override
     public long getSignalWord(SignalType type, int signalIndex, int wordIndex) {
         return inboxes[type.index()].getSignalWord(vertex, signalIndex, wordIndex);
-    }
-
-    @Override
-    public long reduceSignalWords(SignalType type, int wordIndex, Reduction reduction) {
-        return signals.getInbox(type).reduceSignalWords(vertex, wordIndex, reduction);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.tickgraph.engine.signal;
 
-import io.tickgraph.api.Reduction;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.IndexList;
@@ -73,12 +72,6 @@ public final class Inbox {
                         getSignalCount(vertex),
                         signalIndex,
                         Objects.checkIndex(wordIndex, type.wordCount()) + 1);
-    }
-
-    public long reduceSignalWords(int vertex, int wordIndex, Reduction reduction) {
-        return getLists()
-                .reduceWords(
-                        vertex, getSignalCount(vertex), Objects.checkIndex(wordIndex, type.wordCount()), reduction);
     }
 
     public long getSignalSourceId(int vertex, int signalIndex) {

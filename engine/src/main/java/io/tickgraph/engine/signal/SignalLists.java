@@ -1,6 +1,5 @@
 package io.tickgraph.engine.signal;
 
-import io.tickgraph.api.Reduction;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeArray;
@@ -88,16 +87,6 @@ final class SignalLists {
             sortSignals(vertex, count);
         }
         return UnsafeApi.getLong(getElementAddress(sortedMessages[signalIndex], elementIndex));
-    }
-
-    long reduceWords(int vertex, int count, int wordIndex, Reduction reduction) {
-        long address = messagesByTarget.getAddress() + (long) UnsafeApi.getInt(getStartAddress(vertex)) * Integer.BYTES;
-        long result = reduction.getIdentity();
-        for (int index = 0; index < count; index++) {
-            int message = UnsafeApi.getInt(address + (long) index * Integer.BYTES);
-            result = reduction.apply(result, UnsafeApi.getLong(getElementAddress(message, wordIndex + 1)));
-        }
-        return result;
     }
 
     void clear() {

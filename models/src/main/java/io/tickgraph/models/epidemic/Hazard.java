@@ -33,16 +33,11 @@ final class Hazard {
         return Math.multiplyHigh(hazard, count) != 0 || product < 0 ? CERTAIN : Math.min(CERTAIN, product);
     }
 
-    /** Returns false only if no hazard up to {@code maxHazard} causes an event with {@code randomBits}. */
-    static boolean mayCauseEvent(long maxHazard, long randomBits) {
-        return (randomBits >>> (Long.SIZE - FRACTION_BITS)) < maxHazard;
-    }
-
     /** Returns true with probability 1 - exp(-hazard) over uniform {@code randomBits}. */
     static boolean causesEvent(long hazard, long randomBits) {
         long quantile = randomBits >>> (Long.SIZE - FRACTION_BITS);
         // h - h^2/2 <= 1 - exp(-h) <= h, so only a fraction h^2/2 of the draws evaluates the exponential.
-        if (!mayCauseEvent(hazard, randomBits)) {
+        if (quantile >= hazard) {
             return false;
         }
         double rate = (double) hazard / ONE;

@@ -3,15 +3,12 @@ package io.tickgraph.models.epidemic;
 import io.tickgraph.api.Column;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.RandomStream;
-import io.tickgraph.api.Reduction;
 import io.tickgraph.api.Vertex;
 
 /** The receiving side of transmission. One draw against the summed hazard decides whether a person is infected. */
 record Infection(
         Contagion contagion,
         PersonFields fields,
-        double maxRate,
-        double maxFactor,
         StratifiedValue susceptibility,
         RandomStream infectionStream,
         RandomStream infectorStream,
@@ -20,8 +17,6 @@ record Infection(
         return new Infection(
                 contagion,
                 fields,
-                contagion.table().computeMaxRate(),
-                contagion.restrictions().computeMaxFactor(),
                 StratifiedValue.parseValue(
                         builder.getParameters().get("susceptibility"), builder.getGraph(), Parameters::parseMultiplier),
                 builder.addRandomStream("infection"),
@@ -65,13 +60,6 @@ record Infection(
 
     private long drawFromDetailed(Vertex person, TransmissionTable.Outcomes[] outcomes, int signalCount) {
         double multiplier = computeSusceptibility(person);
-        long randomBits = person.drawLong(infectionStream);
-        // Most draws exceed an upper bound on the hazard, which spares sorting and reading the signals.
-        double maxStrength = Exposure.getStrength(person.reduceSignalWords(contagion.detailed(), 0, Reduction.MAX));
-        long maxHazard = Hazard.quantizeRate(maxRate * maxStrength * maxFactor * multiplier);
-        if (!Hazard.mayCauseEvent(Hazard.multiplySaturating(maxHazard, signalCount), randomBits)) {
-            return StateChange.NONE;
-        }
         long hazard = 0;
         // Signals are in canonical order, so this floating-point sum is reproducible.
         double totalRate = 0;
@@ -80,7 +68,7 @@ record Infection(
             totalRate += rate;
             hazard = Hazard.addSaturating(hazard, Hazard.quantizeRate(rate * multiplier));
         }
-        if (!Hazard.causesEvent(hazard, randomBits)) {
+        if (!Hazard.causesEvent(hazard, person.drawLong(infectionStream))) {
             return StateChange.NONE;
         }
         return selectInfector(person, outcomes, totalRate);

@@ -8,7 +8,6 @@ import io.tickgraph.api.VertexView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,14 +94,6 @@ record Restrictions(
             }
         }
         return mask & candidateMask;
-    }
-
-    /** Returns an upper bound on {@link #computeFactor}. */
-    double computeMaxFactor() {
-        return Stream.of(all)
-                .filter(restriction -> restriction.membershipBit() != 0)
-                .mapToDouble(restriction -> Math.max(1, restriction.factor()))
-                .reduce(1, (product, factor) -> product * factor);
     }
 
     /** Returns the product of the factors of the targeted restrictions in {@code mask}. */

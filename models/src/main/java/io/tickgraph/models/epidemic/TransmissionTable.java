@@ -112,14 +112,6 @@ record TransmissionTable(int[][] contactClasses, int classCount, Outcomes[][] ou
         return outcomes[state].length > 0;
     }
 
-    double computeMaxRate() {
-        return Stream.of(outcomes)
-                .flatMap(Stream::of)
-                .mapToDouble(Outcomes::totalRate)
-                .max()
-                .orElse(0);
-    }
-
     boolean dependsOnLayer() {
         return Stream.of(contactClasses)
                 .anyMatch(classes -> Arrays.stream(classes).distinct().count() > 1);
