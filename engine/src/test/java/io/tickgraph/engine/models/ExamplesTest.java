@@ -5,9 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.Model;
 import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.graph.Graph;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,24 @@ class ExamplesTest extends ModelTestBase {
                 generateRegionalGraph(10_000),
                 Scenario.readFile(EXAMPLES.resolve(name + ".toml"), List.of("ticks=41")));
         assertTrue(run.getFinalCount(counterName) > 200, counterName + "=" + run.getFinalCount(counterName));
+    }
+
+    @Test
+    void lowersPeakBySchoolClosure() throws IOException {
+        Graph graph = generateRegionalGraph(30_000);
+        Scenario scenario = Scenario.readFile(EXAMPLES.resolve("school-closure.toml"), List.of("ticks=80"));
+        ModelRun closure = ModelRun.runScenario(graph, scenario);
+        ModelRun baseline = ModelRun.runScenario(graph, scenario.withOverrides(List.of("model.interventions=[]")));
+
+        int thresholdTick = (int) Arrays.stream(baseline.getSeries("I"))
+                .takeWhile(count -> count < 500)
+                .count();
+        assertEquals(
+                thresholdTick + 2,
+                Arrays.mismatch(
+                        baseline.listDigests().toArray(), closure.listDigests().toArray()));
+        assertTrue(Arrays.stream(closure.getSeries("I")).max().orElseThrow()
+                < Arrays.stream(baseline.getSeries("I")).max().orElseThrow());
     }
 
     @Test
