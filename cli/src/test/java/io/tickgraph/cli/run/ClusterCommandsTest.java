@@ -128,6 +128,20 @@ class ClusterCommandsTest {
     }
 
     @Test
+    void drainsWorkerWithShardsAndResults() throws Exception {
+        long runId = Long.parseLong(submitEndlessRun());
+        try (var client = new ClusterClient(ClusterFile.read(directory.resolve("cluster/cluster.json")))) {
+            client.waitUntil(runId, status -> status.committedTick() > 0);
+            String worker = client.getShards(runId).getFirst().worker();
+            cli.assertSuccess("drain " + worker + CLUSTER);
+            assertTrue(client.getShards(runId).stream()
+                    .noneMatch(shard -> shard.replicas().contains(worker)));
+            cli.assertSuccess("drain --undo " + worker + CLUSTER);
+            client.deleteRun(runId);
+        }
+    }
+
+    @Test
     void managesGraphs() throws Exception {
         cli.assertSuccess("graph generate --people 1000 --shards 2 --output other");
         String graphId = cli.assertSuccess("graph upload other" + CLUSTER);

@@ -88,7 +88,10 @@ final class BlobRepairer {
         Predicate<Holder> expectedBack =
                 holder -> isInGracePeriod(holder, blob) && !reportingNames.contains(holder.identity.name());
         return liveCount < 2
-                || index.countMachines(blob, holder -> holder.worker && (holder.live || expectedBack.test(holder)))
+                || index.countMachines(
+                                blob,
+                                holder ->
+                                        holder.worker && !holder.drained && (holder.live || expectedBack.test(holder)))
                         < targetCount;
     }
 
