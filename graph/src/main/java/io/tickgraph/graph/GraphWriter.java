@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.tickgraph.api.InvalidInputException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -32,6 +34,11 @@ public final class GraphWriter {
         ShardStatistics writeShard(int shard, OutputStream output) throws IOException;
     }
 
+    @FunctionalInterface
+    private interface Stager {
+        GraphManifest stageShards() throws IOException;
+    }
+
     private GraphWriter() {}
 
     /** Requires {@code directory} to be absent, empty, or to hold only a complete or partly written graph. */
@@ -40,11 +47,12 @@ public final class GraphWriter {
             return;
         }
         checkInput(Files.isDirectory(directory), "Cannot write a graph to %s: it is not a directory", directory);
-        // Without a shard file, graph.json is an unrelated file with the same name.
-        boolean hasShard = Files.exists(GraphDirectory.getShardPath(directory, 0));
+        // Otherwise graph.json is an unrelated file with the same name.
+        boolean isGraph = Files.exists(GraphDirectory.getShardPath(directory, 0))
+                || findManifest(directory).isPresent();
         for (String name : listFileNames(directory)) {
             boolean isGraphFile = name.equals(GraphDirectory.MANIFEST_FILE_NAME)
-                    ? hasShard
+                    ? isGraph
                     : GRAPH_FILE_NAME.matcher(name).matches();
             checkInput(
                     isGraphFile || name.startsWith("."),
@@ -58,16 +66,38 @@ public final class GraphWriter {
     public static GraphManifest writeGraph(
             Path directory, GraphSchema schema, int shardCount, int threadCount, ShardSource source)
             throws IOException {
+        return replaceGraph(
+                directory,
+                shardCount,
+                () -> GraphManifest.assemble(
+                        schema,
+                        ShardTasks.mapShards(shardCount, threadCount, shard -> stageShard(directory, shard, source))));
+    }
+
+    /** Writes a graph without its shard files, unless {@code directory} already has {@code manifest}. */
+    public static void writeManifest(Path directory, GraphManifest manifest) throws IOException {
+        if (!findManifest(directory).equals(Optional.of(manifest))) {
+            replaceGraph(directory, 0, () -> manifest);
+        }
+    }
+
+    private static Optional<GraphManifest> findManifest(Path directory) {
+        try {
+            return Optional.of(GraphDirectory.readManifest(directory));
+        } catch (InvalidInputException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static GraphManifest replaceGraph(Path directory, int shardFileCount, Stager stager) throws IOException {
         checkOutputDirectory(directory);
         Files.createDirectories(directory);
         try (FileChannel lockFile = FileChannel.open(directory.resolve(LOCK_FILE_NAME), CREATE, WRITE)) {
             checkInput(lockFile.tryLock() != null, "Another process is writing a graph to %s", directory);
             deleteGraphFiles(directory, name -> name.endsWith(TEMPORARY_SUFFIX));
             try {
-                GraphManifest manifest = GraphManifest.assemble(
-                        schema,
-                        ShardTasks.mapShards(shardCount, threadCount, shard -> stageShard(directory, shard, source)));
-                publishFiles(directory, manifest);
+                GraphManifest manifest = stager.stageShards();
+                publishFiles(directory, manifest, shardFileCount);
                 return manifest;
             } finally {
                 deleteGraphFiles(directory, name -> name.endsWith(TEMPORARY_SUFFIX));
@@ -85,7 +115,7 @@ public final class GraphWriter {
     }
 
     /** Renames the manifest last. After a crash between the renames, readers detect the mismatch by SHA-256. */
-    private static void publishFiles(Path directory, GraphManifest manifest) throws IOException {
+    private static void publishFiles(Path directory, GraphManifest manifest, int shardFileCount) throws IOException {
         byte[] json = manifest.toJson().getBytes(StandardCharsets.UTF_8);
         checkInput(
                 json.length <= GraphDirectory.MAX_MANIFEST_BYTES,
@@ -95,10 +125,9 @@ public final class GraphWriter {
         Files.write(
                 directory.resolve(GraphDirectory.MANIFEST_FILE_NAME + TEMPORARY_SUFFIX), json, CREATE_NEW, WRITE, SYNC);
         var publishedNames = new HashSet<String>();
-        for (int shard = 0; shard <= manifest.shardCount(); shard++) {
-            String name = shard < manifest.shardCount()
-                    ? GraphDirectory.getShardFileName(shard)
-                    : GraphDirectory.MANIFEST_FILE_NAME;
+        for (int shard = 0; shard <= shardFileCount; shard++) {
+            String name =
+                    shard < shardFileCount ? GraphDirectory.getShardFileName(shard) : GraphDirectory.MANIFEST_FILE_NAME;
             Files.move(directory.resolve(name + TEMPORARY_SUFFIX), directory.resolve(name), ATOMIC_MOVE);
             publishedNames.add(name);
         }

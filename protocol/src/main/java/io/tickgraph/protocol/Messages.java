@@ -1,6 +1,7 @@
 package io.tickgraph.protocol;
 
 import io.tickgraph.protocol.blob.BlobMessage;
+import io.tickgraph.protocol.generation.GenerationMessage;
 import io.tickgraph.protocol.message.ClusterMessage;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.PeerMessage;
@@ -12,7 +13,13 @@ import java.util.List;
 public final class Messages {
     public static final RecordCodec<Message> CODEC = RecordCodec.createForFamilies(
             Message.class,
-            List.of(ClusterMessage.class, Order.class, Report.class, PeerMessage.class, BlobMessage.class));
+            List.of(
+                    ClusterMessage.class,
+                    Order.class,
+                    Report.class,
+                    PeerMessage.class,
+                    BlobMessage.class,
+                    GenerationMessage.class));
 
     private Messages() {}
 }

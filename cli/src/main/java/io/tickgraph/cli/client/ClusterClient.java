@@ -6,6 +6,8 @@ import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.generate.GeneratorSpec;
+import io.tickgraph.protocol.generation.GenerationProgress;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.TickTimings;
 import io.tickgraph.server.api.ApiJson;
@@ -112,13 +114,22 @@ public final class ClusterClient implements AutoCloseable {
      * needs only the manifest.
      */
     public GraphStatus uploadGraph(Path directory, TransferListener listener) throws IOException {
-        GraphRecord graph = RunSpecs.createGraphRecord(GraphDirectory.readManifest(directory));
-        BodyPublisher manifest = BodyPublishers.ofString(graph.manifestJson());
+        GraphManifest manifest = GraphDirectory.readManifest(directory);
+        GraphRecord graph = RunSpecs.createGraphRecord(manifest);
         return repeatUpload(() -> {
             blobs.uploadShards(graph, directory, listShardsToUpload(graph, directory), listener);
-            return Endpoint.parseJson(
-                    session.execute(endpoint -> endpoint.send("POST", GRAPHS_PATH, manifest)), GraphStatus.class);
+            return registerGraph(manifest);
         });
+    }
+
+    /** Registers a graph. Throws {@link MissingBlobException} unless the cluster holds all of its shards. */
+    public GraphStatus registerGraph(GraphManifest manifest) throws IOException {
+        return postJson(GRAPHS_PATH, manifest.toJson(), GraphStatus.class);
+    }
+
+    /** Has the workers generate a graph. The caller repeats the call until the result has shards or failures. */
+    public GenerationProgress requestGeneration(GeneratorSpec spec) throws IOException {
+        return postJson("/api/v1/graph-generations", spec.toJson(), GenerationProgress.class);
     }
 
     public List<GraphStatus> listGraphs() throws IOException {
@@ -318,6 +329,11 @@ public final class ClusterClient implements AutoCloseable {
 
     private <T> T getJson(String path, Class<T> type) throws IOException {
         return Endpoint.parseJson(send("GET", path), type);
+    }
+
+    private <T> T postJson(String path, String json, Class<T> type) throws IOException {
+        BodyPublisher body = BodyPublishers.ofString(json);
+        return Endpoint.parseJson(session.execute(endpoint -> endpoint.send("POST", path, body)), type);
     }
 
     private byte[] send(String method, String path) throws IOException {

@@ -1,15 +1,20 @@
 package io.tickgraph.cli.graph;
 
+import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.cli.run.ClusterOptions;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.GraphWriter;
 import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.graph.generate.Profile;
+import io.tickgraph.protocol.generation.GenerationProgress;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -71,9 +76,15 @@ public final class GenerateCommand implements Callable<Integer> {
     @Option(names = "--output", required = true, paramLabel = "GRAPH", description = "Output directory.")
     private Path outputDirectory;
 
+    @Option(
+            names = "--cluster",
+            paramLabel = "CLUSTER",
+            description = "Generate and store the shards on the workers of this cluster; GRAPH gets only the manifest.")
+    private @Nullable Path clusterPath;
+
     @Override
     public Integer call() throws IOException {
-        var generator = new GraphGenerator(new GeneratorSpec(
+        var spec = new GeneratorSpec(
                 GeneratorSpec.VERSION,
                 profile,
                 vertexCount,
@@ -84,7 +95,7 @@ public final class GenerateCommand implements Callable<Integer> {
                 adjacentOnly,
                 hubDegree,
                 weighted,
-                largeShardFactor));
+                largeShardFactor);
         PrintWriter stderr = command.commandLine().getErr();
         long maxSparseShardCount = Math.max(1, (long) (vertexCount / (meanDegree * MIN_SHARD_SIZE_TO_DEGREE_RATIO)));
         if (shardCount > maxSparseShardCount) {
@@ -95,7 +106,9 @@ public final class GenerateCommand implements Callable<Integer> {
                     maxSparseShardCount);
         }
         long startNanos = System.nanoTime();
-        GraphManifest manifest = generator.writeGraph(outputDirectory, new Progress()::countShard);
+        GraphManifest manifest = clusterPath == null
+                ? new GraphGenerator(spec).writeGraph(outputDirectory, new Progress()::countShard)
+                : generateOnCluster(spec, clusterPath);
         stderr.printf(
                 Locale.ROOT,
                 "Generated %,d people and %,d edges in %d shards in %.1f s: %s%n",
@@ -107,17 +120,34 @@ public final class GenerateCommand implements Callable<Integer> {
         return 0;
     }
 
+    private GraphManifest generateOnCluster(GeneratorSpec spec, Path cluster) throws IOException {
+        GraphWriter.checkOutputDirectory(outputDirectory);
+        try (var client = new ClusterClient(ClusterOptions.readClusterFile(cluster))) {
+            GraphManifest manifest = ClusterGeneration.generateGraph(client, spec, new Progress()::reportCluster);
+            GraphWriter.writeManifest(outputDirectory, manifest);
+            return manifest;
+        }
+    }
+
     private final class Progress {
         private int completedShardCount;
         private long lastReportNanos = System.nanoTime();
 
         synchronized void countShard() {
             completedShardCount++;
+            printIfDue("Generated " + completedShardCount + " of " + shardCount + " shards");
+        }
+
+        void reportCluster(GenerationProgress progress) {
+            printIfDue(
+                    "Generated " + progress.generatedShardCount() + " and replicated " + progress.replicatedShardCount()
+                            + " of " + shardCount + " shards; workers available: " + progress.workerCount());
+        }
+
+        private void printIfDue(String line) {
             if (System.nanoTime() - lastReportNanos >= PROGRESS_INTERVAL_NANOS) {
                 lastReportNanos = System.nanoTime();
-                command.commandLine()
-                        .getErr()
-                        .println("Generated " + completedShardCount + " of " + shardCount + " shards");
+                command.commandLine().getErr().println(line);
             }
         }
     }

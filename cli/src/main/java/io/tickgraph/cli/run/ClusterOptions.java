@@ -40,6 +40,11 @@ public final class ClusterOptions {
                 .orElseThrow(
                         () -> new InvalidInputException(
                                 "No cluster is specified. Pass --cluster with the path of cluster.json, or set TICKGRAPH_CLUSTER."));
+        return readClusterFile(path);
+    }
+
+    /** Reads {@code path}, which is a cluster file or its directory. */
+    public static ClusterFile readClusterFile(Path path) {
         return ClusterFile.read(Files.isDirectory(path) ? path.resolve(ClusterFile.FILE_NAME) : path);
     }
 

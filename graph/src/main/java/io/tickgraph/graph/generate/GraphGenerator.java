@@ -15,6 +15,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -67,6 +68,26 @@ public final class GraphGenerator {
                 + (56 + 2 * valueBytes) * countCutAndHubEdges(shard);
     }
 
+    /** Returns how much of this JVM's heap concurrent calls of {@link #writeShard} may use together. */
+    public static long getUsableHeapBytes() {
+        return ((long) (Runtime.getRuntime().maxMemory() * USABLE_HEAP_FRACTION / MEBIBYTE)) * MEBIBYTE;
+    }
+
+    /** Requires every shard to fit in {@code usableHeapBytes}, and returns the heap use of the largest. */
+    public long checkHeapBytes(long usableHeapBytes) {
+        long maxHeapBytes = IntStream.range(0, spec.shardCount())
+                .mapToLong(this::estimateHeapBytes)
+                .max()
+                .orElseThrow();
+        checkInput(
+                maxHeapBytes <= usableHeapBytes,
+                "Generating the largest shard needs %d MiB, but only %d MiB of the Java heap are usable. "
+                        + "Increase --shards, or set a larger -Xmx in TICKGRAPH_JAVA_OPTIONS.",
+                Math.ceilDiv(maxHeapBytes, MEBIBYTE),
+                usableHeapBytes / MEBIBYTE);
+        return maxHeapBytes;
+    }
+
     /** Writes the file of one shard to {@code output}, which stays open. */
     public ShardStatistics writeShard(int shard, OutputStream output) throws IOException {
         long[] vertexIds = LongStream.range(layout.getFirstId(shard), layout.getFirstId(shard + 1))
@@ -96,28 +117,18 @@ public final class GraphGenerator {
      * @param shardListener called after each shard, on any thread
      */
     public GraphManifest writeGraph(Path directory, Runnable shardListener) throws IOException {
-        int heapMebibytes = (int) (Runtime.getRuntime().maxMemory() * USABLE_HEAP_FRACTION / MEBIBYTE);
-        int[] shardMebibytes = new int[spec.shardCount()];
-        for (int shard = 0; shard < spec.shardCount(); shard++) {
-            shardMebibytes[shard] = (int) Math.ceilDiv(estimateHeapBytes(shard), MEBIBYTE);
-            checkInput(
-                    shardMebibytes[shard] <= heapMebibytes,
-                    "Generating shard %d needs %d MiB, but only %d MiB of the Java heap are usable. "
-                            + "Increase --shards, or set a larger -Xmx in TICKGRAPH_JAVA_OPTIONS.",
-                    shard,
-                    shardMebibytes[shard],
-                    heapMebibytes);
-        }
-        var freeMebibytes = new Semaphore(heapMebibytes, true);
+        checkHeapBytes(getUsableHeapBytes());
+        var freeMebibytes = new Semaphore((int) (getUsableHeapBytes() / MEBIBYTE), true);
         int threadCount = Runtime.getRuntime().availableProcessors();
         return GraphWriter.writeGraph(directory, schema, spec.shardCount(), threadCount, (shard, output) -> {
-            freeMebibytes.acquireUninterruptibly(shardMebibytes[shard]);
+            int shardMebibytes = (int) Math.ceilDiv(estimateHeapBytes(shard), MEBIBYTE);
+            freeMebibytes.acquireUninterruptibly(shardMebibytes);
             try {
                 ShardStatistics statistics = writeShard(shard, output);
                 shardListener.run();
                 return statistics;
             } finally {
-                freeMebibytes.release(shardMebibytes[shard]);
+                freeMebibytes.release(shardMebibytes);
             }
         });
     }

@@ -98,7 +98,7 @@ public final class BlobCatalog implements BlobLocations {
     public void startReplication(BlobRef blob, String listKey, int blobIndex, int blobCount) {
         Objects.checkIndex(blobIndex, blobCount);
         replicator.startJob(
-                new BlobPlacement.Group(listKey, blobCount, List.of()),
+                new BlobPlacement.Group(listKey, blobCount, blob.sizeBytes() * blobCount, List.of()),
                 new TreeMap<>(Map.of(blobIndex, blob)),
                 _ -> {});
     }

@@ -22,7 +22,8 @@ import java.util.stream.IntStream;
  * communicating.
  */
 final class BlobPlacement {
-    private static final int MAX_POOL_MACHINES = 32;
+    private static final int BASE_POOL_MACHINES = 32;
+    private static final long MAX_BYTES_PER_MACHINE = 2L << 30;
 
     private final Map<String, List<Holder>> workersByMachine = new LinkedHashMap<>();
     private final Map<String, Integer> copyCountsByMachine = new HashMap<>();
@@ -34,11 +35,25 @@ final class BlobPlacement {
      * A list of blobs that are placed together.
      *
      * @param key selects the pool among machines that hold equally many of the blobs
+     * @param totalBytes the size of one copy of all blobs, which may be an estimate
      * @param knownBlobs those of the {@code blobCount} blobs that the caller knows
      */
-    record Group(String key, int blobCount, List<BlobRef> knownBlobs) {
+    record Group(String key, int blobCount, long totalBytes, List<BlobRef> knownBlobs) {
         static Group create(List<BlobRef> blobs) {
-            return new Group(blobs.isEmpty() ? "" : blobs.getFirst().sha256(), blobs.size(), List.copyOf(blobs));
+            return new Group(
+                    blobs.isEmpty() ? "" : blobs.getFirst().sha256(),
+                    blobs.size(),
+                    blobs.stream().mapToLong(BlobRef::sizeBytes).sum(),
+                    List.copyOf(blobs));
+        }
+
+        /** The pool grows by doubling, so that different estimates of {@code totalBytes} mostly agree on it. */
+        int computePoolSize() {
+            int maxSize = BASE_POOL_MACHINES;
+            while (maxSize < blobCount && totalBytes / maxSize > MAX_BYTES_PER_MACHINE / BlobIndex.REPLICA_COUNT) {
+                maxSize *= 2;
+            }
+            return Math.clamp(blobCount, BlobIndex.REPLICA_COUNT, maxSize);
         }
     }
 
@@ -61,10 +76,7 @@ final class BlobPlacement {
                     .add(worker);
         }
         rankedMachines = List.copyOf(workersByMachine.keySet());
-        pool = rankedMachines.stream()
-                .limit(Math.clamp(group.blobCount(), BlobIndex.REPLICA_COUNT, MAX_POOL_MACHINES))
-                .sorted()
-                .toList();
+        pool = rankedMachines.stream().limit(group.computePoolSize()).sorted().toList();
         maxCopiesPerMachine = BlobIndex.REPLICA_COUNT * Math.ceilDiv(group.blobCount(), Math.max(1, pool.size()));
     }
 

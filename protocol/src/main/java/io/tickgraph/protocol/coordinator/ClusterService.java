@@ -1,9 +1,11 @@
 package io.tickgraph.protocol.coordinator;
 
+import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.blob.BlobCatalog;
 import io.tickgraph.protocol.blob.BlobNode;
 import io.tickgraph.protocol.directory.WorkerView;
+import io.tickgraph.protocol.generation.GenerationProgress;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import java.util.List;
@@ -29,6 +31,9 @@ public interface ClusterService {
     BlobNode getBlobNode();
 
     BlobCatalog getBlobCatalog();
+
+    /** Has the workers generate a graph, for as long as the call is repeated at least every few seconds. */
+    GenerationProgress requestGeneration(GeneratorSpec spec);
 
     /** Asks a shard's primary executor to invert a bit of its state. Workers ignore it unless they allow injection. */
     void injectBitFlip(long runId, int shard, long bitIndex);

@@ -4,6 +4,7 @@ import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.engine.Engine;
+import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.protocol.CommitLog;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.Message;
@@ -15,6 +16,9 @@ import io.tickgraph.protocol.blob.BlobMessage;
 import io.tickgraph.protocol.blob.BlobNode;
 import io.tickgraph.protocol.directory.NodeDirectory;
 import io.tickgraph.protocol.directory.WorkerView;
+import io.tickgraph.protocol.generation.GenerationCoordinator;
+import io.tickgraph.protocol.generation.GenerationMessage;
+import io.tickgraph.protocol.generation.GenerationProgress;
 import io.tickgraph.protocol.message.ClusterMessage;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Report;
@@ -49,6 +53,7 @@ public final class Coordinator implements Node, ClusterService {
     private final BlobCatalog catalog;
     private final RunServices services;
     private final RunScheduler scheduler;
+    private final GenerationCoordinator generation;
     private final Set<String> peerAddresses;
     private final Map<Long, RunCoordinator> runs = new TreeMap<>();
     private long lastHeartbeatNanos;
@@ -72,6 +77,7 @@ public final class Coordinator implements Node, ClusterService {
         catalog = new BlobCatalog(environment, settings.identity(), directory);
         services = new RunServices(environment, engine, directory, catalog, log);
         scheduler = new RunScheduler(services);
+        generation = new GenerationCoordinator(environment, directory, catalog);
         peerAddresses = new TreeSet<>(settings.coordinatorAddresses());
         peerAddresses.remove(settings.identity().address());
     }
@@ -106,6 +112,7 @@ public final class Coordinator implements Node, ClusterService {
                 blobs.handleMessage(senderAddress, blobMessage);
                 catalog.handleMessage(senderAddress, blobMessage);
             }
+            case GenerationMessage.Status status -> generation.handleStatus(status);
             case ClusterMessage.WorkerHeartbeat heartbeat -> handleWorkerHeartbeat(heartbeat);
             case ClusterMessage.CoordinatorHeartbeat heartbeat -> {
                 peerAddresses.add(heartbeat.coordinator().address());
@@ -244,6 +251,11 @@ public final class Coordinator implements Node, ClusterService {
     @Override
     public BlobCatalog getBlobCatalog() {
         return catalog;
+    }
+
+    @Override
+    public GenerationProgress requestGeneration(GeneratorSpec spec) {
+        return generation.requestGraph(spec);
     }
 
     @Override

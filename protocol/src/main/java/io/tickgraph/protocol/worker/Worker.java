@@ -4,12 +4,15 @@ import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.engine.Engine;
+import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.Node;
 import io.tickgraph.protocol.WorkerCapacity;
 import io.tickgraph.protocol.blob.BlobMessage;
 import io.tickgraph.protocol.blob.BlobNode;
+import io.tickgraph.protocol.generation.GenerationMessage;
+import io.tickgraph.protocol.generation.GenerationWorker;
 import io.tickgraph.protocol.message.ClusterMessage;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.PeerMessage;
@@ -30,6 +33,7 @@ public final class Worker implements Node {
     private final BlobNode blobs;
     private final WorkerResources resources;
     private final SequenceWitness witness;
+    private final GenerationWorker generation;
     private final Map<Long, RunSlot> runs = new TreeMap<>();
     private boolean isStarted;
 
@@ -41,6 +45,8 @@ public final class Worker implements Node {
         blobs = new BlobNode(environment, disk, settings.identity(), settings.coordinatorAddresses());
         resources = new WorkerResources(environment, disk, engine, blobs, settings);
         witness = new SequenceWitness(environment, disk);
+        generation = new GenerationWorker(
+                environment, blobs, settings.identity(), settings.coreCount(), GraphGenerator.getUsableHeapBytes());
     }
 
     /** Returns the entries of {@code directory} whose names are numbers. */
@@ -83,6 +89,8 @@ public final class Worker implements Node {
             }
         } else if (message instanceof Order order && isStarted) {
             getSlot(order.run().runId()).handleOrder(senderAddress, order);
+        } else if (message instanceof GenerationMessage.Request request && isStarted) {
+            generation.handleRequest(senderAddress, request);
         } else if (message instanceof ClusterMessage.HeartbeatReply reply && isStarted) {
             witness.observe(reply.sequence());
             resources.checkpointBudget.setSharingWorkerCount(reply.busyWorkerCount());

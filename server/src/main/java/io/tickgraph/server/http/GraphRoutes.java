@@ -9,6 +9,7 @@ import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import io.javalin.http.NotFoundResponse;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.GraphRecord;
@@ -18,7 +19,7 @@ import io.tickgraph.server.api.RunSpecs;
 import java.io.IOException;
 import java.util.List;
 
-/** Registration, listing and deletion of graphs. */
+/** Generation, registration, listing and deletion of graphs. */
 final class GraphRoutes {
     private final ClusterGateway cluster;
     private final ClusterBlobs blobs;
@@ -31,6 +32,7 @@ final class GraphRoutes {
     void registerRoutes(RoutesConfig routes) {
         routes.get("/api/v1/graphs", this::listGraphs);
         routes.post("/api/v1/graphs", this::registerGraph);
+        routes.post("/api/v1/graph-generations", this::requestGeneration);
         routes.get("/api/v1/graphs/{graph}", this::getManifest);
         routes.delete("/api/v1/graphs/{graph}", this::deleteGraph);
     }
@@ -64,6 +66,12 @@ final class GraphRoutes {
                     return new Command.RegisterGraph(graph);
                 });
         context.json(describeGraph(result, manifest));
+    }
+
+    private void requestGeneration(Context context) throws IOException {
+        GeneratorSpec spec = GeneratorSpec.parse(new String(Requests.readBody(context), UTF_8));
+        cluster.readState(); // An isolated coordinator sees no workers, and must answer 503 instead.
+        context.json(cluster.queryService(service -> service.requestGeneration(spec)));
     }
 
     private void deleteGraph(Context context) {
