@@ -10,6 +10,7 @@ import io.tickgraph.cli.run.DrainCommand;
 import io.tickgraph.cli.run.EstimateCommand;
 import io.tickgraph.cli.run.ExportCommand;
 import io.tickgraph.cli.run.ForkCommand;
+import io.tickgraph.cli.run.ReferenceCommand;
 import io.tickgraph.cli.run.ResultsCommand;
 import io.tickgraph.cli.run.RunCommand;
 import io.tickgraph.cli.run.StatusCommand;

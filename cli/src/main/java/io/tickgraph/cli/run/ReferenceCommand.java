@@ -1,4 +1,4 @@
-package io.tickgraph.cli;
+package io.tickgraph.cli.run;
 
 import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.engine.reference.ReferenceRun;
@@ -8,32 +8,24 @@ import io.tickgraph.graph.Graph;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(name = "reference", description = "Run a scenario on this machine with the reference engine.")
-final class ReferenceCommand implements Callable<Integer> {
+public final class ReferenceCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command;
 
-    @Parameters(paramLabel = "SCENARIO", description = "The scenario's TOML file.")
-    private Path scenarioFile;
-
-    @Option(names = "--graph", required = true, paramLabel = "GRAPH", description = "The graph directory.")
-    private Path graphDirectory;
-
-    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Override a scenario key; repeatable.")
-    private List<String> overrides = new ArrayList<>();
+    @Mixin
+    private ScenarioOptions scenarioOptions;
 
     @Option(
             names = "--export-tick",
@@ -46,10 +38,10 @@ final class ReferenceCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Scenario scenario = Scenario.readFile(scenarioFile, overrides);
+        Scenario scenario = scenarioOptions.readScenario();
         PrintWriter errorOutput = command.commandLine().getErr();
         TickSummary last;
-        try (Graph graph = Graph.open(graphDirectory);
+        try (Graph graph = Graph.open(scenarioOptions.graphDirectory);
                 ProgressBar progress = ProgressBar.createForTicks("Reference")) {
             last = ReferenceRun.writeResults(
                     scenario,
