@@ -1,0 +1,66 @@
+# Testing from outside, with real processes
+
+## Problem
+
+The simulation replaces Ratis, Netty, the file system, the HTTP API and the launcher, so it cannot find a defect in any
+of them. Tests with real processes can, but their timing differs tenfold between an idle machine and a busy one.
+
+## How a fault is made to hit a run
+
+| Option | Outcome |
+|---|---|
+| A run of a fixed length, with the fault at a fixed tick | Written first for outputs and forks, and dropped. Small runs commit 130 to over 800 ticks a second depending on the load, and one commit may hold 8,192 ticks. A run long enough for a fast machine took 235 s on a busy one |
+| Pause the run, inject the fault, resume | Not built: no tick would be in flight, which is the interesting case |
+| A run of a million ticks; wait for further commits after each fault; cancel; run the reference for the committed ticks | Chosen. It depends on no speed |
+
+"Further commits" means five separate increases of the committed tick, since one commit may have been in flight.
+
+A former leader is isolated without a firewall: stop it, let the others commit, stop all the others, and resume it with
+a request already in its socket. Connection resets and a partial partition use a TCP proxy in front of every worker. A
+proxy in front of only one saw no connection at all, because two processes share one connection and that worker had opened it.
+
+## The checker
+
+A general linearizability search is unnecessary for one value that only grows: a response must not be below the highest
+value that any client had received before the request was sent. That takes one pass and memory per commit, so the live
+and the offline check are the same code.
+
+P5 was the hard one. "PAUSED at tick 5, later PAUSED at tick 9" is legal if the run resumed between two polls, so the
+checker reads the `resume` events and decides at the end of the history. Whether a pause is justified cannot be seen from
+outside; the user states it with `--pause-timeout`.
+
+## Failures of other systems
+
+Tests are in `system-tests` unless the row names another module.
+
+| Report | What went wrong there | Test here |
+|---|---|---|
+| SPARK-23207 | A retried task got its input in a different order | `WorkerFailureTest.survivesLossOfSenderAndReceiver`, with uncombined signals and a hub; `UserModelTest.failsOnlyRunWhoseModelReadsClock` shows that replays are compared |
+| SPARK-24552 | A superseded attempt was still able to commit | `WorkerFailureTest.ignoresStaleExecutorsOfResumedWorker`, `CoordinatorFailureTest.ignoresResumedRunCoordinator` |
+| SPARK-39195 | Output was written twice after a crash | `ArchiveTest.writesEachOutputRowOnceUnderFaults` |
+| SPARK-22184 | A checkpoint was deleted while still in use | `WorkerFailureTest.survivesCrashesDuringAndAfterRecovery`; `ArchiveTest.forkUnderFaultsMatchesRunWithSameChangeFromTickZero` deletes a fork's parent |
+| FLINK-22502 | Recovery silently used an older checkpoint | `DamagedFileTest.refusesAndRepairsDamagedReplicas`: the run pauses at the committed tick |
+| FLINK-20441 | An option selected a wrong recovery point | Does not apply: there is no such option. `WorkerFailureTest.workerWithOldDiskCatchesUpBeforeItServes` shows that a disk does not select it either |
+| FLINK-26079 | Restored state was lost at the next failure | `WorkerFailureTest.survivesCrashesDuringAndAfterRecovery` |
+| Giraph 54a1a8de | The order of a directory listing selected the checkpoint | Does not apply: a replica has one checkpoint file per shard, and log records are ordered by their hash chain |
+| GIRAPH-1077 | Jobs hung after a connection broke | `NetworkFaultTest` |
+| GIRAPH-296 | Global values were not saved | `ArchiveTest.writesEachOutputRowOnceUnderFaults` kills every process in a scenario with a threshold trigger |
+| GIRAPH-297 | Parts of a checkpoint were of different ticks | `DamagedFileTest`, `OUTDATED checkpoint-` |
+| KAFKA-3968 | A directory was not synced | `simulation`, which drops unsynced directory entries; `simulation/plant-bugs` plants this bug |
+| KAFKA-16541 | A file was not synced | `simulation`, which drops and tears unsynced writes; `simulation/plant-bugs` plants this bug |
+| KAFKA-15375 | An interrupted recovery counted as complete | `WorkerFailureTest.survivesCrashesDuringAndAfterRecovery` |
+| ZOOKEEPER-2325 | A log was replayed without its snapshot | `DamagedFileTest`, `MISSING checkpoint-` |
+| ZOOKEEPER-2332 | An empty log file prevented the start | `DamagedFileTest.keepsReplicasWithTornTailsAndUnfinishedFiles` |
+| ZOOKEEPER-4882 | Processing continued after a failed write | `simulation` (failed fsync, full disk); `server`: `LostDiskTest.runningVoterReplacesItsDeletedLog` |
+| RATIS-2430 | An incomplete snapshot had its final name | `DamagedFileTest`, `TRUNCATED checkpoint-` and `keepsReplicasWithTornTailsAndUnfinishedFiles`; `server`: `LostDiskTest.damagedDiskDoesNotVoteAndIsRepaired` |
+
+## What the tests found
+
+| Test | Defect |
+|---|---|
+| Rolling restart | A restarted coordinator never became a voter again once the term was 4 or more. It still answered requests, so nothing looked wrong until the next coordinator stopped |
+| Draining | `drain` never finished after a run had completed, because blob repair counted the drained worker's copy |
+
+One expectation was wrong. A flipped bit that no tick reads produces no `divergence` event, even with `verify = "all"`:
+both executors keep reporting the same, correct digest. The next checkpoint finds it as a `corruption` and rebuilds the
+shard. The test now covers a read and an unread bit separately.

@@ -1,0 +1,81 @@
+package io.tickgraph.systemtests;
+
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.protocol.state.RunState;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Exports, forks and output tables. */
+class ArchiveTest extends SystemTestBase {
+    @Test
+    void exportsAnyTickAfterLogTruncation() throws Exception {
+        TestRun run = startAuditRun(1, 3);
+        run.waitForLogTruncation();
+        cluster.destroyProcesses(List.of("worker-1"));
+        cluster.startProcesses(List.of("worker-1"));
+        assertExportMatches(run, 0);
+        assertExportMatches(run, 17);
+        assertRunContinues(run);
+        assertExportMatches(run, run.getCommittedTick());
+    }
+
+    /** The scenario has a threshold trigger, so the global values must survive the restart too. */
+    @Test
+    void writesEachOutputRowOnceUnderFaults() throws Exception {
+        cluster.createCluster(1, 4);
+        TestRun run =
+                submitRun(createRealisticWorkload().withOverrides(UNREACHABLE_TICK_COUNT, "snapshot_ticks=[100]"));
+        run.waitForTick(150);
+        cluster.destroyProcesses(List.of(run.getShards().getFirst().worker()));
+        run.waitForProgress();
+        cluster.killProcesses(
+                cluster.listProcesses().stream().filter(cluster::isRunning).toList());
+        cluster.startProcesses(List.of());
+        Path results = assertRunContinues(run);
+        assertTrue(Files.readAllLines(results.resolve("transitions.csv")).size() > 5000);
+
+        cluster.destroyProcesses(List.of("worker-1", "worker-2"));
+        assertSameTables(results, downloadResults(run));
+        assertExportMatches(run, 100);
+
+        // With every copy of the output parts and of the snapshot lost, both are recomputed.
+        cluster.destroyProcesses(List.of("worker-3", "worker-4"));
+        cluster.startProcesses(List.of());
+        assertSameTables(results, downloadResults(run));
+        assertExportMatches(run, 100);
+    }
+
+    @Test
+    void forkUnderFaultsMatchesRunWithSameChangeFromTickZero() throws Exception {
+        cluster.createCluster(1, 4);
+        TestRun parent = submitRun(createRealisticWorkload().withOverrides("ticks=100"));
+        parent.waitForState(RunState.COMPLETED);
+        String closure = "model.interventions.2={type=\"closure\",layers=[\"school\"],start=61}";
+        String forkId = cluster.runCommand(
+                "fork", parent.id(), "--tick", 60, "--set", closure, "--set", UNREACHABLE_TICK_COUNT);
+        cluster.killProcesses(List.of("coordinator-1", "worker-1"));
+        cluster.startProcesses(List.of());
+
+        TestRun fork = observeRun(forkId, parent.workload().withOverrides(closure, UNREACHABLE_TICK_COUNT));
+        fork.waitForTick(100);
+        cluster.destroyProcesses(List.of(fork.getShards().getFirst().worker()));
+        assertNotEquals(
+                cluster.getClient().getTicks(parent.id(), 100, 100).getFirst().digest(),
+                cluster.getClient().getTicks(fork.id(), 100, 100).getFirst().digest());
+        cluster.runCommand("delete", parent.id());
+        assertRunContinues(fork);
+        assertExportMatches(fork, 80);
+        cluster.runCommand("verify", fork.id(), "--graph", fork.workload().graph());
+    }
+
+    private Workload createRealisticWorkload() throws Exception {
+        return loadExample("realistic", generateGraph(3000, 8, "--profile", "regional", "--weighted"))
+                .withOverrides(
+                        "model.interventions.1.threshold={counters=\"H\",on=8,off=3}",
+                        "model.outputs.counts=[{by=[\"region\"]}]");
+    }
+}

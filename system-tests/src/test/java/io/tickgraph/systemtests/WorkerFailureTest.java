@@ -1,0 +1,168 @@
+package io.tickgraph.systemtests;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.server.api.EventStatus;
+import io.tickgraph.server.api.ShardStatus;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WorkerFailureTest extends SystemTestBase {
+    @ParameterizedTest
+    @EnumSource(names = {"CURRENT", "EMPTY"})
+    void replaysOnlyShardsOfKilledWorker(DiskState disk) throws Exception {
+        TestRun run = startAuditRun(1, 4);
+        String worker = run.waitForNewCheckpoints().getFirst().worker();
+        int earlierEventCount = cluster.getClient().getEvents(run.id()).size();
+
+        cluster.killProcesses(List.of(worker));
+        disk.applyTo(cluster, worker);
+        run.waitForProgress();
+        cluster.startProcesses(List.of(worker));
+        waitForReplicaOn(run, worker);
+
+        List<EventStatus> events = cluster.getClient().getEvents(run.id()).stream()
+                .skip(earlierEventCount)
+                .toList();
+        Set<Integer> lostShards = collectShards(
+                events,
+                event -> event.type().equals("takeover") && event.detail().equals("from " + worker));
+        assertFalse(lostShards.isEmpty(), events::toString);
+        assertEquals(lostShards, collectShards(events, event -> event.type().equals("replay")), events::toString);
+        for (int shard : lostShards) {
+            assertTrue(run.getShards().get(shard).recoveryCount() > 0);
+        }
+        assertRunContinues(run);
+    }
+
+    @Test
+    void workerWithOldDiskCatchesUpBeforeItServes() throws Exception {
+        TestRun run = startAuditRun(1, 3);
+        cluster.backUpDisk("worker-1");
+        run.waitForNewCheckpoints();
+        cluster.killProcesses(cluster.listWorkers());
+        cluster.restoreDisk("worker-1");
+
+        cluster.startProcesses(List.of("worker-1"));
+        run.waitForEvent("pause", "");
+        cluster.startProcesses(List.of("worker-2"));
+        run.waitForProgress();
+
+        cluster.destroyProcesses(List.of("worker-2"));
+        cluster.startProcesses(List.of("worker-3"));
+        assertRunContinues(run);
+    }
+
+    /** Every shard of the uniform graph sends to every other. */
+    @ParameterizedTest(name = "combines={0}")
+    @ValueSource(booleans = {true, false})
+    void survivesLossOfSenderAndReceiver(boolean combines) throws Exception {
+        cluster.createCluster(1, 4);
+        TestRun run = submitRun(createAuditWorkload(generateGraph(4000, 8, "--hub-degree", 3000))
+                .withOverrides("model.combine=" + combines));
+        run.waitForNewCheckpoints();
+        cluster.destroyProcesses(Polling.waitUntil(
+                "two workers with shards",
+                () -> run.getShards().stream()
+                        .map(ShardStatus::worker)
+                        .distinct()
+                        .limit(2)
+                        .toList(),
+                workers -> workers.size() == 2));
+        assertRunContinues(run);
+    }
+
+    @Test
+    void survivesLossOfTwoMachines() throws Exception {
+        TestRun run = startAuditRun(1, 4, "--workers-per-machine", 2);
+        List<String> machines = run.waitForNewCheckpoints().getFirst().replicas().stream()
+                .map(name -> cluster.getProcess(name).machine())
+                .distinct()
+                .toList();
+        assertTrue(machines.size() >= 3, machines::toString);
+        cluster.destroyProcesses(cluster.listWorkers().stream()
+                .filter(name ->
+                        machines.subList(0, 2).contains(cluster.getProcess(name).machine()))
+                .toList());
+        assertRunContinues(run);
+    }
+
+    @Test
+    void recomputesShardAfterLossOfAllReplicas() throws Exception {
+        TestRun run = startAuditRun(1, 3);
+        run.waitForNewCheckpoints();
+        cluster.killProcesses(cluster.listWorkers());
+        int committedTick = run.waitForState(RunState.PAUSED).committedTick();
+        for (String worker : cluster.listWorkers()) {
+            Directories.deleteTree(run.getReplicaDirectory(worker));
+        }
+
+        cluster.startProcesses(cluster.listWorkers());
+        assertEquals(committedTick, run.waitForPause("current replica").committedTick());
+        assertRunContinues(run);
+        assertTrue(run.getEvents("resume").stream().anyMatch(event -> event.fromTick() == committedTick));
+    }
+
+    /** The disks hold the shard's graph file too, which leaves only the coordinator's copy. */
+    @Test
+    void recomputesShardAfterLossOfAllItsMachines() throws Exception {
+        TestRun run = startAuditRun(1, 6);
+        cluster.destroyProcesses(run.waitForNewCheckpoints().stream()
+                .map(ShardStatus::replicas)
+                .min(Comparator.comparingInt(List::size))
+                .orElseThrow());
+        run.waitForEvent("pause", "");
+        assertRunContinues(run);
+    }
+
+    @Test
+    void ignoresStaleExecutorsOfResumedWorker() throws Exception {
+        TestRun run = startAuditRun(1, 4);
+        String worker = run.getShards().getFirst().worker();
+        cluster.sendSignal("STOP", List.of(worker));
+        run.waitForEvent("takeover", "from " + worker);
+        run.waitForNewCheckpoints();
+        cluster.sendSignal("CONT", List.of(worker));
+        waitForReplicaOn(run, worker);
+        assertRunContinues(run);
+    }
+
+    @Test
+    void survivesCrashesDuringAndAfterRecovery() throws Exception {
+        TestRun run = startAuditRun(1, 3);
+        run.waitForNewCheckpoints();
+        int replayCount = run.getEvents("replay").size();
+        restartWorkers();
+        Polling.waitUntil("the start of a replay", () -> run.getEvents("replay").size() > replayCount);
+        restartWorkers();
+        run.waitForNewCheckpoints();
+        restartWorkers();
+        assertRunContinues(run);
+    }
+
+    private void restartWorkers() throws Exception {
+        cluster.killProcesses(cluster.listWorkers());
+        cluster.startProcesses(cluster.listWorkers());
+    }
+
+    private static void waitForReplicaOn(TestRun run, String worker) throws Exception {
+        Polling.waitUntil(
+                "a replica on " + worker,
+                run::getShards,
+                shards -> shards.stream().anyMatch(shard -> shard.replicas().contains(worker)));
+    }
+
+    private static Set<Integer> collectShards(List<EventStatus> events, Predicate<EventStatus> condition) {
+        return events.stream().filter(condition).map(EventStatus::shard).collect(Collectors.toSet());
+    }
+}
