@@ -18,7 +18,7 @@ import java.util.concurrent.Callable;
 /** Streams this worker's logs to the followers that subscribe to them, and offers them its checkpoints. */
 final class LogSender {
     /** Records wait this long, so that one message carries several ticks. */
-    private static final long SEND_DELAY_NANOS = 30 * MILLISECOND_NANOS;
+    private static final long SEND_DELAY_NANOS = 60 * MILLISECOND_NANOS;
 
     /** After this time, a record that the follower lacks is taken as lost. */
     private static final long TRANSIT_TIMEOUT_NANOS = 500 * MILLISECOND_NANOS;

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -124,7 +125,7 @@ final class TickExchange {
         ReleasedTick released = releases.get(tick);
         List<BatchFrames.Source> outbox = collectOutboxes(tick, IntStream.of(shard));
         if (released == null || !released.unreported.get(shard) || isLarge(outbox)) {
-            sendBatches(tick, outbox);
+            encodeFrames(tick, outbox).forEach(context.scope::send);
         } else {
             released.unsent.set(shard);
         }
@@ -229,7 +230,8 @@ final class TickExchange {
             }
         }
         long executedNanos = context.scope.getNanos();
-        sendBatches(released.tick, collectOutboxes(released.tick, released.unsent.stream()));
+        Map<String, PeerMessage.Batches> frames =
+                encodeFrames(released.tick, collectOutboxes(released.tick, released.unsent.stream()));
         released.unsent.clear();
         released.unreported.clear();
         if (!reports.isEmpty()) {
@@ -241,11 +243,15 @@ final class TickExchange {
                     executedNanos - released.lastStartNanos,
                     context.scope.getNanos() - executedNanos));
         }
+        // The report goes first, so that its round trip overlaps the transfer of the frames.
+        frames.forEach(context.scope::send);
     }
 
-    private void sendBatches(int tick, List<BatchFrames.Source> outboxes) {
-        context.placement.shardsByPrimary.forEach(
-                (address, destinations) -> sendFrame(address, tick, outboxes, destinations));
+    private Map<String, PeerMessage.Batches> encodeFrames(int tick, List<BatchFrames.Source> outboxes) {
+        var frames = new LinkedHashMap<String, PeerMessage.Batches>();
+        context.placement.shardsByPrimary.forEach((address, destinations) -> frames.compute(
+                address, (_, _) -> BatchFrames.encode(context.generation, tick, outboxes, destinations)));
+        return frames;
     }
 
     private void sendFrame(String address, int tick, List<BatchFrames.Source> outboxes, int[] destinations) {
