@@ -36,12 +36,14 @@ its 46 ms on an idle allocation. The engine was not timed on 32 idle cores.
   time was the cache miss on the recipient, and it moved to the load of the wake flag. A racy plain increment, tried as
   a bound, gave 207 ms and a wrong digest. Per-thread ownership with queues would thus gain at most a sixth, and would
   turn the reference into a second sharded engine.
+- One bit per wake flag, instead of one byte, should have kept the flags in the cache. Timed alternately, bytes took 226,
+  259 and 201 ms, and bits 237, 169 and 271 ms. Any gain is below the noise, so the simpler bytes stay.
 - A full digest per tick was estimated at 0.4 CPU-seconds. With five fields it cost 2.3.
 - Delivering at the end of the sending tick was simpler, but wrong for forks, which apply their own edge function and
   wake flags to the parent's signals.
 
 Uncombined signals are linked lists that are sorted when read, and were not tuned: `examples/realistic.toml` at 1 million
-people takes 0.55 CPU-seconds per tick.
+people takes 0.55 CPU-seconds per tick, and `endemic` on a weighted graph of 50 million takes 15 to 20.
 
 A graph of 1.12 billion undirected edges, whose 2.24 billion directions exceed 2^31, ran with every vertex sending and
 counted exactly 2,240,000,000 signals per tick.
