@@ -15,6 +15,7 @@ import io.tickgraph.cli.run.ResultsCommand;
 import io.tickgraph.cli.run.RunCommand;
 import io.tickgraph.cli.run.StatusCommand;
 import io.tickgraph.cli.run.VerifyCommand;
+import io.tickgraph.cli.sweep.SweepCommand;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -33,6 +34,7 @@ final class Subcommands {
         // Runs
         commands.add(RunCommand.class);
         commands.add(ForkCommand.class);
+        commands.add(SweepCommand.class);
         commands.add(StatusCommand.class);
         commands.add(ControlCommands.Wait.class);
         commands.add(ControlCommands.Pause.class);

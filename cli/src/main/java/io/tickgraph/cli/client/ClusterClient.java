@@ -176,6 +176,11 @@ public final class ClusterClient implements AutoCloseable {
         Scenario scenario = Scenario.parseJson(
                         getInputs(parentRunId).segments().getLast().scenarioJson())
                 .withOverrides(overrides, Path.of(""));
+        return forkRun(requestId, parentRunId, tick, scenario);
+    }
+
+    /** Queues a fork that continues under {@code scenario}, or returns the run that has {@code requestId}. */
+    public RunStatus forkRun(String requestId, long parentRunId, int tick, Scenario scenario) throws IOException {
         return sendScenario(
                 getRunPath(parentRunId, "/fork"),
                 scenario,

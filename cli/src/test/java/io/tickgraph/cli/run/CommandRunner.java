@@ -12,13 +12,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Runs the command line as a subprocess in one working directory. Arguments are separated by single spaces. */
-final class CommandRunner {
+public final class CommandRunner {
     private final Path directory;
 
     /** A started command, with the files that receive its stdout and stderr. */
-    record Execution(Process process, Path outputFile, Path errorFile) {
+    public record Execution(Process process, Path outputFile, Path errorFile) {
         /** Returns stdout. */
-        String assertExitStatus(int expectedStatus) throws Exception {
+        public String assertExitStatus(int expectedStatus) throws Exception {
             try {
                 int status = process.waitFor();
                 assertEquals(expectedStatus, status, readErrors());
@@ -29,16 +29,16 @@ final class CommandRunner {
             }
         }
 
-        String readErrors() throws IOException {
+        public String readErrors() throws IOException {
             return Files.readString(errorFile);
         }
     }
 
-    CommandRunner(Path directory) {
+    public CommandRunner(Path directory) {
         this.directory = directory;
     }
 
-    Execution startCommand(String arguments) throws IOException {
+    public Execution startCommand(String arguments) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
@@ -61,17 +61,18 @@ final class CommandRunner {
     }
 
     /** Returns stdout. */
-    String assertSuccess(String arguments) throws Exception {
+    public String assertSuccess(String arguments) throws Exception {
         return startCommand(arguments).assertExitStatus(0);
     }
 
-    void assertFailure(int expectedStatus, String expectedText, String arguments) throws Exception {
+    public void assertFailure(int expectedStatus, String expectedText, String arguments) throws Exception {
         Execution execution = startCommand(arguments);
         assertEquals("", execution.assertExitStatus(expectedStatus));
         assertTrue(execution.readErrors().contains(expectedText), execution.readErrors());
     }
 
-    void assertSameFiles(String expectedDirectory, String actualDirectory, String... fileNames) throws IOException {
+    public void assertSameFiles(String expectedDirectory, String actualDirectory, String... fileNames)
+            throws IOException {
         for (String name : fileNames) {
             assertEquals(
                     -1,

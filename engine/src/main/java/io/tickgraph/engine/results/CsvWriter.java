@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /** Writes UTF-8 CSV with a header, LF line ends and RFC 4180 quoting. */
-final class CsvWriter implements AutoCloseable {
+public final class CsvWriter implements AutoCloseable {
     /**
      * Matches text that a spreadsheet would evaluate. Leading apostrophes are ignored, so the same pattern recognises
      * the result of {@link #escapeFormula}. The syntax is valid in both Java and RE2.
@@ -22,7 +22,7 @@ final class CsvWriter implements AutoCloseable {
     private final OutputStream output;
     private final StringBuilder buffer = new StringBuilder();
 
-    CsvWriter(Path file, List<String> columnNames) throws IOException {
+    public CsvWriter(Path file, List<String> columnNames) throws IOException {
         output = Files.newOutputStream(file);
         columnNames.forEach(name -> writeEncoded(encodeText(name)));
         endRow();
@@ -33,23 +33,23 @@ final class CsvWriter implements AutoCloseable {
     }
 
     /** Returns {@code text} as a CSV field. Empty text is quoted, because an empty field is a missing value. */
-    static String encodeText(String text) {
+    public static String encodeText(String text) {
         String escaped = escapeFormula(text);
         return text.isEmpty() || SPECIAL_CHARACTER.matcher(text).find()
                 ? '"' + escaped.replace("\"", "\"\"") + '"'
                 : escaped;
     }
 
-    void writeLong(long value) {
+    public void writeLong(long value) {
         buffer.append(value).append(',');
     }
 
     /** Writes a number or a result of {@link #encodeText}. */
-    void writeEncoded(String field) {
+    public void writeEncoded(String field) {
         buffer.append(field).append(',');
     }
 
-    void endRow() throws IOException {
+    public void endRow() throws IOException {
         buffer.setCharAt(buffer.length() - 1, '\n');
         if (buffer.length() >= BUFFER_LENGTH) {
             flush();

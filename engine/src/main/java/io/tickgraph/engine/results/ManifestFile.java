@@ -38,7 +38,7 @@ public final class ManifestFile {
         }
     }
 
-    private static String readProductVersion() throws IOException {
+    public static String readProductVersion() throws IOException {
         try (InputStream input = Objects.requireNonNull(ManifestFile.class.getResourceAsStream("version.txt"))) {
             return new String(input.readAllBytes(), StandardCharsets.UTF_8).strip();
         }

@@ -9,11 +9,11 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 
 /** A file that is written as {@code NAME.partial} and replaces {@code NAME} only once it is complete and durable. */
-final class PendingFile implements AutoCloseable {
+public final class PendingFile implements AutoCloseable {
     private final Path target;
     private final Path partial;
 
-    PendingFile(Path file) throws IOException {
+    public PendingFile(Path file) throws IOException {
         if (Files.exists(file) && !Files.isRegularFile(file)) {
             throw new InvalidInputException("Cannot write " + file + ": it exists and is not a regular file");
         }
@@ -22,11 +22,11 @@ final class PendingFile implements AutoCloseable {
         Files.createDirectories(target.resolveSibling(""));
     }
 
-    Path getPartialPath() {
+    public Path getPartialPath() {
         return partial;
     }
 
-    void commit() throws IOException {
+    public void commit() throws IOException {
         // A user may delete the run from the cluster as soon as its results have been written.
         try (var channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
             channel.force(true);

@@ -1,0 +1,130 @@
+package io.tickgraph.cli.sweep;
+
+import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.cli.client.ClusterUnavailableException;
+import io.tickgraph.cli.client.RunResults;
+import io.tickgraph.cli.client.TransferListener;
+import io.tickgraph.cli.run.GraphCommands;
+import io.tickgraph.cli.run.RunWatcher;
+import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.server.api.ClusterStatus;
+import io.tickgraph.server.api.RunStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Executes runs on a cluster. Request ids follow from the inputs, so a repeated sweep attaches to its earlier runs. */
+final class ClusterBackend implements RunBackend {
+    private static final int MIN_PARALLELISM = 2;
+    private static final int MAX_PARALLELISM = 16;
+    private static final int GRAPH_ID_PREFIX_LENGTH = 8;
+
+    private final ClusterClient client;
+    private final Consumer<String> messageListener;
+    private final int parallelism;
+    private final String graphId;
+    private final String requestIdPrefix;
+
+    /** The request ids of runs that had failed or been cancelled when this command started. */
+    private final Set<String> abortedRequestIds;
+
+    ClusterBackend(
+            ClusterClient client,
+            Path graphDirectory,
+            String sweepId,
+            Consumer<String> messageListener,
+            @Nullable Integer requestedParallelism)
+            throws IOException {
+        this.client = client;
+        this.messageListener = messageListener;
+        graphId = GraphCommands.uploadGraph(client, graphDirectory).graphId();
+        parallelism = requestedParallelism != null
+                ? requestedParallelism
+                : Math.clamp(countCores(client), MIN_PARALLELISM, MAX_PARALLELISM);
+        requestIdPrefix = "sweep-" + sweepId + "-";
+        abortedRequestIds = listOwnRuns().stream()
+                .filter(run -> run.state().isTerminal() && run.state() != RunState.COMPLETED)
+                .map(RunStatus::requestId)
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    @Override
+    public int getParallelism() {
+        return parallelism;
+    }
+
+    private static int countCores(ClusterClient client) throws IOException {
+        return client.getClusterStatus().workers().stream()
+                .collect(Collectors.toMap(
+                        ClusterStatus.Worker::machine,
+                        worker -> worker.capacity().coreCount(),
+                        Math::max))
+                .values()
+                .stream()
+                .mapToInt(Integer::intValue)
+                .sum();
+    }
+
+    /** An outage of the cluster does not end the sweep, since it does not end its runs. */
+    @Override
+    public void executeRun(RunTask task) throws IOException {
+        while (true) {
+            try {
+                new RunResults(client, completeRun(task))
+                        .writeResults(task.directory(), TransferListener.NONE, messageListener);
+                return;
+            } catch (ClusterUnavailableException exception) {
+                messageListener.accept("Still waiting. " + exception.getMessage());
+            }
+        }
+    }
+
+    /** Deletes every run that was submitted for this output directory. */
+    void deleteRuns() throws IOException {
+        for (RunStatus run : listOwnRuns()) {
+            client.deleteRun(run.runId());
+        }
+    }
+
+    private List<RunStatus> listOwnRuns() throws IOException {
+        return client.listRuns().stream()
+                .filter(run -> run.requestId().startsWith(requestIdPrefix))
+                .toList();
+    }
+
+    /** Returns the run id. */
+    private long completeRun(RunTask task) throws IOException {
+        RunTask.ForkPoint forkPoint = task.forkPoint().orElse(null);
+        RunStatus submitted = forkPoint == null
+                ? client.submitRun(createRequestId(task), graphId, task.scenario())
+                : client.forkRun(
+                        createRequestId(task), completeRun(forkPoint.parent()), forkPoint.tick(), task.scenario());
+        var reportedReason = new AtomicReference<>("");
+        RunStatus ended = client.waitUntil(submitted.runId(), status -> {
+            if (!status.reason().equals(reportedReason.getAndSet(status.reason()))
+                    && status.state() == RunState.PAUSED) {
+                messageListener.accept(RunWatcher.formatState(status));
+            }
+            return false;
+        });
+        if (ended.state() != RunState.COMPLETED) {
+            throw new IOException(RunWatcher.formatState(ended));
+        }
+        return ended.runId();
+    }
+
+    private String createRequestId(RunTask task) {
+        for (int attempt = 1; ; attempt++) {
+            String requestId =
+                    requestIdPrefix + task.hash() + "-" + graphId.substring(0, GRAPH_ID_PREFIX_LENGTH) + "-" + attempt;
+            if (!abortedRequestIds.contains(requestId)) {
+                return requestId;
+            }
+        }
+    }
+}

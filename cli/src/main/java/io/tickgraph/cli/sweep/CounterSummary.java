@@ -1,0 +1,16 @@
+package io.tickgraph.cli.sweep;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The distribution of one counter of one variant over the replicates.
+ *
+ * @param curve the quantiles at each plotted tick; empty unless the counter is in the report
+ * @param differenceCurve the same for the paired differences from the baseline; empty for the baseline
+ */
+record CounterSummary(List<OutcomeSummary> outcomes, List<double[]> curve, List<double[]> differenceCurve) {
+    /** {@code difference} is the mean of this variant's outcome minus the baseline's with the same seed. */
+    record OutcomeSummary(
+            Outcome outcome, double mean, double[] quantiles, Optional<Statistics.MeanEstimate> difference) {}
+}

@@ -1,0 +1,15 @@
+package io.tickgraph.cli.sweep;
+
+import io.tickgraph.engine.scenario.Sweep;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The results of one point of the top-level grid.
+ *
+ * @param plottedTicks the ticks of the points of each curve
+ * @param forkTicks the fork tick of each replicate that was forked
+ * @param variantCounters for each variant of {@code group}, the summaries by counter name
+ */
+record GroupSummary(
+        Sweep.Group group, int[] plottedTicks, int[] forkTicks, List<Map<String, CounterSummary>> variantCounters) {}

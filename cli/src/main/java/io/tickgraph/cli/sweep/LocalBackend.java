@@ -1,0 +1,161 @@
+package io.tickgraph.cli.sweep;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.engine.ModelException;
+import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.engine.local.LocalRun;
+import io.tickgraph.engine.local.TickTotals;
+import io.tickgraph.engine.output.OutputDecoder;
+import io.tickgraph.engine.results.ManifestFile;
+import io.tickgraph.engine.results.OutputTables;
+import io.tickgraph.engine.results.TicksWriter;
+import io.tickgraph.engine.scenario.ModelLoader;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.engine.shard.ShardedEngine;
+import io.tickgraph.graph.Graph;
+import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.ShardMerger;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Executes runs in this process, on one shared mapping of the graph. */
+final class LocalBackend implements RunBackend, AutoCloseable {
+    /** An allowance for sorting output tables. The sort spills to disk above {@code MAX_TABLE_BYTES}. */
+    private static final long TABLE_BYTES_PER_VERTEX = 1 << 10;
+
+    private static final long MAX_TABLE_BYTES = 4L << 30;
+
+    /** Below this, a shard's fixed cost per tick is significant. See journal/sweep.md. */
+    private static final long MIN_VERTICES_PER_SHARD = 20_000;
+
+    private static final long MAX_MERGE_HEAP_BYTES = 1L << 30;
+
+    private final ShardedEngine engine = new ShardedEngine();
+    private final Arena arena = Arena.ofShared();
+    private final GraphManifest graph;
+    private final List<MemorySegment> shardFiles;
+    private final int parallelism;
+    private final int threadsPerRun;
+
+    /** Prefers one thread per run, which needs no barrier, while the runs fit into half of the memory. */
+    LocalBackend(
+            Path graphDirectory,
+            Path scratchDirectory,
+            SweepModels models,
+            int runCount,
+            @Nullable Integer requestedParallelism)
+            throws IOException {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        long budgetBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 2;
+        long runBytes = models.getModels().stream()
+                .mapToLong(model -> estimateMemoryBytes(model, models.getGraph()))
+                .max()
+                .orElseThrow();
+        parallelism = Math.min(
+                runCount,
+                Objects.requireNonNullElse(requestedParallelism, Math.clamp(budgetBytes / runBytes, 1, coreCount)));
+        threadsPerRun = Math.max(1, coreCount / parallelism);
+        boolean mergesShards = threadsPerRun == 1 && hasMergeableShards(models.getGraph());
+        // Graph.open also verifies the hash of each shard file.
+        try (Graph input = Graph.open(graphDirectory)) {
+            for (ModelDefinition model : models.getModels()) {
+                model.checkVertexIds(id -> input.getShards().stream().anyMatch(shard -> shard.findVertex(id) >= 0));
+            }
+            graph = mergesShards ? ShardMerger.writeMergedGraph(input, scratchDirectory) : input.getManifest();
+            shardFiles = LocalRun.mapShardFiles(mergesShards ? scratchDirectory : graphDirectory, graph, arena);
+        } finally {
+            // A mapping outlives its file.
+            FileUtils.deleteQuietly(scratchDirectory.toFile());
+        }
+    }
+
+    @Override
+    public int getParallelism() {
+        return parallelism;
+    }
+
+    @Override
+    public void executeRun(RunTask task) throws IOException {
+        Scenario scenario = task.scenario();
+        ModelDefinition model = loadModel(scenario);
+        ModelDefinition initialModel = task.forkPoint()
+                .map(point -> loadModel(point.parent().scenario()))
+                .orElse(model);
+        int forkTick = task.forkPoint().map(RunTask.ForkPoint::tick).orElse(-1);
+        long digest = 0;
+        try (var run = new LocalRun(engine.createProgram(initialModel, graph), shardFiles, threadsPerRun);
+                var ticks = new TicksWriter(task.directory(), SweepModels.listNames(model.counters()));
+                var tables = new OutputTables(task.directory(), model, scenario.getOutputFormats())) {
+            tables.addAncestor(initialModel);
+            for (int tick = 0; tick <= scenario.getTickCount(); tick++) {
+                if (Thread.interrupted()) {
+                    throw new InterruptedIOException("Interrupted before tick " + tick);
+                }
+                TickTotals totals = run.executeNextTick();
+                digest = totals.digest();
+                boolean isShared = tick <= forkTick;
+                ticks.writeTick(
+                        tick,
+                        digest,
+                        isShared ? alignCounters(totals.counters(), initialModel, model) : totals.counters());
+                for (byte[] output : totals.outputs()) {
+                    OutputDecoder.decodeOutput(isShared ? initialModel : model, tick, output, tables);
+                }
+                if (tick == forkTick) {
+                    run.continueAsFork(engine.createProgram(model, graph));
+                }
+            }
+            ticks.commit();
+            tables.commit(scenario.getTickCount());
+        } catch (ModelException exception) {
+            throw new IOException(exception.getMessage(), exception);
+        }
+        ManifestFile.write(task.directory(), scenario, graph, scenario.getTickCount(), digest);
+    }
+
+    @Override
+    public void close() {
+        arena.close();
+    }
+
+    private ModelDefinition loadModel(Scenario scenario) {
+        return ModelLoader.loadModel(scenario, graph, scenario.getModelJar());
+    }
+
+    private static boolean hasMergeableShards(GraphManifest graph) {
+        return graph.shardCount() > 1
+                && graph.vertexCount() < MIN_VERTICES_PER_SHARD * graph.shardCount()
+                && ShardMerger.estimateHeapBytes(graph)
+                        <= Math.min(MAX_MERGE_HEAP_BYTES, Runtime.getRuntime().maxMemory() / 2);
+    }
+
+    private long estimateMemoryBytes(ModelDefinition model, GraphManifest graph) {
+        ShardProgram program = engine.createProgram(model, graph);
+        boolean hasTables =
+                !model.rowTables().isEmpty() || !model.counterTables().isEmpty();
+        return IntStream.range(0, graph.shardCount())
+                        .mapToLong(program::estimateMemoryBytes)
+                        .sum()
+                + (hasTables ? Math.min(MAX_TABLE_BYTES, TABLE_BYTES_PER_VERTEX * graph.vertexCount()) : 0);
+    }
+
+    /** A counter that a fork adds is 0 in its parent's ticks. */
+    private static long[] alignCounters(long[] values, ModelDefinition parent, ModelDefinition fork) {
+        List<String> parentNames = SweepModels.listNames(parent.counters());
+        return fork.counters().stream()
+                .mapToInt(counter -> parentNames.indexOf(counter.name()))
+                .mapToLong(index -> index < 0 ? 0 : values[index])
+                .toArray();
+    }
+}

@@ -1,0 +1,53 @@
+package io.tickgraph.cli.sweep;
+
+import io.tickgraph.engine.results.ManifestFile;
+import io.tickgraph.engine.results.PendingFile;
+import io.tickgraph.engine.scenario.Scenario;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.Optional;
+import org.apache.commons.codec.digest.DigestUtils;
+
+/** Keeps each run's results in a directory named by the hash of its inputs, so a changed input never reuses a result. */
+final class RunStore {
+    static final String DIRECTORY_NAME = "runs";
+
+    private static final int HASH_LENGTH = 20;
+
+    private final Path directory;
+    private final String sharedInputs;
+
+    RunStore(Path directory, String graphHash) throws IOException {
+        this.directory = directory;
+        sharedInputs = ManifestFile.readProductVersion() + "\n" + graphHash;
+    }
+
+    RunTask createTask(Scenario scenario, Optional<RunTask.ForkPoint> forkPoint) {
+        String origin = forkPoint
+                .map(point -> point.parent().hash() + "@" + point.tick())
+                .orElse("");
+        String hash = DigestUtils.sha256Hex(String.join("\n", sharedInputs, origin, scenario.toJson()))
+                .substring(0, HASH_LENGTH);
+        return new RunTask(scenario, forkPoint, hash, directory.resolve(hash));
+    }
+
+    boolean isComplete(RunTask task) {
+        return Files.exists(task.directory().resolve("manifest.json"))
+                && Files.exists(task.directory().resolve(TicksReader.FILE_NAME));
+    }
+
+    /** Returns the id that distinguishes this sweep's runs from all others on a cluster; creates it on first use. */
+    String readSweepId() throws IOException {
+        Path path = directory.resolve(".sweep-id");
+        if (!Files.exists(path)) {
+            try (var file = new PendingFile(path)) {
+                Files.writeString(file.getPartialPath(), HexFormat.of().toHexDigits(new SecureRandom().nextLong()));
+                file.commit();
+            }
+        }
+        return Files.readString(path).strip();
+    }
+}

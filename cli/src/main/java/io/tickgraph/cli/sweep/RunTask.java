@@ -1,0 +1,11 @@
+package io.tickgraph.cli.sweep;
+
+import io.tickgraph.engine.scenario.Scenario;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** One simulation. {@code hash} covers everything that determines its results, which belong in {@code directory}. */
+record RunTask(Scenario scenario, Optional<ForkPoint> forkPoint, String hash, Path directory) {
+    /** The run shares the ticks {@code 0..tick} with {@code parent}, which is not itself a fork. */
+    record ForkPoint(RunTask parent, int tick) {}
+}

@@ -1,0 +1,34 @@
+package io.tickgraph.cli.sweep;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.apache.commons.math3.distribution.TDistribution;
+import org.apache.commons.math3.stat.StatUtils;
+import org.apache.commons.math3.stat.descriptive.rank.Percentile;
+
+/** Statistics of a sample that has one value per replicate. */
+final class Statistics {
+    /** The percentiles that {@link #computeQuantiles} returns. */
+    static final int[] PERCENTILES = {5, 25, 50, 75, 95};
+
+    private Statistics() {}
+
+    /** A mean with its 95% Student t confidence interval, whose bounds are NaN for a single value. */
+    record MeanEstimate(double mean, double low, double high) {}
+
+    static MeanEstimate estimateMean(double[] sample) {
+        double mean = Arrays.stream(sample).average().orElseThrow();
+        double margin = sample.length < 2
+                ? Double.NaN
+                : new TDistribution(null, sample.length - 1).inverseCumulativeProbability(0.975)
+                        * Math.sqrt(StatUtils.variance(sample) / sample.length);
+        return new MeanEstimate(mean, mean - margin, mean + margin);
+    }
+
+    /** Interpolates linearly, as R and NumPy do by default. */
+    static double[] computeQuantiles(double[] sample) {
+        Percentile estimator = new Percentile().withEstimationType(Percentile.EstimationType.R_7);
+        estimator.setData(sample);
+        return IntStream.of(PERCENTILES).mapToDouble(estimator::evaluate).toArray();
+    }
+}

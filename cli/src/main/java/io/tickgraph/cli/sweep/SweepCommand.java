@@ -1,0 +1,115 @@
+package io.tickgraph.cli.sweep;
+
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.cli.console.ProgressBar;
+import io.tickgraph.cli.run.ClusterOptions;
+import io.tickgraph.engine.scenario.Sweep;
+import io.tickgraph.engine.scenario.SweepFile;
+import io.tickgraph.graph.GraphDirectory;
+import io.tickgraph.graph.GraphManifest;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tickgraph sweep}. */
+@Command(
+        name = "sweep",
+        description = {
+            "Run replicates, scenarios and parameter grids, and write one table and an HTML report.",
+            "Without a cluster, runs in this process. Repeat the command to resume after an interruption."
+        })
+public final class SweepCommand implements Callable<Integer> {
+    private static final int MAX_PARALLEL_RUN_COUNT = 1024;
+
+    @Parameters(paramLabel = "SWEEP", description = "The sweep's TOML file.")
+    private Path sweepFile;
+
+    @Option(names = "--graph", required = true, paramLabel = "GRAPH", description = "The graph's directory.")
+    private Path graphDirectory;
+
+    @Option(names = "--output", required = true, paramLabel = "DIR", description = "Write the results to DIR.")
+    private Path outputDirectory;
+
+    @Option(
+            names = "--parallel",
+            paramLabel = "N",
+            description = "The number of concurrent runs. Default: derived from cores and memory.")
+    private @Nullable Integer parallelRunCount;
+
+    @Option(
+            names = "--delete-runs",
+            description = "Delete the sweep's runs from the cluster once the results are written.")
+    private boolean deletesRuns;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Override
+    public Integer call() throws IOException {
+        if (parallelRunCount != null && (parallelRunCount < 1 || parallelRunCount > MAX_PARALLEL_RUN_COUNT)) {
+            throw new InvalidInputException(
+                    "--parallel must be in 1.." + MAX_PARALLEL_RUN_COUNT + ", found " + parallelRunCount);
+        }
+        if (deletesRuns && !cluster.isSpecified()) {
+            throw new InvalidInputException("--delete-runs requires a cluster");
+        }
+        Sweep sweep = SweepFile.readSweep(sweepFile);
+        GraphManifest graph = GraphDirectory.readManifest(graphDirectory);
+        SweepModels models = SweepModels.validateSweep(sweep, graph);
+        Path runsDirectory = Files.createDirectories(outputDirectory.resolve(RunStore.DIRECTORY_NAME));
+        try (var lockFile =
+                FileChannel.open(runsDirectory.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            if (lockFile.tryLock() == null) {
+                throw new InvalidInputException("Another sweep is writing to " + outputDirectory);
+            }
+            var store = new RunStore(runsDirectory, graph.contentHash());
+            var progressBar = ProgressBar.createForRuns("run");
+            if (cluster.isSpecified()) {
+                try (var client = cluster.openClient()) {
+                    var backend = new ClusterBackend(
+                            client, graphDirectory, store.readSweepId(), progressBar::printMessage, parallelRunCount);
+                    executeSweep(sweep, models, store, backend, progressBar);
+                    if (deletesRuns) {
+                        backend.deleteRuns();
+                    }
+                }
+            } else {
+                try (var backend = new LocalBackend(
+                        graphDirectory,
+                        runsDirectory.resolve(".merged-graph"),
+                        models,
+                        sweep.countRuns(),
+                        parallelRunCount)) {
+                    executeSweep(sweep, models, store, backend, progressBar);
+                }
+            }
+        }
+        return ExitCode.OK;
+    }
+
+    private void executeSweep(
+            Sweep sweep, SweepModels models, RunStore store, RunBackend backend, ProgressBar progressBar)
+            throws IOException {
+        var scheduler = new SweepScheduler(sweep, models, store, backend, progressBar);
+        List<List<List<SweepRun>>> runs = scheduler.executeRuns();
+        List<GroupSummary> summaries = new SweepTables(sweep, models, outputDirectory).writeTables(runs);
+        new SweepReport(sweep, models.getReportCounterNames())
+                .writeReport(
+                        outputDirectory.resolve("report.html"),
+                        String.valueOf(sweepFile.getFileName()),
+                        models.getGraph(),
+                        summaries);
+        System.err.println("Executed " + scheduler.getExecutedCount() + " runs and reused " + scheduler.getReusedCount()
+                + ". Wrote sweep.csv, runs.csv, summary.csv and report.html to " + outputDirectory);
+    }
+}

@@ -1,0 +1,108 @@
+package io.tickgraph.cli.sweep;
+
+import io.tickgraph.api.Counter;
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.Parameter;
+import io.tickgraph.engine.scenario.ModelLoader;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.engine.scenario.Sweep;
+import io.tickgraph.graph.GraphManifest;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** The configured models of a sweep's first replicate. Loading them finds invalid input before any run starts. */
+final class SweepModels {
+    private static final int DEFAULT_REPORT_COUNTER_COUNT = 24;
+
+    private final GraphManifest graph;
+    private final Map<String, ModelDefinition> modelsByScenarioJson = new LinkedHashMap<>();
+    private final Set<String> counterNames = new LinkedHashSet<>();
+    private List<String> reportCounterNames = List.of();
+
+    private SweepModels(GraphManifest graph) {
+        this.graph = graph;
+    }
+
+    static SweepModels validateSweep(Sweep sweep, GraphManifest graph) {
+        var models = new SweepModels(graph);
+        for (Sweep.Group group : sweep.groups()) {
+            if (sweep.forkRule().isPresent()) {
+                ModelDefinition parent = models.loadModel(group.parent());
+                if (sweep.forkRule().get() instanceof Sweep.ForkAtThreshold rule) {
+                    checkCounterNames(rule.counters(), listNames(parent.counters()));
+                }
+            }
+            group.variants().forEach(variant -> models.validateVariant(sweep, group, variant));
+        }
+        checkCounterNames(sweep.reportCounters(), models.counterNames);
+        SweepTables.checkColumnNames(sweep, models.counterNames);
+        models.reportCounterNames = sweep.reportCounters().isEmpty()
+                ? models.counterNames.stream()
+                        .limit(DEFAULT_REPORT_COUNTER_COUNT)
+                        .toList()
+                : sweep.reportCounters().stream()
+                        .map(Parameter::asString)
+                        .distinct()
+                        .toList();
+        return models;
+    }
+
+    static List<String> listNames(List<Counter> counters) {
+        return counters.stream().map(Counter::name).toList();
+    }
+
+    GraphManifest getGraph() {
+        return graph;
+    }
+
+    Collection<ModelDefinition> getModels() {
+        return modelsByScenarioJson.values();
+    }
+
+    /** Returns the counters of a variant's or a forked parent's scenario. */
+    List<Counter> getCounters(Scenario scenario) {
+        return Objects.requireNonNull(modelsByScenarioJson.get(scenario.toJson()))
+                .counters();
+    }
+
+    /** Returns the union of the counters of all variants, in order of first appearance. */
+    List<String> getCounterNames() {
+        return List.copyOf(counterNames);
+    }
+
+    List<String> getReportCounterNames() {
+        return reportCounterNames;
+    }
+
+    private void validateVariant(Sweep sweep, Sweep.Group group, Sweep.Variant variant) {
+        try {
+            ModelDefinition model = loadModel(variant.scenario());
+            if (sweep.forkRule().isPresent()) {
+                model.checkForkOf(loadModel(group.parent()));
+            }
+            counterNames.addAll(listNames(model.counters()));
+        } catch (InvalidInputException exception) {
+            throw new InvalidInputException("Scenario '" + variant.name() + "': " + exception.getMessage(), exception);
+        }
+    }
+
+    private ModelDefinition loadModel(Scenario scenario) {
+        return modelsByScenarioJson.computeIfAbsent(
+                scenario.toJson(), _ -> ModelLoader.loadModel(scenario, graph, scenario.getModelJar()));
+    }
+
+    private static void checkCounterNames(List<Parameter> names, Collection<String> validNames) {
+        for (Parameter name : names) {
+            if (!validNames.contains(name.asString())) {
+                throw name.createError(
+                        "unknown counter '" + name.asString() + "'; expected one of: " + String.join(", ", validNames));
+            }
+        }
+    }
+}

@@ -1,0 +1,239 @@
+package io.tickgraph.cli.sweep;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tickgraph.engine.results.ManifestFile;
+import io.tickgraph.engine.results.PendingFile;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.engine.scenario.Sweep;
+import io.tickgraph.graph.GraphManifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.commons.io.IOUtils;
+
+/** Writes {@code report.html}: one file without scripts or external resources. Single use. */
+final class SweepReport {
+    private static final int MIN_POINTS_PER_CURVE = 100;
+    private static final int MAX_POINTS_PER_CURVE = 800;
+
+    /** With {@link #MAX_CURVE_COUNT}, bounds the charts to about 30 MB. */
+    private static final int TARGET_POINT_COUNT = 100_000;
+
+    private static final int MAX_CURVE_COUNT = 3000;
+
+    /** The number of variants beside the baseline in one chart; report.css has a color for each. */
+    private static final int VARIANTS_PER_CHART = 5;
+
+    private final StringBuilder html = new StringBuilder();
+    private final Sweep sweep;
+    private final List<String> counterNames;
+
+    private record Row(String label, int colorIndex, CounterSummary summary) {}
+
+    SweepReport(Sweep sweep, List<String> counterNames) {
+        this.sweep = sweep;
+        this.counterNames = counterNames;
+    }
+
+    /** Returns evenly spaced ticks that include the first and the last; none if the sweep has too many curves. */
+    static int[] selectPlottedTicks(Sweep sweep, int counterCount) {
+        long curveCount = Math.max(1, (long) counterCount * sweep.countRuns() / sweep.replicateCount());
+        if (curveCount > MAX_CURVE_COUNT) {
+            return new int[0];
+        }
+        int lastTick = sweep.groups().getFirst().parent().getTickCount();
+        int stride = Math.max(
+                1,
+                Math.ceilDiv(
+                        lastTick,
+                        Math.clamp(TARGET_POINT_COUNT / curveCount, MIN_POINTS_PER_CURVE, MAX_POINTS_PER_CURVE)));
+        return IntStream.concat(
+                        IntStream.iterate(0, tick -> tick < lastTick, tick -> tick + stride), IntStream.of(lastTick))
+                .toArray();
+    }
+
+    void writeReport(Path path, String title, GraphManifest graph, List<GroupSummary> groups) throws IOException {
+        html.append("""
+                <!DOCTYPE html>
+                <html lang="en"><head><meta charset="utf-8">
+                <meta name="viewport" content="width=device-width, initial-scale=1">
+                <meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
+                """);
+        appendElement("title", title);
+        html.append("<style>\n" + IOUtils.resourceToString("/io/tickgraph/cli/sweep/report.css", UTF_8)
+                + "</style></head><body>\n");
+        appendElement("h1", title);
+        appendIntroduction(graph, groups.getFirst().plottedTicks());
+        groups.forEach(this::appendGroup);
+        appendElement("footer", "tickgraph " + ManifestFile.readProductVersion() + ", graph " + graph.contentHash());
+        html.append("</body></html>\n");
+        try (var file = new PendingFile(path)) {
+            Files.writeString(file.getPartialPath(), html);
+            file.commit();
+        }
+    }
+
+    private void appendIntroduction(GraphManifest graph, int[] plottedTicks) {
+        Scenario scenario = sweep.groups().getFirst().parent();
+        appendElement(
+                "p",
+                String.format(
+                        Locale.ROOT,
+                        "%,d runs of %,d ticks on %,d vertices and %,d edges. Replicates per scenario: %,d, with seeds from %d.",
+                        sweep.countRuns(),
+                        scenario.getTickCount(),
+                        graph.vertexCount(),
+                        graph.edgeCount(),
+                        sweep.replicateCount(),
+                        scenario.getSeed()));
+        appendElement(
+                "p",
+                "Lines are medians over the replicates at each tick; bands span the 25–75% and 5–95% quantiles. "
+                        + "A paired difference is a run minus the first scenario's run with the same seed. "
+                        + "Its 95% confidence interval reflects simulation noise only, not uncertainty in the parameters. "
+                        + "summary.csv has the outcomes of all counters.");
+        if (plottedTicks.length == 0) {
+            appendElement(
+                    "p",
+                    "Charts are omitted, because the sweep has more than " + MAX_CURVE_COUNT
+                            + " curves. Select fewer counters with report_counters.");
+        } else if (plottedTicks.length <= scenario.getTickCount()) {
+            appendElement("p", "Charts show one tick in " + plottedTicks[1] + "; tables use every tick.");
+        }
+    }
+
+    private void appendGroup(GroupSummary summary) {
+        if (!summary.group().gridValues().isEmpty()) {
+            appendElement("h2", formatGridValues(summary.group().gridValues()));
+        }
+        sweep.forkRule().ifPresent(_ -> appendElement("p", describeForks(summary.forkTicks())));
+        List<Sweep.Variant> variants = summary.group().variants();
+        for (String counterName : counterNames) {
+            html.append("<details open>");
+            appendElement("summary", counterName);
+            for (int first = 1; first < Math.max(2, variants.size()); first += VARIANTS_PER_CHART) {
+                List<Row> rows = new ArrayList<>();
+                for (int colorIndex = 0;
+                        colorIndex <= Math.min(VARIANTS_PER_CHART, variants.size() - first);
+                        colorIndex++) {
+                    int index = colorIndex == 0 ? 0 : first + colorIndex - 1;
+                    CounterSummary counter =
+                            summary.variantCounters().get(index).get(counterName);
+                    if (counter != null) {
+                        rows.add(new Row(formatLabel(variants.get(index)), colorIndex, counter));
+                    }
+                }
+                html.append("<div class=\"charts\">");
+                appendChart(counterName + " by tick", summary.plottedTicks(), rows, CounterSummary::curve);
+                appendChart(
+                        "Paired difference from " + formatLabel(variants.getFirst()),
+                        summary.plottedTicks(),
+                        rows,
+                        CounterSummary::differenceCurve);
+                html.append("</div>\n");
+                appendTable(rows);
+            }
+            html.append("</details>\n");
+        }
+    }
+
+    private String describeForks(int[] forkTicks) {
+        if (forkTicks.length == 0) {
+            return "No replicate reached the fork threshold, so all scenarios are equal.";
+        }
+        IntSummaryStatistics range = IntStream.of(forkTicks).summaryStatistics();
+        return forkTicks.length + " of " + sweep.replicateCount() + " replicates were forked, at tick " + range.getMin()
+                + (range.getMax() > range.getMin() ? " to " + range.getMax() : "") + "."
+                + (forkTicks.length < sweep.replicateCount()
+                        ? " The others never reached the threshold and count with a difference of 0."
+                        : "");
+    }
+
+    private void appendChart(
+            String caption, int[] ticks, List<Row> rows, Function<CounterSummary, List<double[]>> getCurve) {
+        List<Row> plottedRows = rows.stream()
+                .filter(row -> !getCurve.apply(row.summary()).isEmpty())
+                .toList();
+        if (plottedRows.isEmpty()) {
+            return;
+        }
+        html.append("<figure>");
+        appendElement("figcaption", caption);
+        html.append(BandChart.drawChart(
+                ticks,
+                plottedRows.stream()
+                        .map(row -> new BandChart.Series(row.colorIndex(), getCurve.apply(row.summary())))
+                        .toList()));
+        plottedRows.forEach(row -> html.append(formatLegend(row)));
+        html.append("</figure>");
+    }
+
+    private void appendTable(List<Row> rows) {
+        boolean hasDifferences = rows.size() > 1;
+        html.append("<table><tr><th>Outcome<th>Scenario<th>Mean<th>Median<th>5–95% of runs");
+        html.append(hasDifferences ? "<th>Mean paired difference<th>95% confidence interval\n" : "\n");
+        for (Outcome outcome : Outcome.values()) {
+            for (Row row : rows) {
+                row.summary().outcomes().stream()
+                        .filter(summary -> summary.outcome() == outcome)
+                        .forEach(summary -> appendTableRow(row, summary, hasDifferences));
+            }
+        }
+        html.append("</table>\n");
+    }
+
+    private void appendTableRow(Row row, CounterSummary.OutcomeSummary summary, boolean hasDifferences) {
+        double[] quantiles = summary.quantiles();
+        html.append("<tr><td>" + summary.outcome().getName().replace('_', ' ') + "<td>" + formatLegend(row));
+        html.append("<td>" + formatNumber(summary.mean()) + "<td>" + formatNumber(quantiles[quantiles.length / 2]));
+        html.append("<td>" + formatRange(quantiles[0], quantiles[quantiles.length - 1]));
+        if (hasDifferences) {
+            html.append(summary.difference()
+                    .map(difference -> "<td>" + formatNumber(difference.mean()) + "<td>"
+                            + formatRange(difference.low(), difference.high()))
+                    .orElse("<td><td>"));
+        }
+        html.append('\n');
+    }
+
+    private void appendElement(String tag, String text) {
+        html.append("<" + tag + ">" + escapeHtml(text) + "</" + tag + ">\n");
+    }
+
+    private static String formatLegend(Row row) {
+        return "<span class=\"legend color-" + row.colorIndex() + "\">" + escapeHtml(row.label()) + "</span>";
+    }
+
+    private static String formatLabel(Sweep.Variant variant) {
+        return variant.name()
+                + (variant.gridValues().isEmpty() ? "" : " (" + formatGridValues(variant.gridValues()) + ")");
+    }
+
+    private static String formatGridValues(Map<String, String> values) {
+        return values.entrySet().stream()
+                .map(entry -> entry.getKey() + " = " + entry.getValue())
+                .collect(Collectors.joining(", "));
+    }
+
+    private static String formatRange(double low, double high) {
+        return Double.isNaN(low) ? "" : formatNumber(low) + " to " + formatNumber(high);
+    }
+
+    private static String formatNumber(double value) {
+        return String.format(Locale.ROOT, Math.abs(value) < 100 ? "%.1f" : "%,.0f", value);
+    }
+
+    /** Escapes element content. User text never appears in an attribute. */
+    private static String escapeHtml(String text) {
+        return text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;");
+    }
+}

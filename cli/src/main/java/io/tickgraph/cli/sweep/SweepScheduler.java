@@ -1,0 +1,192 @@
+package io.tickgraph.cli.sweep;
+
+import io.tickgraph.api.Counter;
+import io.tickgraph.cli.console.ProgressBar;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.engine.scenario.Sweep;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+
+/** Executes each distinct run of a sweep that has no stored results. The first failure stops all runs. Single use. */
+final class SweepScheduler {
+    private final Sweep sweep;
+    private final SweepModels models;
+    private final RunStore store;
+    private final RunBackend backend;
+    private final ProgressBar progressBar;
+    private final int runCount;
+    private final Map<String, CompletableFuture<Boolean>> executionsByHash = new ConcurrentHashMap<>();
+    private final AtomicInteger executedCount = new AtomicInteger();
+    private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    private int completedCount;
+
+    SweepScheduler(Sweep sweep, SweepModels models, RunStore store, RunBackend backend, ProgressBar progressBar) {
+        this.sweep = sweep;
+        this.models = models;
+        this.store = store;
+        this.backend = backend;
+        this.progressBar = progressBar;
+        runCount = sweep.countRuns();
+    }
+
+    /** Returns the runs, indexed by group, variant and replicate. */
+    List<List<List<SweepRun>>> executeRuns() {
+        try (progressBar;
+                ExecutorService executor = Executors.newFixedThreadPool(backend.getParallelism())) {
+            progressBar.setProgress(0, runCount);
+            var groups = sweep.groups().stream()
+                    .map(group -> scheduleGroup(group, executor))
+                    .toList();
+            try {
+                completion.join();
+            } catch (CompletionException exception) {
+                executor.shutdownNow();
+                throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+            }
+            return groups.stream()
+                    .map(variants -> variants.stream()
+                            .map(runs ->
+                                    runs.stream().map(CompletableFuture::join).toList())
+                            .toList())
+                    .toList();
+        }
+    }
+
+    int getExecutedCount() {
+        return executedCount.get();
+    }
+
+    int getReusedCount() {
+        return executionsByHash.size() - executedCount.get();
+    }
+
+    private List<List<CompletableFuture<SweepRun>>> scheduleGroup(Sweep.Group group, Executor executor) {
+        List<List<CompletableFuture<SweepRun>>> runsByVariant = new ArrayList<>();
+        group.variants().forEach(_ -> runsByVariant.add(new ArrayList<>()));
+        IntStream.range(0, sweep.replicateCount()).forEach(replicate -> {
+            CompletableFuture<Optional<RunTask.ForkPoint>> forkPoint =
+                    sweep.forkRule().isEmpty()
+                            ? CompletableFuture.completedFuture(Optional.empty())
+                            : CompletableFuture.supplyAsync(() -> executeParent(group, replicate), executor);
+            for (int index = 0; index < runsByVariant.size(); index++) {
+                Sweep.Variant variant = group.variants().get(index);
+                runsByVariant
+                        .get(index)
+                        .add(forkPoint
+                                .thenApplyAsync(point -> executeVariant(group, variant, replicate, point), executor)
+                                .whenComplete((_, failure) -> {
+                                    if (failure == null) {
+                                        recordCompletion();
+                                    } else {
+                                        completion.completeExceptionally(failure);
+                                    }
+                                }));
+            }
+        });
+        return runsByVariant;
+    }
+
+    private synchronized void recordCompletion() {
+        progressBar.setProgress(++completedCount, runCount);
+        if (completedCount == runCount) {
+            completion.complete(true);
+        }
+    }
+
+    /** Returns empty if the parent never reaches the threshold. */
+    private Optional<RunTask.ForkPoint> executeParent(Sweep.Group group, int replicate) {
+        RunTask parent = store.createTask(createReplicate(group.parent(), replicate), Optional.empty());
+        try {
+            executeOnce(parent);
+            OptionalInt forkTick = switch (sweep.forkRule().orElseThrow()) {
+                case Sweep.ForkAtTick rule -> OptionalInt.of(rule.tick());
+                case Sweep.ForkAtThreshold rule -> findThresholdTick(parent, models.getCounters(group.parent()), rule);
+            };
+            return forkTick.stream()
+                    .mapToObj(tick -> new RunTask.ForkPoint(parent, tick))
+                    .findFirst();
+        } catch (IOException exception) {
+            throw describeFailure("The parent run", parent, exception);
+        }
+    }
+
+    private SweepRun executeVariant(
+            Sweep.Group group, Sweep.Variant variant, int replicate, Optional<RunTask.ForkPoint> forkPoint) {
+        boolean equalsParent = sweep.forkRule().isPresent()
+                && (forkPoint.isEmpty()
+                        || variant.scenario().toJson().equals(group.parent().toJson()));
+        RunTask task = equalsParent
+                ? store.createTask(createReplicate(group.parent(), replicate), Optional.empty())
+                : store.createTask(createReplicate(variant.scenario(), replicate), forkPoint);
+        try {
+            executeOnce(task);
+        } catch (IOException exception) {
+            throw describeFailure("Scenario '" + variant.name() + "'", task, exception);
+        }
+        return new SweepRun(
+                replicate,
+                task.scenario().getSeed(),
+                forkPoint.stream().mapToInt(RunTask.ForkPoint::tick).findFirst(),
+                task.directory());
+    }
+
+    /** Variants with equal inputs share a directory; the second caller waits for the first. */
+    private void executeOnce(RunTask task) throws IOException {
+        var execution = new CompletableFuture<Boolean>();
+        CompletableFuture<Boolean> earlierExecution = executionsByHash.putIfAbsent(task.hash(), execution);
+        if (earlierExecution != null) {
+            earlierExecution.join();
+            return;
+        }
+        try {
+            if (!store.isComplete(task)) {
+                backend.executeRun(task);
+                executedCount.incrementAndGet();
+            }
+            execution.complete(true);
+        } catch (IOException | RuntimeException | Error failure) {
+            execution.completeExceptionally(
+                    failure instanceof IOException cause ? new UncheckedIOException(cause) : failure);
+            throw failure;
+        }
+    }
+
+    private static OptionalInt findThresholdTick(RunTask parent, List<Counter> counters, Sweep.ForkAtThreshold rule)
+            throws IOException {
+        List<String> names = SweepModels.listNames(counters);
+        int[] indexes = rule.counters().stream()
+                .mapToInt(name -> names.indexOf(name.asString()))
+                .distinct()
+                .toArray();
+        IntStream.Builder matchingTicks = IntStream.builder();
+        TicksReader.readTicks(parent.directory(), counters, parent.scenario().getTickCount(), (tick, _, values) -> {
+            if (Arrays.stream(indexes).mapToLong(index -> values[index]).sum() >= rule.threshold()) {
+                matchingTicks.add(tick);
+            }
+        });
+        return matchingTicks.build().findFirst();
+    }
+
+    private static Scenario createReplicate(Scenario scenario, int replicate) {
+        return scenario.withOverrides(List.of("seed=" + (scenario.getSeed() + replicate)));
+    }
+
+    private static UncheckedIOException describeFailure(String subject, RunTask task, IOException cause) {
+        return new UncheckedIOException(new IOException(
+                subject + " with seed " + task.scenario().getSeed() + " failed: " + cause.getMessage(), cause));
+    }
+}

@@ -1,0 +1,216 @@
+package io.tickgraph.cli.sweep;
+
+import io.tickgraph.api.Counter;
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.engine.results.CsvWriter;
+import io.tickgraph.engine.results.PendingFile;
+import io.tickgraph.engine.scenario.Sweep;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Writes {@code sweep.csv}, {@code runs.csv} and {@code summary.csv} in one pass over the runs' results. */
+final class SweepTables {
+    private static final List<String> TICK_COLUMNS = List.of("replicate", "seed", "tick", "digest");
+    private static final List<String> RUN_COLUMNS = List.of("replicate", "seed", "fork_tick", "directory");
+    private static final List<String> SUMMARY_COLUMNS = List.of(
+            "counter",
+            "outcome",
+            "mean",
+            "q05",
+            "q25",
+            "median",
+            "q75",
+            "q95",
+            "difference",
+            "difference_low",
+            "difference_high");
+    private static final Statistics.MeanEstimate NO_DIFFERENCE =
+            new Statistics.MeanEstimate(Double.NaN, Double.NaN, Double.NaN);
+    private static final int FRACTION_DIGITS = 4;
+
+    private final Sweep sweep;
+    private final SweepModels models;
+    private final Path outputDirectory;
+    private final List<String> gridKeys;
+    private final int[] plottedTicks;
+
+    SweepTables(Sweep sweep, SweepModels models, Path outputDirectory) {
+        this.sweep = sweep;
+        this.models = models;
+        this.outputDirectory = outputDirectory;
+        gridKeys = listGridKeys(sweep);
+        plottedTicks = SweepReport.selectPlottedTicks(
+                sweep, models.getReportCounterNames().size());
+    }
+
+    static void checkColumnNames(Sweep sweep, Collection<String> counterNames) {
+        for (String column : listColumns(listGridKeys(sweep), TICK_COLUMNS)) {
+            if (counterNames.contains(column)) {
+                throw new InvalidInputException(
+                        "The model's counter '" + column + "' has the name of another column of sweep.csv. Rename it.");
+            }
+        }
+    }
+
+    /** {@code runs} is indexed by group, variant and replicate. */
+    List<GroupSummary> writeTables(List<List<List<SweepRun>>> runs) throws IOException {
+        var summaries = new ArrayList<GroupSummary>();
+        List<String> tickColumns = Stream.concat(TICK_COLUMNS.stream(), models.getCounterNames().stream())
+                .toList();
+        try (var ticksFile = new PendingFile(outputDirectory.resolve("sweep.csv"));
+                var runsFile = new PendingFile(outputDirectory.resolve("runs.csv"));
+                var summaryFile = new PendingFile(outputDirectory.resolve("summary.csv"))) {
+            try (var ticksCsv = new CsvWriter(ticksFile.getPartialPath(), listColumns(gridKeys, tickColumns));
+                    var runsCsv = new CsvWriter(runsFile.getPartialPath(), listColumns(gridKeys, RUN_COLUMNS));
+                    var summaryCsv =
+                            new CsvWriter(summaryFile.getPartialPath(), listColumns(gridKeys, SUMMARY_COLUMNS))) {
+                for (int index = 0; index < runs.size(); index++) {
+                    summaries.add(
+                            writeGroup(sweep.groups().get(index), runs.get(index), ticksCsv, runsCsv, summaryCsv));
+                }
+            }
+            ticksFile.commit();
+            runsFile.commit();
+            summaryFile.commit();
+        }
+        return summaries;
+    }
+
+    private GroupSummary writeGroup(
+            Sweep.Group group,
+            List<List<SweepRun>> runsByVariant,
+            CsvWriter ticksCsv,
+            CsvWriter runsCsv,
+            CsvWriter summaryCsv)
+            throws IOException {
+        List<Map<String, CounterSummary>> variantCounters = new ArrayList<>();
+        Map<String, CounterSamples> baseline = Map.of();
+        for (int index = 0; index < runsByVariant.size(); index++) {
+            Sweep.Variant variant = group.variants().get(index);
+            String keyFields = encodeKeyFields(group, variant);
+            writeRuns(runsCsv, keyFields, runsByVariant.get(index));
+            Map<String, CounterSamples> samples = writeTicks(ticksCsv, keyFields, variant, runsByVariant.get(index));
+            Map<String, CounterSummary> counters = new LinkedHashMap<>();
+            for (var entry : samples.entrySet()) {
+                CounterSummary summary = entry.getValue().computeSummary(baseline.get(entry.getKey()));
+                counters.put(entry.getKey(), summary);
+                writeSummary(summaryCsv, keyFields, entry.getKey(), summary);
+            }
+            variantCounters.add(counters);
+            baseline = index == 0 ? samples : baseline;
+        }
+        int[] forkTicks = runsByVariant.getFirst().stream()
+                .flatMapToInt(run -> run.forkTick().stream())
+                .toArray();
+        return new GroupSummary(group, plottedTicks, forkTicks, variantCounters);
+    }
+
+    private Map<String, CounterSamples> writeTicks(
+            CsvWriter csv, String keyFields, Sweep.Variant variant, List<SweepRun> runs) throws IOException {
+        List<Counter> counters = models.getCounters(variant.scenario());
+        Map<String, CounterSamples> samplesByName = new LinkedHashMap<>();
+        for (Counter counter : counters) {
+            boolean isPlotted = models.getReportCounterNames().contains(counter.name());
+            samplesByName.put(
+                    counter.name(),
+                    new CounterSamples(counter.gauge(), runs.size(), isPlotted ? plottedTicks : new int[0]));
+        }
+        List<CounterSamples> samples = List.copyOf(samplesByName.values());
+        int[] indexByColumn = models.getCounterNames().stream()
+                .mapToInt(SweepModels.listNames(counters)::indexOf)
+                .toArray();
+        for (SweepRun run : runs) {
+            TicksReader.readTicks(
+                    run.directory(), counters, variant.scenario().getTickCount(), (tick, digest, values) -> {
+                        writeRunKey(csv, keyFields, run);
+                        csv.writeLong(tick);
+                        csv.writeEncoded(digest);
+                        for (int index : indexByColumn) {
+                            if (index < 0) {
+                                csv.writeEncoded("");
+                            } else {
+                                csv.writeLong(values[index]);
+                                samples.get(index).addValue(run.replicate(), tick, (double) values[index]);
+                            }
+                        }
+                        csv.endRow();
+                    });
+        }
+        return samplesByName;
+    }
+
+    private static void writeRuns(CsvWriter csv, String keyFields, List<SweepRun> runs) throws IOException {
+        for (SweepRun run : runs) {
+            writeRunKey(csv, keyFields, run);
+            csv.writeEncoded(
+                    run.forkTick().isPresent() ? Integer.toString(run.forkTick().getAsInt()) : "");
+            csv.writeEncoded(RunStore.DIRECTORY_NAME + "/" + run.directory().getFileName());
+            csv.endRow();
+        }
+    }
+
+    private static void writeRunKey(CsvWriter csv, String keyFields, SweepRun run) {
+        csv.writeEncoded(keyFields);
+        csv.writeLong(run.replicate());
+        csv.writeLong(run.seed());
+    }
+
+    private static void writeSummary(CsvWriter csv, String keyFields, String counterName, CounterSummary summary)
+            throws IOException {
+        for (CounterSummary.OutcomeSummary outcome : summary.outcomes()) {
+            csv.writeEncoded(keyFields);
+            csv.writeEncoded(CsvWriter.encodeText(counterName));
+            csv.writeEncoded(outcome.outcome().getName());
+            writeNumbers(csv, outcome.mean());
+            writeNumbers(csv, outcome.quantiles());
+            Statistics.MeanEstimate difference = outcome.difference().orElse(NO_DIFFERENCE);
+            writeNumbers(csv, difference.mean(), difference.low(), difference.high());
+            csv.endRow();
+        }
+    }
+
+    private static void writeNumbers(CsvWriter csv, double... values) {
+        for (double value : values) {
+            csv.writeEncoded(
+                    Double.isNaN(value)
+                            ? ""
+                            : BigDecimal.valueOf(value)
+                                    .setScale(FRACTION_DIGITS, RoundingMode.HALF_EVEN)
+                                    .stripTrailingZeros()
+                                    .toPlainString());
+        }
+    }
+
+    /** Returns the fields that identify a variant. A key of another scenario's grid gives an empty field. */
+    private String encodeKeyFields(Sweep.Group group, Sweep.Variant variant) {
+        var fields = new StringBuilder(CsvWriter.encodeText(variant.name()));
+        for (String key : gridKeys) {
+            String value =
+                    variant.gridValues().getOrDefault(key, group.gridValues().get(key));
+            fields.append(',').append(value == null ? "" : CsvWriter.encodeText(value));
+        }
+        return fields.toString();
+    }
+
+    private static List<String> listColumns(List<String> gridKeys, List<String> valueColumns) {
+        return Stream.of(List.of("scenario"), gridKeys, valueColumns)
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private static List<String> listGridKeys(Sweep sweep) {
+        Sweep.Group group = sweep.groups().getFirst();
+        var keys = new LinkedHashSet<>(group.gridValues().keySet());
+        group.variants().forEach(variant -> keys.addAll(variant.gridValues().keySet()));
+        return List.copyOf(keys);
+    }
+}

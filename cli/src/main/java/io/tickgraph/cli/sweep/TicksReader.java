@@ -1,0 +1,68 @@
+package io.tickgraph.cli.sweep;
+
+import io.tickgraph.api.Counter;
+import io.tickgraph.engine.results.CsvWriter;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.apache.commons.io.IOUtils;
+
+/** Reads the {@code ticks.csv} of a completed run. */
+final class TicksReader {
+    static final String FILE_NAME = "ticks.csv";
+
+    private TicksReader() {}
+
+    /** Receives the rows in order. {@code values} is overwritten by the next row. */
+    @FunctionalInterface
+    interface RowHandler {
+        void handleRow(int tick, String digest, long[] values) throws IOException;
+    }
+
+    /** Throws unless the file has exactly the columns of {@code counters} and the ticks {@code 0..lastTick}. */
+    static void readTicks(Path runDirectory, List<Counter> counters, int lastTick, RowHandler handler)
+            throws IOException {
+        Path file = runDirectory.resolve(FILE_NAME);
+        String expectedHeader = counters.stream()
+                .map(counter -> "," + CsvWriter.encodeText(counter.name()))
+                .collect(Collectors.joining("", "tick,digest", "\n"));
+        try (BufferedReader reader = Files.newBufferedReader(file)) {
+            char[] header = new char[expectedHeader.length()];
+            if (!expectedHeader.equals(new String(header, 0, IOUtils.read(reader, header)))) {
+                throw createError(file, "the header " + expectedHeader.strip());
+            }
+            long[] values = new long[counters.size()];
+            for (int tick = 0; tick <= lastTick; tick++) {
+                String[] fields =
+                        Objects.requireNonNullElse(reader.readLine(), "").split(",", -1);
+                if (!fields[0].equals(Integer.toString(tick)) || !parseValues(fields, values)) {
+                    throw createError(file, "a row for tick " + tick);
+                }
+                handler.handleRow(tick, fields[1], values);
+            }
+        }
+    }
+
+    private static boolean parseValues(String[] fields, long[] values) {
+        if (fields.length != values.length + 2) {
+            return false;
+        }
+        try {
+            for (int index = 0; index < values.length; index++) {
+                values[index] = Long.parseLong(fields[index + 2]);
+            }
+            return true;
+        } catch (NumberFormatException exception) {
+            return false;
+        }
+    }
+
+    private static IOException createError(Path file, String expected) {
+        return new IOException(
+                file + ": expected " + expected + ". Delete the file and repeat the command to recompute it.");
+    }
+}

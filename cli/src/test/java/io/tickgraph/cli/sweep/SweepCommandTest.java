@@ -1,0 +1,193 @@
+package io.tickgraph.cli.sweep;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.cli.run.CommandRunner;
+import io.tickgraph.cli.run.TemporaryCluster;
+import io.tickgraph.server.api.RunStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class SweepCommandTest {
+    private static final String COMMAND = "sweep sweep.toml --graph graph --output ";
+    private static final String[] SWEEP_FILES = {"sweep.csv", "runs.csv", "summary.csv", "report.html"};
+    private static final String FORKED_SWEEP = """
+            replicates = 2
+            fork = { counters = "I", threshold = 60 }
+            grid = { "model.transmissions.0.probability" = [0.0, 0.03] }
+            [[scenarios]]
+            name = "open"
+            [[scenarios]]
+            name = "=<script>"
+            set = { "model.interventions.0" = { type = "closure", factor = 0.5 } }
+            """;
+
+    @TempDir
+    Path directory;
+
+    private CommandRunner runner;
+
+    @BeforeEach
+    void createInputs() throws Exception {
+        runner = new CommandRunner(directory);
+        runner.assertSuccess("graph generate --people 2000 --shards 3 --output graph");
+        Files.writeString(directory.resolve("sir.toml"), """
+                seed = 7
+                ticks = 30
+                output_formats = ["csv"]
+                [model]
+                name = "epidemic"
+                states = ["S", "I", "R"]
+                transmissions = [{ from = "S", to = "I", contact = "I", probability = 0.03 }]
+                transitions = [{ from = "I", to = "R", dwell = { distribution = "geometric", mean = 4 } }]
+                seeds = [{ state = "I", count = 10 }]
+                """);
+    }
+
+    @Test
+    void forksAtTheThresholdWithEqualResultsOnACluster() throws Exception {
+        writeSweep("set = { 'model.outputs.transitions' = true }\n" + FORKED_SWEEP);
+        runner.assertSuccess(COMMAND + "local");
+
+        // Columns of runs.csv: scenario, probability, replicate, seed, fork_tick, directory.
+        List<String[]> runs = readRows("local/runs.csv");
+        assertEquals(8, runs.size());
+        assertEquals(8 * 31, readRows("local/sweep.csv").size());
+        assertEquals(List.of("'=<script>", "0.0", "1", "8", "", runs.get(1)[5]), List.of(runs.get(3)));
+        String[] parent = runs.get(5);
+        String[] fork = runs.get(7);
+        List<String[]> parentTicks = readRows("local/" + parent[5] + "/ticks.csv");
+        assertEquals(
+                parentTicks.stream()
+                        .filter(row -> Long.parseLong(row[3]) >= 60)
+                        .findFirst()
+                        .orElseThrow()[0],
+                fork[4]);
+        assertNotEquals(
+                parentTicks.getLast()[1],
+                readRows("local/" + fork[5] + "/ticks.csv").getLast()[1]);
+        runner.assertSuccess("reference sir.toml --graph graph --output reference --set seed=8"
+                + " --set model.outputs.transitions=true"
+                + " --set model.interventions.0={type='closure',factor=0.5,start=" + (Integer.parseInt(fork[4]) + 1)
+                + "}");
+        runner.assertSameFiles("reference", "local/" + fork[5], "ticks.csv", "transitions.csv");
+        String report = Files.readString(directory.resolve("local/report.html"));
+        assertTrue(report.contains("=&lt;script&gt;")
+                && report.contains("<polygon")
+                && report.contains("No replicate reached"));
+        assertFalse(report.contains("<script") || report.contains("NaN"));
+
+        try (var cluster = TemporaryCluster.start(directory, TemporaryCluster.SINGLE_WORKER)) {
+            runner.assertSuccess(COMMAND + "remote --cluster cluster --delete-runs");
+            assertEquals(List.of(), cluster.getClient().listRuns());
+        }
+        runner.assertSameFiles("local", "remote", SWEEP_FILES);
+        for (String[] run : runs) {
+            runner.assertSameFiles("local/" + run[5], "remote/" + run[5], "manifest.json", "transitions.csv", "rt.csv");
+        }
+    }
+
+    @Test
+    void resumesAfterAKillAndReusesOnlyEqualInputs() throws Exception {
+        writeSweep("replicates = 300");
+        Process killed = runner.startCommand(COMMAND + "resumed --parallel 1").process();
+        try {
+            while (killed.isAlive() && countCompletedRuns("resumed") < 2) {
+                Thread.sleep(2);
+            }
+        } finally {
+            killed.destroyForcibly().waitFor();
+        }
+        long completedCount = countCompletedRuns("resumed");
+        assertTrue(completedCount >= 2 && completedCount < 300, "completedCount=" + completedCount);
+
+        assertSweepReports("Executed " + (300 - completedCount) + " runs and reused " + completedCount, "resumed");
+        runner.assertSuccess(COMMAND + "uninterrupted");
+        runner.assertSameFiles("uninterrupted", "resumed", SWEEP_FILES);
+
+        writeSweep("replicates = 2\ngrid.'model.seeds.0.count' = [10, 11]");
+        assertSweepReports("Executed 2 runs and reused 2", "resumed");
+        Path ticksFile =
+                directory.resolve("resumed", readRows("resumed/runs.csv").getFirst()[5], "ticks.csv");
+        Files.write(ticksFile, Files.readAllLines(ticksFile).subList(0, 5));
+        runner.assertFailure(1, "expected a row for tick 4", COMMAND + "resumed");
+        Files.delete(ticksFile);
+        assertSweepReports("Executed 1 runs and reused 3", "resumed");
+    }
+
+    @Test
+    void attachesToItsRunsOnAClusterAndReplacesCancelledOnes() throws Exception {
+        writeSweep("set.ticks = 1000000000");
+        try (var cluster = TemporaryCluster.start(directory, TemporaryCluster.SINGLE_WORKER)) {
+            for (int expectedRunCount = 1; expectedRunCount <= 2; expectedRunCount++) {
+                CommandRunner.Execution execution = runner.startCommand(COMMAND + "results --cluster cluster");
+                while (execution.process().isAlive()
+                        && cluster.getClient().listRuns().size() < expectedRunCount) {
+                    Thread.sleep(20);
+                }
+                runner.assertFailure(2, "Another sweep is writing", COMMAND + "results");
+                cluster.getClient()
+                        .cancelRun(cluster.getClient().listRuns().getLast().runId());
+                execution.assertExitStatus(1);
+                assertTrue(execution.readErrors().contains("CANCELLED"), execution.readErrors());
+            }
+            writeSweep("replicates = 1");
+            runner.assertSuccess(COMMAND + "results --cluster cluster");
+            Files.delete(
+                    directory.resolve("results", readRows("results/runs.csv").getFirst()[4], "manifest.json"));
+            assertSweepReports("Executed 1 runs", "results --cluster cluster");
+            assertEquals(
+                    "[CANCELLED, CANCELLED, COMPLETED]",
+                    cluster.getClient().listRuns().stream()
+                            .map(RunStatus::state)
+                            .toList()
+                            .toString());
+        }
+    }
+
+    @Test
+    void refusesInvalidScenariosBeforeAnyRun() throws Exception {
+        writeSweep(FORKED_SWEEP.replace("factor", "factr"));
+        runner.assertFailure(2, "Did you mean 'factor'?", COMMAND + "results");
+        writeSweep(FORKED_SWEEP.replace("\"I\"", "\"X\""));
+        runner.assertFailure(2, "sweep.toml:3: fork.counters: unknown counter 'X'", COMMAND + "results");
+        writeSweep("set.'model.seeds.1' = { state = 'I', ids = [999999] }");
+        runner.assertFailure(2, "no vertex with id 999999", COMMAND + "results");
+        assertEquals(0, countCompletedRuns("results"));
+    }
+
+    private void assertSweepReports(String expectedText, String arguments) throws Exception {
+        CommandRunner.Execution execution = runner.startCommand(COMMAND + arguments);
+        execution.assertExitStatus(0);
+        assertTrue(execution.readErrors().contains(expectedText), execution.readErrors());
+    }
+
+    private void writeSweep(String text) throws IOException {
+        Files.writeString(directory.resolve("sweep.toml"), "scenario = 'sir.toml'\n" + text);
+    }
+
+    private List<String[]> readRows(String file) throws IOException {
+        return Files.readAllLines(directory.resolve(file)).stream()
+                .skip(1)
+                .map(line -> line.split(",", -1))
+                .toList();
+    }
+
+    private long countCompletedRuns(String outputDirectory) throws IOException {
+        try (Stream<Path> runs = Files.list(Files.createDirectories(directory.resolve(outputDirectory, "runs")))) {
+            return runs.filter(run -> Files.exists(run.resolve("manifest.json")))
+                    .count();
+        }
+    }
+}

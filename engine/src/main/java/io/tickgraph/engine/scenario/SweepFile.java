@@ -1,0 +1,220 @@
+package io.tickgraph.engine.scenario;
+
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.Parameter;
+import java.math.BigDecimal;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.tomlj.Toml;
+
+/** Reads a sweep file and expands its grids. See docs/sweeps.md for the format. */
+public final class SweepFile {
+    private static final int MAX_RUN_COUNT = 100_000;
+    private static final int MAX_VARIANT_COUNT = 10_000;
+    private static final Set<String> SHARED_KEYS = Set.of("seed", "ticks");
+    private static final Pattern NUMBER = Pattern.compile("[0-9]{1,9}");
+
+    /** A key precedes the keys inside it, and array indexes ascend, so that each override finds what it extends. */
+    private static final Comparator<String> KEY_ORDER = Comparator.comparing(key -> NUMBER.matcher(normalizeKey(key))
+            .replaceAll(number -> "0".repeat(9 - number.group().length()) + number.group()));
+
+    private final Path directory;
+    private int variantCount;
+
+    private record GridPoint(Map<String, String> values, Scenario scenario) {}
+
+    private SweepFile(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Paths in {@code file} are relative to its directory. Throws {@link InvalidInputException} with file and line. */
+    public static Sweep readSweep(Path file) {
+        var root = new TrackedParameter(TomlNodes.parse(ScenarioFiles.readText(file), line -> file + ":" + line));
+        return new SweepFile(file.resolveSibling("")).parseSweep(root);
+    }
+
+    private Sweep parseSweep(TrackedParameter root) {
+        Scenario base = applySettings(readScenario(root.get("scenario")), root.get("set"), Set.of());
+        var groups = new ArrayList<Sweep.Group>();
+        for (GridPoint point : expandGrid(base, root.get("grid"), SHARED_KEYS)) {
+            groups.add(new Sweep.Group(point.values(), point.scenario(), parseVariants(root.get("scenarios"), point)));
+        }
+        int replicateCount = root.get("replicates").asIntIn(1, MAX_RUN_COUNT, 1);
+        checkLimit(root.get("replicates"), (long) replicateCount * variantCount, MAX_RUN_COUNT, "runs");
+        var sweep = new Sweep(
+                replicateCount,
+                parseForkRule(root.get("fork"), base.getTickCount()),
+                groups,
+                listNames(root.get("report_counters")));
+        root.checkAllKeysRead((_, _) -> false);
+        return sweep;
+    }
+
+    private Scenario readScenario(Parameter path) {
+        if (!path.isPresent()) {
+            throw path.createError("the key is missing; a sweep file names its scenario with scenario = \"FILE.toml\"");
+        }
+        try {
+            return Scenario.readFile(directory.resolve(path.asString()), List.of());
+        } catch (InvalidPathException exception) {
+            throw path.createError("invalid path: " + exception.getReason());
+        }
+    }
+
+    private List<Sweep.Variant> parseVariants(Parameter entries, GridPoint parent) {
+        if (entries.asList().isEmpty()) {
+            variantCount++;
+            return List.of(new Sweep.Variant("baseline", Map.of(), parent.scenario()));
+        }
+        var fixedKeys = new HashSet<>(SHARED_KEYS);
+        fixedKeys.addAll(parent.values().keySet());
+        var variants = new ArrayList<Sweep.Variant>();
+        var names = new HashSet<String>();
+        for (Parameter entry : entries.asList()) {
+            String name = entry.get("name").asString();
+            if (name.isBlank() || !names.add(name)) {
+                throw entry.get("name").createError("expected a unique, non-empty name, found '" + name + "'");
+            }
+            Scenario scenario = applySettings(parent.scenario(), entry.get("set"), fixedKeys);
+            List<GridPoint> points = expandGrid(scenario, entry.get("grid"), fixedKeys);
+            variantCount += points.size();
+            checkLimit(entry, variantCount, MAX_VARIANT_COUNT, "parameter combinations");
+            points.forEach(point -> variants.add(new Sweep.Variant(name, point.values(), point.scenario())));
+        }
+        return variants;
+    }
+
+    private Scenario applySettings(Scenario base, Parameter settings, Set<String> fixedKeys) {
+        Scenario scenario = base;
+        for (String key : listOverrideKeys(settings, fixedKeys)) {
+            scenario = applyOverride(scenario, key, settings.get(key));
+        }
+        return scenario;
+    }
+
+    private List<GridPoint> expandGrid(Scenario base, Parameter grid, Set<String> fixedKeys) {
+        List<String> keys = listOverrideKeys(grid, fixedKeys);
+        long pointCount = 1;
+        for (String key : keys) {
+            List<Parameter> values = grid.get(key).asList();
+            if (values.isEmpty()
+                    || values.stream().map(SweepFile::formatLabel).distinct().count() < values.size()) {
+                throw grid.get(key).createError("expected a non-empty array of distinct values");
+            }
+            pointCount *= values.size();
+            checkLimit(grid, pointCount, MAX_VARIANT_COUNT, "parameter combinations");
+        }
+        List<GridPoint> points = List.of(new GridPoint(Map.of(), base));
+        for (String key : keys) {
+            var extendedPoints = new ArrayList<GridPoint>();
+            for (GridPoint point : points) {
+                for (Parameter value : grid.get(key).asList()) {
+                    var values = new LinkedHashMap<>(point.values());
+                    values.put(normalizeKey(key), formatLabel(value));
+                    extendedPoints.add(new GridPoint(values, applyOverride(point.scenario(), key, value)));
+                }
+            }
+            points = extendedPoints;
+        }
+        return points;
+    }
+
+    /** Returns the keys of a {@code set} or {@code grid} table in the order of application. */
+    private static List<String> listOverrideKeys(Parameter table, Set<String> fixedKeys) {
+        var normalizedKeys = new HashSet<String>();
+        for (String key : table.getKeys()) {
+            String normalizedKey = normalizeKey(key);
+            // TOML parses model.a = {b = 1} and model.a.b = 1 alike, but only the first is meant to replace model.a.
+            if (normalizedKey.equals("model")) {
+                throw table.get(key)
+                        .createError("quote the whole key path, as in \"model.transmissions.0.probability\"");
+            }
+            if (!normalizedKeys.add(normalizedKey)) {
+                throw table.get(key).createError("'" + normalizedKey + "' is set twice");
+            }
+            for (String fixedKey : fixedKeys) {
+                if ((fixedKey + ".").startsWith(normalizedKey + ".")) {
+                    throw table.get(key)
+                            .createError(
+                                    SHARED_KEYS.contains(fixedKey)
+                                            ? "'" + fixedKey
+                                                    + "' can be changed only in the top-level [set]; 'replicates' varies the seed"
+                                            : "this replaces '" + fixedKey + "', which the top-level [grid] varies");
+                }
+            }
+        }
+        return table.getKeys().stream().sorted(KEY_ORDER).toList();
+    }
+
+    private Scenario applyOverride(Scenario scenario, String key, Parameter value) {
+        try {
+            return scenario.withOverrides(List.of(key + "=" + formatToml(value)), directory);
+        } catch (InvalidInputException exception) {
+            throw value.createError(String.valueOf(exception.getMessage()));
+        }
+    }
+
+    private static Optional<Sweep.ForkRule> parseForkRule(Parameter fork, int lastTick) {
+        if (!fork.isPresent()) {
+            return Optional.empty();
+        }
+        Parameter tick = fork.get("tick");
+        Parameter threshold = fork.get("threshold");
+        List<Parameter> counters = listNames(fork.get("counters"));
+        if (tick.isPresent() == threshold.isPresent() || counters.isEmpty() == threshold.isPresent()) {
+            throw fork.createError("expected either 'tick', or 'counters' and 'threshold'");
+        }
+        return Optional.of(
+                tick.isPresent()
+                        ? new Sweep.ForkAtTick(tick.asIntIn(0, lastTick))
+                        : new Sweep.ForkAtThreshold(counters, threshold.asLong()));
+    }
+
+    private static List<Parameter> listNames(Parameter names) {
+        return names.getKind() == Parameter.Kind.STRING ? List.of(names) : names.asList();
+    }
+
+    private static void checkLimit(Parameter cause, long count, int maxCount, String unit) {
+        if (count > maxCount) {
+            throw cause.createError("the sweep has at least " + count + " " + unit + "; the limit is " + maxCount);
+        }
+    }
+
+    private static String normalizeKey(String key) {
+        return key.strip().replace('[', '.').replace("]", "");
+    }
+
+    private static String formatLabel(Parameter value) {
+        return value.getKind() == Parameter.Kind.STRING ? value.asString() : formatToml(value);
+    }
+
+    /** Returns a TOML float without an exponent. */
+    private static String formatReal(double value) {
+        BigDecimal decimal = BigDecimal.valueOf(value).stripTrailingZeros();
+        return decimal.setScale(Math.max(1, decimal.scale())).toPlainString();
+    }
+
+    private static String formatToml(Parameter value) {
+        return switch (value.getKind()) {
+            case BOOLEAN -> Boolean.toString(value.asBoolean());
+            case INTEGER -> Long.toString(value.asLong());
+            case REAL -> formatReal(value.asDouble());
+            case STRING, ABSENT -> "\"" + Toml.tomlEscape(value.asString()) + "\"";
+            case LIST -> value.asList().stream().map(SweepFile::formatToml).collect(Collectors.joining(", ", "[", "]"));
+            case TABLE ->
+                value.getKeys().stream()
+                        .map(key -> Toml.joinKeyPath(List.of(key)) + " = " + formatToml(value.get(key)))
+                        .collect(Collectors.joining(", ", "{", "}"));
+        };
+    }
+}
