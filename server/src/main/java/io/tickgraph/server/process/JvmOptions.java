@@ -11,13 +11,17 @@ public final class JvmOptions {
     private JvmOptions() {}
 
     /**
-     * C2's thresholds are 20 times the defaults, which saves a third of the start-up time. The protocol keeps the
-     * defaults, and so does cryptography, because only C2 has the SHA-256 and AES intrinsics that blob transfers need.
+     * The thresholds of C1 and C2 are 5 and 20 times the defaults, so that less start-up code is compiled. The protocol
+     * is exempt, and so is cryptography: only C2 has the SHA-256 and AES intrinsics that blob transfers need.
      */
     public static List<String> listCoordinatorOptions() {
         return addCommonOptions(
                 LocalHost.getUsableMemoryBytes() / 2,
                 "-XX:ParallelGCThreads=2",
+                "-XX:Tier3InvocationThreshold=1000",
+                "-XX:Tier3MinInvocationThreshold=500",
+                "-XX:Tier3CompileThreshold=10000",
+                "-XX:Tier4BackEdgeThreshold=800000",
                 "-XX:Tier4InvocationThreshold=100000",
                 "-XX:Tier4MinInvocationThreshold=12000",
                 "-XX:Tier4CompileThreshold=300000",

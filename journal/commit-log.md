@@ -1,0 +1,56 @@
+# The commit log on Ratis
+
+## Problem
+
+Commits may pause for at most 2 s when the leader is paused or killed, and no coordinator may report a stale committed
+tick. Elections, the log, snapshots and joint consensus come from Ratis 3.2.2.
+
+## Transport
+
+Ratis ships gRPC and Netty transports. Neither was built here, because the coordinators need four things that these
+lack: a port that answers while no Raft server runs (to decide how to rejoin), two members behind one port,
+authentication on plaintext loopback, and a way to tell a slow disk from a paused process. The transport is therefore
+blocking sockets with Ratis's own protobuf messages. A server sends a keepalive every 100 ms until it replies.
+
+A caller does not wait for a timeout on a silent leader. After 50 ms it asks all voters who leads, and repeats its
+request as soon as the answer changes. The reply carries the entries that the caller lacks, so it never waits for its
+own disk.
+
+## Reads
+
+| Option | Outcome |
+|---|---|
+| Ratis's linearizable read | Rejected from its source: it confirms each commit index once and then answers without a quorum, so a leader that resumes after a pause can return a stale state |
+| An empty log entry per read | Correct, but status polling would cost an fsync on every voter. Not built |
+| A heartbeat round per batch of reads (`QuorumTracker`) | Chosen; no disk write |
+
+## Corrections to Ratis
+
+Check each of these when Ratis is upgraded.
+
+| Behaviour of 3.2.2 | How it was found | Correction |
+|---|---|---|
+| A follower drops the configuration in a request that also truncates its log | 3 of 21 tests hung while creating the cluster, each after contested first elections | Such a request is applied twice |
+| A leader that steps down waits 5 s for its appenders while holding a monitor that they need | 9 of 25 leader pauses cost 2.9 to 3.9 s, because the previously paused leader could not vote yet | `FollowerAppender.stopAsync` does not wait |
+| The default appender takes a follower's log length in a heartbeat reply as its match index | Source | `FollowerAppender` |
+| A delayed append removes later configurations | Source | Requests are ordered by term and call id |
+| Index 0 is acknowledged before its flush | Source | The reply waits for the flush |
+| No fsync of the directory after a new segment or a vote, and none of a received snapshot | Source | Added before the reply. Not tested with real power loss |
+| A busy leader never abandons a new member that died | Source | The appender triggers the check |
+| A server closes after a pause of 60 s; a former leader abstains for 10 s | Source | Settings |
+
+## Timeouts
+
+Heartbeats every 75 ms, election timeouts of 200 to 400 ms, with pre-vote. No other values were measured. The figures
+are from four coordinator processes on loopback, on a shared 32-core machine at load average 70.
+
+| Case | Trials | From the signal to the next linearizable HTTP answer |
+|---|---|---|
+| Leader gets SIGSTOP | 15 | 0.34 to 0.64 s, median 0.49 s |
+| Leader gets SIGKILL | 7 | 0.41 to 0.66 s, median 0.51 s |
+| The same on cores shared with builds | 15 and 5 | Worst 0.83 s and 1.08 s |
+
+With 16 busy loops for 60 s on the two cores of an otherwise idle cluster, the leader did not change.
+
+A vote needs an fsync, so on a disk slower than the timeout no election can finish. After more than three candidacies
+without a leader, a member multiplies its maximum timeout by five, and resets it after a stable minute.
