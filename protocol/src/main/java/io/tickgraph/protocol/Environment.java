@@ -13,7 +13,7 @@ public interface Environment {
     /** Returns monotonic time with an arbitrary origin. Tasks may call it too. */
     long getNanos();
 
-    /** Blocks the calling {@link Lane#DISK} task, to pace its writes. Never called on the event loop. */
+    /** Blocks the calling task, to pace its writes. Never called on the event loop. */
     default void pauseTask(long durationNanos) {}
 
     /** Returns wall-clock time, which may jump. For display only. */
@@ -48,8 +48,8 @@ public interface Environment {
     enum Lane {
         /** Ticks. One thread per core; tasks start in submission order. */
         COMPUTE,
-        /** Runs on the {@link #COMPUTE} threads when no such task waits. */
-        IDLE_COMPUTE,
+        /** Work that nothing waits for, at a priority so low that it mostly runs between ticks. */
+        BACKGROUND,
         /** Log appends and their fsync. */
         LOG,
         /** Other blocking disk work: checkpoints, blobs, log reads. */

@@ -6,53 +6,36 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 
 /** Allocates native memory that Linux may back with huge pages, which spares random reads most TLB misses. */
 @SuppressWarnings("restricted")
 public final class HugePageMemory {
     private static final long HUGE_PAGE_BYTES = 2L << 20;
     private static final long CACHE_LINE_BYTES = 64;
-    private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
+
     private static final int PROT_READ_WRITE = 0x3;
     private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
     private static final int MADV_HUGEPAGE = 14;
-    private static final MethodHandle MMAP = findFunction(
-            "mmap", FunctionDescriptor.of(ADDRESS, ADDRESS, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
-    private static final MethodHandle MADVISE =
-            findFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
-    private static final MethodHandle MUNMAP =
-            findFunction("munmap", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG));
+    private static final FunctionDescriptor MMAP =
+            FunctionDescriptor.of(ADDRESS, ADDRESS, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
+    private static final FunctionDescriptor MADVISE = FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT);
+    private static final FunctionDescriptor MUNMAP = FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG);
 
     private HugePageMemory() {}
 
     /** Returns memory that is freed with {@code arena}. The arena's own allocator touches pages before they can be advised. */
     public static MemorySegment allocate(Arena arena, long sizeBytes) {
-        if (!IS_LINUX || sizeBytes < HUGE_PAGE_BYTES) {
+        if (!CLibrary.IS_LINUX || sizeBytes < HUGE_PAGE_BYTES) {
             return arena.allocate(sizeBytes, CACHE_LINE_BYTES);
         }
         long mappedBytes = Math.ceilDiv(sizeBytes, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
-        var start = (MemorySegment)
-                callFunction(MMAP, MemorySegment.NULL, mappedBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0L);
+        var start = (MemorySegment) CLibrary.callFunction(
+                "mmap", MMAP, MemorySegment.NULL, mappedBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0L);
         if (start.address() == -1) {
             throw new OutOfMemoryError("Cannot allocate sizeBytes=" + sizeBytes + " of native memory");
         }
-        callFunction(MADVISE, start, sizeBytes, MADV_HUGEPAGE);
-        return start.reinterpret(sizeBytes, arena, _ -> callFunction(MUNMAP, start, mappedBytes));
-    }
-
-    private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
-    }
-
-    private static Object callFunction(MethodHandle function, Object... arguments) {
-        try {
-            return function.invokeWithArguments(arguments);
-        } catch (Throwable failure) {
-            throw new IllegalStateException("A call into the C library failed", failure);
-        }
+        CLibrary.callFunction("madvise", MADVISE, start, sizeBytes, MADV_HUGEPAGE);
+        return start.reinterpret(sizeBytes, arena, _ -> CLibrary.callFunction("munmap", MUNMAP, start, mappedBytes));
     }
 }

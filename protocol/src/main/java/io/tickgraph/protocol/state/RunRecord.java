@@ -63,6 +63,14 @@ public record RunRecord(
                 && progress.frontier().isEmpty();
     }
 
+    /** A run that was submitted while machines were still starting must not keep the weaker guarantee. */
+    RunRecord raiseReplicaCount(int machineCount) {
+        int replicaCount = Math.clamp(machineCount, submission.replicaCount(), Submission.FULL_REPLICA_COUNT);
+        var raised = new Submission(
+                submission.requestId(), submission.epochMillis(), getSpec(), replicaCount, submission.recomputation());
+        return new RunRecord(id, raised, lifecycle, ownership, progress, archive, activity);
+    }
+
     RunRecord withLifecycle(Lifecycle value) {
         return new RunRecord(id, submission, value, ownership, progress, archive, activity);
     }

@@ -3,10 +3,10 @@ package io.tickgraph.protocol.state;
 import java.util.Optional;
 
 /**
- * What was asked for. Immutable.
+ * What was asked for.
  *
  * @param requestId chosen by the client, so that a retry starts no second run
- * @param replicaCount 3, or the number of machines at submission if that was lower
+ * @param replicaCount 3, or the most machines that the run has had if that is lower
  * @param recomputation present in an internal run, which clients do not see
  */
 public record Submission(

@@ -28,7 +28,7 @@ final class CheckpointWriter {
     /** Data is synced in steps of this size, so that the log's fsync never queues behind a whole checkpoint. */
     static final long SYNC_INTERVAL_BYTES = 8L << 20;
 
-    private static final long TARGET_REPLAY_NANOS = 200 * MILLISECOND_NANOS;
+    private static final long TARGET_REPLAY_NANOS = 300 * MILLISECOND_NANOS;
 
     /** Keeps the cost of checkpoints, about 2 ns per byte, near 4% of the execution time of a heavy shard. */
     private static final long MIN_REPLAY_NANOS_PER_STATE_BYTE = 50;
@@ -79,6 +79,13 @@ final class CheckpointWriter {
         }
     }
 
+    /** A checkpoint yields the CPU to ticks, unless that has let the log outgrow its limit. */
+    private Environment.Lane selectLane(int shard) {
+        return store.getReplica(shard).logBytes > 2 * context.spec.getLogLimitBytes(shard)
+                ? Environment.Lane.DISK
+                : Environment.Lane.BACKGROUND;
+    }
+
     /** Returns at least 1 if the shard is due. */
     private double computeUrgency(int shard) {
         ShardRunner runner = runners.apply(shard);
@@ -109,7 +116,7 @@ final class CheckpointWriter {
         String path = store.createTemporaryPath();
         int shard = capture.header().shard();
         context.scope.submit(
-                Environment.Lane.DISK,
+                selectLane(shard),
                 () -> writeFile(capture, path),
                 file -> {
                     capture.release().accept(Optional.empty());

@@ -3,14 +3,13 @@ package io.tickgraph.server.transport;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tickgraph.protocol.Environment.Lane;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The threads behind the {@link Lane}s. They start on demand. */
 final class LaneExecutors implements AutoCloseable {
@@ -21,17 +20,27 @@ final class LaneExecutors implements AutoCloseable {
     /** Half of a compute thread's CPU share. No lower, because recoveries read their logs on this lane. */
     private static final int DISK_NICE_INCREMENT = 8;
 
+    /** A twelfth of a compute thread's CPU share. */
+    private static final int BACKGROUND_NICE_INCREMENT = 16;
+
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 60;
 
     private final ExecutorService computePool;
     private final ExecutorService logPool = createElasticPool(LOG_THREAD_COUNT, createThreadFactory("log-", 0));
     private final ExecutorService diskPool;
-    private final Queue<Runnable> computeTasks = new ArrayDeque<>();
-    private final Queue<Runnable> idleTasks = new ArrayDeque<>();
+    private final ExecutorService backgroundPool =
+            createElasticPool(DISK_THREAD_COUNT, createThreadFactory("background-", BACKGROUND_NICE_INCREMENT));
 
     LaneExecutors(int computeThreadCount) {
+        ThreadFactory computeFactory = createThreadFactory("compute-", COMPUTE_NICE_INCREMENT);
+        var startedCount = new AtomicInteger();
         computePool = Executors.newFixedThreadPool(
-                computeThreadCount, createThreadFactory("compute-", COMPUTE_NICE_INCREMENT));
+                computeThreadCount,
+                worker -> computeFactory.newThread(() -> {
+                    // Two compute threads that the scheduler queues on one CPU hold up the whole cluster's barrier.
+                    ThreadScheduling.pinToCpu(startedCount.getAndIncrement(), computeThreadCount);
+                    worker.run();
+                }));
 
         diskPool = createElasticPool(
                 Math.max(DISK_THREAD_COUNT, computeThreadCount), createThreadFactory("disk-", DISK_NICE_INCREMENT));
@@ -47,8 +56,8 @@ final class LaneExecutors implements AutoCloseable {
 
     void executeTask(Lane lane, Runnable task) {
         switch (lane) {
-            case COMPUTE -> executeComputeTask(computeTasks, task);
-            case IDLE_COMPUTE -> executeComputeTask(idleTasks, task);
+            case COMPUTE -> computePool.execute(task);
+            case BACKGROUND -> backgroundPool.execute(task);
             case LOG -> logPool.execute(task);
             case DISK -> diskPool.execute(task);
         }
@@ -57,7 +66,7 @@ final class LaneExecutors implements AutoCloseable {
     /** Discards the queued tasks and waits briefly for the running ones, which may still write to the disk. */
     @Override
     public void close() {
-        List<ExecutorService> pools = List.of(computePool, logPool, diskPool);
+        List<ExecutorService> pools = List.of(computePool, logPool, diskPool, backgroundPool);
         pools.forEach(ExecutorService::shutdownNow);
         try {
             for (ExecutorService pool : pools) {
@@ -68,21 +77,10 @@ final class LaneExecutors implements AutoCloseable {
         }
     }
 
-    private void executeComputeTask(Queue<Runnable> queue, Runnable task) {
-        synchronized (this) {
-            queue.add(task);
-        }
-        computePool.execute(() -> removeMostUrgentTask().run());
-    }
-
-    private synchronized Runnable removeMostUrgentTask() {
-        return computeTasks.isEmpty() ? idleTasks.remove() : computeTasks.remove();
-    }
-
     private static ThreadFactory createThreadFactory(String namePrefix, int niceIncrement) {
         ThreadFactory factory = Thread.ofPlatform().daemon().name(namePrefix, 0).factory();
         return worker -> factory.newThread(() -> {
-            ThreadPriorities.lowerPriority(niceIncrement);
+            ThreadScheduling.lowerPriority(niceIncrement);
             worker.run();
         });
     }

@@ -30,14 +30,14 @@ class NodeRuntimeTest {
     }
 
     @Test
-    void runsComputeTasksInOrderBeforeIdleTasks() throws Exception {
+    void runsComputeTasksInOrder() throws Exception {
         try (var node = new RecordingNode(false)) {
             BlockingQueue<Object> results = new LinkedBlockingQueue<>();
             var submitted = new CompletableFuture<String>();
             var failure = new StackOverflowError();
             node.runtime.execute(() -> {
                 node.runtime.submit(Lane.COMPUTE, submitted::get, results::add, results::add);
-                node.runtime.submit(Lane.IDLE_COMPUTE, () -> "idle", results::add, results::add);
+
                 node.runtime.submit(
                         Lane.COMPUTE,
                         () -> {
@@ -48,7 +48,7 @@ class NodeRuntimeTest {
                 node.runtime.submit(Lane.COMPUTE, () -> "last", results::add, results::add);
                 submitted.complete("first");
             });
-            for (Object expected : List.of("first", failure, "last", "idle")) {
+            for (Object expected : List.of("first", failure, "last")) {
                 assertEquals(expected, awaitNext(results));
             }
         }
