@@ -1,5 +1,7 @@
 package io.tickgraph.engine.memory;
 
+import org.jspecify.annotations.Nullable;
+
 /** A bit set with one summary bit per word, so that scanning and clearing cost in proportion to the members. */
 public final class IndexSet {
     public static final int WORD_SHIFT = 6;
@@ -78,11 +80,26 @@ public final class IndexSet {
         }
     }
 
+    public int countMembers() {
+        int count = 0;
+        for (int summaryIndex = 0; summaryIndex < summary.length; summaryIndex++) {
+            for (long bits = summary[summaryIndex]; bits != 0; bits &= bits - 1) {
+                count += Long.bitCount(words[getWordIndex(summaryIndex, bits)]);
+            }
+        }
+        return count;
+    }
+
+    /** Adds the members of a set with the same capacity. */
+    public void addAll(IndexSet other) {
+        addDifference(other, this);
+    }
+
     /** Adds the members of {@code included} that are not in {@code excluded}. All sets have the same capacity. */
     public void addDifference(IndexSet included, IndexSet excluded) {
         for (int summaryIndex = 0; summaryIndex < summary.length; summaryIndex++) {
             for (long bits = included.summary[summaryIndex]; bits != 0; bits &= bits - 1) {
-                int wordIndex = (summaryIndex << WORD_SHIFT) + Long.numberOfTrailingZeros(bits);
+                int wordIndex = getWordIndex(summaryIndex, bits);
                 addWord(wordIndex, included.words[wordIndex] & ~excluded.words[wordIndex]);
             }
         }
@@ -90,11 +107,18 @@ public final class IndexSet {
 
     /** Replaces the content of {@code output} with the members, ascending. */
     public void listMembers(IndexList output) {
+        listDifference(null, output);
+    }
+
+    /** Like {@link #listMembers}, without the members of {@code excluded}. */
+    public void listDifference(@Nullable IndexSet excluded, IndexList output) {
         output.resize(0);
         for (int summaryIndex = 0; summaryIndex < summary.length; summaryIndex++) {
             for (long bits = summary[summaryIndex]; bits != 0; bits &= bits - 1) {
-                int wordIndex = (summaryIndex << WORD_SHIFT) + Long.numberOfTrailingZeros(bits);
-                output.appendBits(wordIndex << WORD_SHIFT, words[wordIndex]);
+                int wordIndex = getWordIndex(summaryIndex, bits);
+                output.appendBits(
+                        wordIndex << WORD_SHIFT,
+                        words[wordIndex] & (excluded == null ? -1L : ~excluded.words[wordIndex]));
             }
         }
     }
@@ -102,7 +126,7 @@ public final class IndexSet {
     public void clear() {
         for (int summaryIndex = 0; summaryIndex < summary.length; summaryIndex++) {
             for (long bits = summary[summaryIndex]; bits != 0; bits &= bits - 1) {
-                words[(summaryIndex << WORD_SHIFT) + Long.numberOfTrailingZeros(bits)] = 0;
+                words[getWordIndex(summaryIndex, bits)] = 0;
             }
             summary[summaryIndex] = 0;
         }
@@ -135,5 +159,9 @@ public final class IndexSet {
 
     private static long testNonZero(long bits) {
         return (bits | -bits) >>> (Long.SIZE - 1);
+    }
+
+    private static int getWordIndex(int summaryIndex, long summaryBits) {
+        return (summaryIndex << WORD_SHIFT) + Long.numberOfTrailingZeros(summaryBits);
     }
 }

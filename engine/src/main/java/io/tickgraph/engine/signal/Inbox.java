@@ -35,7 +35,7 @@ public final class Inbox {
     Inbox(SignalType type, GraphShard graph, long maxDegree, NativeArena arena) {
         this.type = type;
         vertexCount = graph.getVertexCount();
-        counts = new SignalCounts(vertexCount);
+        counts = new SignalCounts(vertexCount, PayloadFormat.isCountOnly(type));
         accumulators = type.combiners().stream()
                 .map(combiner -> new WordAccumulator(combiner, maxDegree, vertexCount, arena))
                 .toArray(WordAccumulator[]::new);
@@ -97,6 +97,19 @@ public final class Inbox {
         if (lists != null) {
             lists.appendBatch(batch);
         }
+    }
+
+    /** Delivers count-only signals to a packed list of targets and returns their number, which excludes the padding. */
+    int deliverPackedTargets(long address, int length) {
+        int deliveredCount = counts.incrementPacked(address, length);
+        signalCount += deliveredCount;
+        for (int index = 0; !isDense() && index < length; index++) {
+            int target = SignalCounts.getPackedTarget(address, index);
+            if (target < vertexCount) {
+                targets.add(target);
+            }
+        }
+        return deliveredCount;
     }
 
     /** Delivers a batch in which each edge stands for {@code multiplicity} signals that the sender has combined. */

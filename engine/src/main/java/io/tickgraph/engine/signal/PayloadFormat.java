@@ -29,6 +29,11 @@ final class PayloadFormat {
         return type.combined() && type.edgeFunction() == null;
     }
 
+    /** Returns whether a signal of {@code type} does nothing but increment its target's count. */
+    static boolean isCountOnly(SignalType type) {
+        return combinesPayloads(type) && type.payloadBytes() == 0;
+    }
+
     int getWordCount() {
         return wordBytes.length;
     }

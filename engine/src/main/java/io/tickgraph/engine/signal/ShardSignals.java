@@ -37,7 +37,7 @@ public final class ShardSignals {
                     ? new EdgeSender(type, graph, outEdges)
                     : new BroadcastSender(type, topology, state, arena);
             inboxes[index] = new Inbox(type, graph, topology.getMaxDegree(), arena);
-            channels[index] = new SignalChannel(type, graph, senders[index], inboxes[index]);
+            channels[index] = new SignalChannel(type, graph, senders[index], inboxes[index], arena);
         }
     }
 
@@ -83,14 +83,14 @@ public final class ShardSignals {
         Workspace workspace = Workspace.getCurrent();
         for (SignalChannel channel : channels) {
             if (!wakeFlagsFinal) {
-                channel.finishDelivery(); // An early delivery may have skipped targets; repeat it.
+                channel.finishDelivery(workspace); // An early delivery may have skipped targets; repeat it.
             }
             channel.startDelivery(sendingTick, wakeFlagsFinal, workspace);
         }
         deliverBatches(batches, workspace);
         long appliedCount = 0;
         for (int index = 0; index < channels.length; index++) {
-            appliedCount += channels[index].finishDelivery();
+            appliedCount += channels[index].finishDelivery(workspace);
             senders[index].beginTick(workspace);
         }
         return appliedCount;

@@ -6,6 +6,7 @@ import io.tickgraph.api.TickView;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.graph.GraphShard;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +18,14 @@ final class SignalChannel {
     private final Sender sender;
     private final Inbox inbox;
     private final @Nullable EdgeEvaluator evaluator;
+    private final @Nullable TargetCache localCache;
+    private final @Nullable TargetCache remoteCache;
     private @Nullable IndexSet skippedTargets;
     private boolean deliveryStarted;
     private boolean hasQueuedGroups;
     private long appliedCount;
 
-    SignalChannel(SignalType type, GraphShard graph, Sender sender, Inbox inbox) {
+    SignalChannel(SignalType type, GraphShard graph, Sender sender, Inbox inbox, NativeArena arena) {
         this.type = type;
         this.graph = graph;
         this.sender = sender;
@@ -30,6 +33,9 @@ final class SignalChannel {
         format = new PayloadFormat(type);
         EdgeFunction function = type.edgeFunction();
         evaluator = function == null ? null : new EdgeEvaluator(type, function, graph);
+        boolean cacheable = PayloadFormat.isCountOnly(type) && !type.perEdge();
+        localCache = cacheable ? new TargetCache(graph, false, arena) : null;
+        remoteCache = cacheable ? new TargetCache(graph, true, arena) : null;
     }
 
     SignalType getType() {
@@ -54,9 +60,22 @@ final class SignalChannel {
     }
 
     /** Ends a delivery and returns the number of signals that it applied. */
-    long finishDelivery() {
+    long finishDelivery(Workspace workspace) {
+        if (remoteCache != null) {
+            appliedCount += remoteCache.deliverSignals(inbox, workspace);
+        }
         deliveryStarted = false;
         return appliedCount;
+    }
+
+    /** Delivers the local signals of {@code senders} through the target cache. Returns false if the type has none. */
+    boolean deliverThroughCache(IndexSet senders, Workspace workspace) {
+        if (localCache == null) {
+            return false;
+        }
+        localCache.getSenders().addAll(senders);
+        appliedCount += localCache.deliverSignals(inbox, workspace);
+        return true;
     }
 
     /** Delivers {@code workspace.edges}, whose words are payloads. */
@@ -130,6 +149,13 @@ final class SignalChannel {
         int senderCount = input.readCount(groupCount);
         int[] groups =
                 readSenders(code, input, graph.getGroupStart(sourceShard), groupCount, senderCount, workspace.senders);
+        if (remoteCache != null) {
+            IndexSet senders = remoteCache.getSenders();
+            for (int index = 0; index < senderCount; index++) {
+                senders.add(groups[index]);
+            }
+            return;
+        }
         EdgeBatch batch = workspace.edges;
         for (int first = 0; first < senderCount; ) {
             if (!hasQueuedGroups) {

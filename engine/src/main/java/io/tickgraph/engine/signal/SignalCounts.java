@@ -2,11 +2,13 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.graph.GraphShard;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * overflow moves {@link #CARRY} to a hash map instead; only a byte of at least that value can have an entry there.
  */
 final class SignalCounts {
+    /** The number of counters after those of the vertices. Packed lists address them to fill unused elements. */
+    static final int PADDING_COUNT = 8;
+
     private static final VarHandle LONG_VIEW =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int CARRY = 128;
@@ -26,8 +31,23 @@ final class SignalCounts {
     private byte[] counts = new byte[0];
     private final Int2IntOpenHashMap carries = new Int2IntOpenHashMap();
 
-    SignalCounts(int vertexCount) {
-        paddedLength = IndexSet.countWords(vertexCount) * Long.SIZE;
+    SignalCounts(int vertexCount, boolean acceptsPackedTargets) {
+        paddedLength = getFirstPaddingIndex(vertexCount) + (acceptsPackedTargets ? PADDING_COUNT : 0);
+    }
+
+    static int getFirstPaddingIndex(int vertexCount) {
+        return IndexSet.countWords(vertexCount) * Long.SIZE;
+    }
+
+    /** Returns an element of a packed list of 24-bit targets, which one readable byte must follow. */
+    static int getPackedTarget(long address, int index) {
+        return UnsafeApi.getInt(address + (long) index * GraphShard.TARGET_BYTES) & (GraphShard.MAX_VERTEX_COUNT - 1);
+    }
+
+    static void putPackedTarget(long address, int index, int target) {
+        long element = address + (long) index * GraphShard.TARGET_BYTES;
+        UnsafeApi.putShort(element, (short) target);
+        UnsafeApi.putByte(element + Short.BYTES, (byte) (target >>> Short.SIZE));
     }
 
     int getCount(int vertex) {
@@ -36,17 +56,29 @@ final class SignalCounts {
     }
 
     void incrementAll(int[] vertices, int vertexCount) {
-        if (counts.length < paddedLength) {
-            counts = new byte[paddedLength];
-        }
-        byte[] bytes = counts;
+        byte[] bytes = allocateCounts();
         for (int index = 0; index < vertexCount; index++) {
-            int vertex = vertices[index];
-            if (++bytes[vertex] == 0) {
-                bytes[vertex] = (byte) CARRY;
-                carries.addTo(vertex, CARRY);
+            if (++bytes[vertices[index]] == 0) {
+                moveCarry(vertices[index]);
             }
         }
+    }
+
+    /** Increments the counts of a packed list and returns how many of its elements were not padding. */
+    int incrementPacked(long address, int length) {
+        byte[] bytes = allocateCounts();
+        for (int index = incrementUntilOverflow(bytes, address, 0, length);
+                index < length;
+                index = incrementUntilOverflow(bytes, address, index + 1, length)) {
+            moveCarry(getPackedTarget(address, index));
+        }
+        int signalCount = length;
+        for (int padding = paddedLength - PADDING_COUNT; padding < paddedLength; padding++) {
+            signalCount -= getCount(padding);
+            bytes[padding] = 0;
+            carries.remove(padding);
+        }
+        return signalCount;
     }
 
     void addCount(int vertex, int addend) {
@@ -80,5 +112,29 @@ final class SignalCounts {
         for (int index = 0; index < vertices.getSize(); index++) {
             counts[vertices.getValues()[index]] = 0;
         }
+    }
+
+    /** Returns the first index whose count wrapped to zero, or {@code length}. A call in this loop would force spills. */
+    private static int incrementUntilOverflow(byte[] bytes, long address, int start, int length) {
+        long element = address + (long) start * GraphShard.TARGET_BYTES;
+        for (int index = start; index < length; index++) {
+            if (++bytes[getPackedTarget(element, 0)] == 0) {
+                return index;
+            }
+            element += GraphShard.TARGET_BYTES;
+        }
+        return length;
+    }
+
+    private void moveCarry(int vertex) {
+        counts[vertex] = (byte) CARRY;
+        carries.addTo(vertex, CARRY);
+    }
+
+    private byte[] allocateCounts() {
+        if (counts.length < paddedLength) {
+            counts = new byte[paddedLength];
+        }
+        return counts;
     }
 }
