@@ -32,10 +32,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Orders the steps of a shard's tick: deliver signals, find the active vertices, run the model, encode the results. */
 final class ColumnarExecutor implements ShardExecutor {
-    private static final ThreadLocal<IndexList> VERTEX_LIST = ThreadLocal.withInitial(IndexList::new);
+    private static final int UPDATE_BATCH_SIZE = 128;
+private static final ThreadLocal<IndexList> VERTEX_LIST = ThreadLocal.withInitial(IndexList::new);
 
     private final ModelDefinition model;
-    private final DeclaredPlan plan;
+    private final UpdateLoop updateLoop;
+private final DeclaredPlan plan;
     private final GraphShard graph;
     private final MemorySegment shardFile;
     private final NativeArena arena = new NativeArena();
@@ -57,9 +59,10 @@ final class ColumnarExecutor implements ShardExecutor {
 
     private boolean closed;
 
-    ColumnarExecutor(ModelDefinition model, DeclaredPlan plan, ShardTopology topology, MemorySegment shardFile) {
+    ColumnarExecutor(ModelDefinition model, UpdateLoop updateLoop, DeclaredPlan plan, ShardTopology topology, MemorySegment shardFile) {
         this.model = model;
-        this.plan = plan;
+        this.updateLoop = updateLoop;
+this.plan = plan;
         this.shardFile = shardFile;
         graph = topology.getGraph();
         state = new ShardState(graph, model.fields(), arena);
@@ -202,11 +205,10 @@ final class ColumnarExecutor implements ShardExecutor {
             Objects.checkIndex(vertices.getValues()[vertices.getSize() - 1], graph.getVertexCount());
         }
         runModelCode(view.tick(), () -> {
-            VertexProgram program = model.program();
-            int[] values = vertices.getValues();
-            for (int index = 0; index < vertices.getSize(); index++) {
-                program.update(cursor.moveTo(values[index]));
-            }
+            // Short calls let the JIT compiler replace the loop's code without on-stack replacement.
+for (int start = 0; start < vertices.getSize(); start += UPDATE_BATCH_SIZE) {
+updateLoop.updateVertices(cursor, vertices.getValues(), start, Math.min(vertices.getSize(), start + UPDATE_BATCH_SIZE));
+}
         });
     }
 

@@ -21,12 +21,14 @@ final class ModelProgram implements ShardProgram {
     private final GraphManifest manifest;
 
     private final DeclaredPlan plan;
+private final UpdateLoop updateLoop;
 
     ModelProgram(ModelDefinition model, GraphManifest manifest) {
         this.model = model;
         this.manifest = manifest;
 
         plan = DeclaredPlan.createFor(model);
+updateLoop = (UpdateLoop) Specializer.createClone(UpdateLoopTemplate.class, model.program());
     }
 
     @Override
@@ -68,6 +70,6 @@ final class ModelProgram implements ShardProgram {
     public ShardExecutor createExecutor(int shard, MemorySegment shardFile) {
         // A scan would delay every takeover. The executor checks each index from the file before it uses it off-heap.
         var topology = new ShardTopology(GraphShard.openWithoutScan(manifest, shard, shardFile), manifest.maxDegree());
-        return new ColumnarExecutor(model, plan, topology, shardFile);
+        return new ColumnarExecutor(model, updateLoop, plan, topology, shardFile);
     }
 }

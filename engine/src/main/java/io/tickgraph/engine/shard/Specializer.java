@@ -1,0 +1,35 @@
+package io.tickgraph.engine.shard;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.constant.ConstantDescs;
+import java.lang.invoke.MethodHandles;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Clones a class as a hidden class in which one object is a static constant. The JIT compiler then inlines that object's
+ * methods and folds the components of records that are reachable from it. A clone is unloaded with its last instance.
+ */
+final class Specializer {
+    private Specializer() {}
+
+    /** Returns the constant of the clone that {@code lookup} belongs to, or null in the original class. */
+    static <C> @Nullable C getConstant(MethodHandles.Lookup lookup, Class<C> type) {
+        try {
+            return MethodHandles.classData(lookup, ConstantDescs.DEFAULT_NAME, type);
+        } catch (IllegalAccessException exception) {
+            throw new LinkageError("Cannot read the class data of " + lookup, exception);
+        }
+    }
+
+    /** Instantiates a clone of {@code template}, a class in this package whose only constructor takes {@code constant}. */
+    static Object createClone(Class<?> template, Object constant) {
+        try (InputStream classFile = template.getResourceAsStream(template.getSimpleName() + ".class")) {
+            Class<?> clone = MethodHandles.lookup().defineHiddenClassWithClassData(Objects.requireNonNull(classFile).readAllBytes(), constant, true).lookupClass();
+            return clone.getDeclaredConstructors()[0].newInstance(constant);
+        } catch (IOException | ReflectiveOperationException exception) {
+            throw new LinkageError("Cannot clone " + template.getName(), exception);
+        }
+    }
+}
