@@ -9,4 +9,7 @@ public interface EdgeSignal extends Edge, TickView {
      * its combiner, and is 0 in an uncombined signal.
      */
     void setWord(int wordIndex, long value);
+
+    /** Replaces the probability of {@link RandomWake} for this signal. It has no effect if the type declares none. */
+    default void setWakeProbability(double probability) {}
 }

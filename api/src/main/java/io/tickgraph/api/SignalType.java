@@ -28,7 +28,8 @@ public record SignalType(
         List<Combiner> combiners,
         @Nullable EdgeFunction edgeFunction,
         boolean perEdge,
-        boolean wakingOnly) {
+        boolean wakingOnly,
+        @Nullable RandomWake randomWake) {
     public static final int MAX_WORD_COUNT = 256;
 
     public int getPayloadWordCount() {
@@ -41,6 +42,7 @@ public record SignalType(
         private final String name;
         private final int payloadBytes;
         private @Nullable EdgeFunction edgeFunction;
+        private @Nullable RandomWake randomWake;
         private boolean perEdge;
         private boolean wakingOnly;
 
@@ -68,6 +70,15 @@ public record SignalType(
          */
         public Builder deliverToWakingOnly() {
             wakingOnly = true;
+            return this;
+        }
+
+        /** Wakes a recipient only by chance; see {@link RandomWake}. */
+        public Builder wakeWithProbability(RandomStream stream, double probability) {
+            if (!(probability >= 0)) {
+                throw createError("the wake probability must not be negative or NaN, found " + probability);
+            }
+            randomWake = new RandomWake(stream, probability);
             return this;
         }
 
@@ -112,7 +123,8 @@ public record SignalType(
                             combiners,
                             edgeFunction,
                             perEdge,
-                            wakingOnly));
+                            wakingOnly,
+                            randomWake));
         }
 
         private InvalidInputException createError(String cause) {

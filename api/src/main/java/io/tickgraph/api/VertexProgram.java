@@ -13,7 +13,7 @@ public interface VertexProgram {
      * Executes a tick T &gt; 0. It is called exactly once if any of the following holds, and otherwise not at all:
      *
      * <ul>
-     *   <li>a signal is delivered whose type wakes the vertex ({@link Vertex#setWakeOnSignal});
+     *   <li>a signal is delivered whose type wakes the vertex ({@link Vertex#setWakeOnSignal}, {@link RandomWake});
      *   <li>a timer of the vertex equals T;
      *   <li>the vertex called {@link Vertex#stayActive} in T-1;
      *   <li>a trigger wakes all vertices in T ({@link TriggerRule.Wake}).

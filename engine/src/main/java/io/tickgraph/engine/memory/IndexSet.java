@@ -105,6 +105,13 @@ public final class IndexSet {
         }
     }
 
+    /** Removes the members that are not in {@code other}, which has the same capacity. */
+    public void retainAll(IndexSet other) {
+        for (int wordIndex = findNextWord(0); wordIndex < words.length; wordIndex = findNextWord(wordIndex + 1)) {
+            setWord(wordIndex, words[wordIndex] & other.words[wordIndex]);
+        }
+    }
+
     /** Replaces the content of {@code output} with the members, ascending. */
     public void listMembers(IndexList output) {
         listDifference(null, output);

@@ -2,17 +2,17 @@ package io.tickgraph.engine.memory;
 
 import java.lang.foreign.Arena;
 import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An off-heap array of unsigned integers of 1, 2, 4 or 8 bytes, initially zero. It takes no memory until
  * {@link #allocate}, which must precede any write. Indexes are not checked. The length is rounded up to a multiple of 64.
  */
 public class NativeArray {
-    private static final int CACHE_LINE_BYTES = 64;
 
     /** What every unallocated array reads: 64 zero elements of the largest size. */
     private static final long ZERO_ADDRESS = Arena.global()
-            .allocate((long) Long.SIZE * Long.BYTES, CACHE_LINE_BYTES)
+            .allocate((long) Long.SIZE * Long.BYTES, NativeMemory.CACHE_LINE_BYTES)
             .address();
 
     private final NativeArena arena;
@@ -40,8 +40,10 @@ public class NativeArray {
     public final void allocate() {
         if (!isAllocated()) {
             // The padding covers the alignment and the 8-byte load of the last element.
-            address =
-                    (arena.allocateZeroed(sizeBytes + 2 * CACHE_LINE_BYTES) + CACHE_LINE_BYTES - 1) & -CACHE_LINE_BYTES;
+            address = (arena.allocateZeroed(sizeBytes + 2 * NativeMemory.CACHE_LINE_BYTES)
+                            + NativeMemory.CACHE_LINE_BYTES
+                            - 1)
+                    & -NativeMemory.CACHE_LINE_BYTES;
             strideBytes = 1L << sizeShift;
         }
     }
@@ -57,14 +59,31 @@ public class NativeArray {
         }
     }
 
+    /** Reads the elements at {@code indexes[start..end)} in a minimal loop, as a prefetch, and returns a checksum. */
+    public final int touchElements(int[] indexes, int start, int end) {
+        int checksum = 0;
+        for (int position = start; position < end; position++) {
+            checksum += UnsafeApi.getByte(getAddress(indexes[position]));
+        }
+        return checksum;
+    }
+
     /** Stores the low bytes of {@code value}. */
     public final void put(int index, long value) {
         NativeMemory.putTruncated(getAddress(index), sizeShift, value);
     }
 
-    public final void clear() {
-        if (isAllocated()) {
+    /** Sets the elements at {@code indexes} to zero, or all elements if it is null. */
+    public final void clear(@Nullable IndexList indexes) {
+        if (!isAllocated()) {
+            return;
+        }
+        if (indexes == null) {
             UnsafeApi.setMemory(address, sizeBytes, (byte) 0);
+            return;
+        }
+        for (int position = 0; position < indexes.getSize(); position++) {
+            put(indexes.getValues()[position], 0);
         }
     }
 

@@ -5,6 +5,7 @@ import org.agrona.UnsafeApi;
 /** Unchecked access to off-heap integers of {@code 1 << sizeShift} bytes. The caller guarantees the bounds. */
 public final class NativeMemory {
     public static final int LONG_SHIFT = 3;
+    public static final int CACHE_LINE_BYTES = 64;
 
     private NativeMemory() {}
 
@@ -40,5 +41,14 @@ public final class NativeMemory {
         for (int index = 0; index < count; index++) {
             output[index] = getUnsigned(address + ((long) index << sizeShift), sizeShift);
         }
+    }
+
+    /** Reads one byte per cache line of a range, as a prefetch. The caller must store the returned checksum. */
+    public static int touchRange(long address, int sizeBytes) {
+        int checksum = 0;
+        for (int offset = 0; offset < sizeBytes; offset += CACHE_LINE_BYTES) {
+            checksum += UnsafeApi.getByte(address + offset);
+        }
+        return checksum;
     }
 }

@@ -3,7 +3,6 @@ package io.tickgraph.engine.shard;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.TickView;
 import io.tickgraph.api.Vertex;
-import io.tickgraph.api.VertexProgram;
 import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.ShardExecutor;
@@ -33,11 +32,11 @@ import org.jspecify.annotations.Nullable;
 /** Orders the steps of a shard's tick: deliver signals, find the active vertices, run the model, encode the results. */
 final class ColumnarExecutor implements ShardExecutor {
     private static final int UPDATE_BATCH_SIZE = 128;
-private static final ThreadLocal<IndexList> VERTEX_LIST = ThreadLocal.withInitial(IndexList::new);
+    private static final ThreadLocal<IndexList> VERTEX_LIST = ThreadLocal.withInitial(IndexList::new);
 
     private final ModelDefinition model;
     private final UpdateLoop updateLoop;
-private final DeclaredPlan plan;
+    private final DeclaredPlan plan;
     private final GraphShard graph;
     private final MemorySegment shardFile;
     private final NativeArena arena = new NativeArena();
@@ -59,10 +58,15 @@ private final DeclaredPlan plan;
 
     private boolean closed;
 
-    ColumnarExecutor(ModelDefinition model, UpdateLoop updateLoop, DeclaredPlan plan, ShardTopology topology, MemorySegment shardFile) {
+    ColumnarExecutor(
+            ModelDefinition model,
+            UpdateLoop updateLoop,
+            DeclaredPlan plan,
+            ShardTopology topology,
+            MemorySegment shardFile) {
         this.model = model;
         this.updateLoop = updateLoop;
-this.plan = plan;
+        this.plan = plan;
         this.shardFile = shardFile;
         graph = topology.getGraph();
         state = new ShardState(graph, model.fields(), arena);
@@ -193,11 +197,12 @@ this.plan = plan;
     }
 
     private void updateVertices(GlobalsView view, IndexSet activeVertices) {
-        signals.openInboxes(activeVertices);
+        signals.wakeRecipients(view.tick(), activeVertices);
         schedule.fireTimers(view.tick());
         if (view.wakesAllVertices()) {
             activeVertices.addFirst(graph.getVertexCount());
         }
+        signals.openInboxes(activeVertices);
         IndexList vertices = VERTEX_LIST.get();
         activeVertices.listMembers(vertices);
         if (vertices.getSize() > 0) {
@@ -206,9 +211,11 @@ this.plan = plan;
         }
         runModelCode(view.tick(), () -> {
             // Short calls let the JIT compiler replace the loop's code without on-stack replacement.
-for (int start = 0; start < vertices.getSize(); start += UPDATE_BATCH_SIZE) {
-updateLoop.updateVertices(cursor, vertices.getValues(), start, Math.min(vertices.getSize(), start + UPDATE_BATCH_SIZE));
-}
+            for (int start = 0; start < vertices.getSize(); start += UPDATE_BATCH_SIZE) {
+                int end = Math.min(vertices.getSize(), start + UPDATE_BATCH_SIZE);
+                
+                updateLoop.updateVertices(cursor, vertices.getValues(), start, end);
+            }
         });
     }
 

@@ -21,14 +21,14 @@ final class ModelProgram implements ShardProgram {
     private final GraphManifest manifest;
 
     private final DeclaredPlan plan;
-private final UpdateLoop updateLoop;
+    private final UpdateLoop updateLoop;
 
     ModelProgram(ModelDefinition model, GraphManifest manifest) {
         this.model = model;
         this.manifest = manifest;
 
         plan = DeclaredPlan.createFor(model);
-updateLoop = (UpdateLoop) Specializer.createClone(UpdateLoopTemplate.class, model.program());
+        updateLoop = (UpdateLoop) Specializer.createClone(UpdateLoopTemplate.class, model.program());
     }
 
     @Override

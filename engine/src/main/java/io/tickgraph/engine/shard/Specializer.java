@@ -26,7 +26,10 @@ final class Specializer {
     /** Instantiates a clone of {@code template}, a class in this package whose only constructor takes {@code constant}. */
     static Object createClone(Class<?> template, Object constant) {
         try (InputStream classFile = template.getResourceAsStream(template.getSimpleName() + ".class")) {
-            Class<?> clone = MethodHandles.lookup().defineHiddenClassWithClassData(Objects.requireNonNull(classFile).readAllBytes(), constant, true).lookupClass();
+            Class<?> clone = MethodHandles.lookup()
+                    .defineHiddenClassWithClassData(
+                            Objects.requireNonNull(classFile).readAllBytes(), constant, true)
+                    .lookupClass();
             return clone.getDeclaredConstructors()[0].newInstance(constant);
         } catch (IOException | ReflectiveOperationException exception) {
             throw new LinkageError("Cannot clone " + template.getName(), exception);

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The update loop, which {@link Specializer} may clone for one program. */
 final class UpdateLoopTemplate implements UpdateLoop {
-    private static final @Nullable VertexProgram CONSTANT = Specializer.getConstant(MethodHandles.lookup(), VertexProgram.class);
+    private static final @Nullable VertexProgram CONSTANT =
+            Specializer.getConstant(MethodHandles.lookup(), VertexProgram.class);
 
     private final VertexProgram program;
 

@@ -5,6 +5,7 @@ import io.tickgraph.api.Combiner;
 import io.tickgraph.api.EdgeFunction;
 import io.tickgraph.api.EdgeSignal;
 import io.tickgraph.api.RandomStream;
+import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.Reduction;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
@@ -25,6 +26,9 @@ final class EdgeEvaluator extends ShardEdge implements EdgeSignal {
     private final int payloadWordCount;
     private final long[] unsetWords;
     private final Combiner[] bounds;
+    private final int defaultWakeUnits;
+    private int[] wakeUnits = new int[0];
+    private int currentWakeUnits;
     private EdgeBatch input = new EdgeBatch();
     private long[] outputWords = new long[0];
     private @Nullable TickView view;
@@ -36,6 +40,8 @@ final class EdgeEvaluator extends ShardEdge implements EdgeSignal {
     EdgeEvaluator(SignalType type, EdgeFunction function, GraphShard graph) {
         super(graph);
         this.function = function;
+        RandomWake randomWake = type.randomWake();
+        defaultWakeUnits = randomWake == null ? 0 : RandomWake.convertToUnits(randomWake.probability());
         payloadWordCount = type.getPayloadWordCount();
         bounds = new Combiner[type.wordCount()];
         Arrays.setAll(bounds, word -> type.combined() ? type.combiners().get(word) : Combiner.of(Reduction.SUM));
@@ -55,6 +61,7 @@ final class EdgeEvaluator extends ShardEdge implements EdgeSignal {
         int[] positions = workspace.selectedPositions.resize(input.targetCount);
         int[] rows = workspace.selectedRows.resize(input.targetCount);
         int selectedCount = selectEdges(input, skippedTargets, positions, rows);
+        wakeUnits = workspace.wakeUnits.resize(OUTPUT_ROW_COUNT);
         EdgeBatch output = workspace.evaluatedEdges;
         for (int first = 0; first < selectedCount; first += OUTPUT_ROW_COUNT) {
             output.reset(input.remote, OUTPUT_ROW_COUNT, unsetWords.length);
@@ -66,7 +73,7 @@ final class EdgeEvaluator extends ShardEdge implements EdgeSignal {
                                 + getTargetId() + " in shard=" + graph.getShardIndex() + ", sent at tick=" + tick,
                         failure);
             }
-            inbox.deliverBatch(output);
+            inbox.deliverEvaluated(output, wakeUnits);
         }
     }
 
@@ -90,7 +97,9 @@ final class EdgeEvaluator extends ShardEdge implements EdgeSignal {
             row = rows[index];
             outputOffset = output.rowCount * unsetWords.length;
             System.arraycopy(unsetWords, 0, outputWords, outputOffset, unsetWords.length);
+            currentWakeUnits = defaultWakeUnits;
             if (function.apply(this)) {
+                wakeUnits[output.rowCount] = currentWakeUnits;
                 output.appendEdge(input.sources[row], input.targets[position]);
             }
         }
@@ -125,6 +134,11 @@ final class EdgeEvaluator extends ShardEdge implements EdgeSignal {
     public void setWord(int wordIndex, long value) {
         bounds[wordIndex].checkWord(value);
         outputWords[outputOffset + wordIndex] = value;
+    }
+
+    @Override
+    public void setWakeProbability(double probability) {
+        currentWakeUnits = RandomWake.convertToUnits(probability);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.signal;
 
+import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.IndexList;
@@ -19,9 +20,10 @@ public final class Inbox {
     private final SignalCounts counts;
     private final WordAccumulator[] accumulators;
     private final @Nullable SignalLists lists;
+    private final @Nullable WakeFilter wakeFilter;
     private final IndexSet nonWaking;
 
-    /** The vertices with a positive count. In dense mode it is complete only after {@link #openInbox}. */
+    /** The vertices with a positive count. In dense mode it is complete only after {@link #wakeRecipients}. */
     private final IndexSet targets;
 
     /** The targets that can read their signals. */
@@ -40,6 +42,8 @@ public final class Inbox {
                 .map(combiner -> new WordAccumulator(combiner, maxDegree, vertexCount, arena))
                 .toArray(WordAccumulator[]::new);
         lists = type.combined() ? null : new SignalLists(graph, type.wordCount(), arena);
+        RandomWake randomWake = type.randomWake();
+        wakeFilter = randomWake == null ? null : new WakeFilter(randomWake, graph, arena);
         nonWaking = new IndexSet(vertexCount);
         targets = new IndexSet(vertexCount);
         recipients = new IndexSet(vertexCount);
@@ -99,6 +103,14 @@ public final class Inbox {
         }
     }
 
+    /** Delivers the output of an edge function, with each signal's wake probability in units. */
+    void deliverEvaluated(EdgeBatch batch, int[] wakeUnits) {
+        deliverBatch(batch);
+        if (wakeFilter != null) {
+            wakeFilter.addUnits(batch.targets, wakeUnits, batch.targetCount);
+        }
+    }
+
     /** Delivers count-only signals to a packed list of targets and returns their number, which excludes the padding. */
     int deliverPackedTargets(long address, int length) {
         int deliveredCount = counts.incrementPacked(address, length);
@@ -123,8 +135,8 @@ public final class Inbox {
         }
     }
 
-    /** Makes the delivered signals readable and adds the vertices that they wake to {@code activeVertices}. */
-    void openInbox(IndexSet activeVertices, IndexList scratch) {
+    /** Adds the vertices that the delivered signals wake to {@code activeVertices}. */
+    void wakeRecipients(int tick, IndexSet activeVertices, IndexList scratch) {
         if (signalCount == 0) {
             return;
         }
@@ -132,10 +144,20 @@ public final class Inbox {
             counts.collectNonZero(targets);
         }
         recipients.addDifference(targets, excluded);
-        activeVertices.addDifference(targets, nonWaking);
-        if (lists != null) {
-            targets.listMembers(scratch);
-            lists.groupByTarget(scratch, counts);
+        if (wakeFilter == null) {
+            activeVertices.addDifference(targets, nonWaking);
+        } else {
+            targets.listDifference(nonWaking, scratch);
+            wakeFilter.wakeVertices(tick, scratch, counts, activeVertices);
+        }
+    }
+
+    /** Makes the signals readable for {@code activeVertices}, which must be final. */
+    void openInbox(IndexSet activeVertices, IndexList scratch) {
+        if (signalCount > 0 && lists != null) {
+            recipients.retainAll(activeVertices);
+            recipients.listMembers(scratch);
+            lists.groupByTarget(recipients, scratch, counts);
         }
     }
 

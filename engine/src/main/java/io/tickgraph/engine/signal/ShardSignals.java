@@ -13,8 +13,8 @@ import io.tickgraph.graph.GraphShard;
 import java.util.List;
 
 /**
- * All signals of one shard. A tick calls {@link #receiveSignals}, {@link #openInboxes}, then model code, then
- * {@link #finishTick} and {@link #encodeOutbox}.
+ * All signals of one shard. A tick calls {@link #receiveSignals}, {@link #wakeRecipients}, {@link #openInboxes}, then
+ * model code, then {@link #finishTick} and {@link #encodeOutbox}.
  */
 public final class ShardSignals {
     private static final int RETAINED_OUTBOX_BYTES = 16 << 20;
@@ -77,7 +77,7 @@ public final class ShardSignals {
     /**
      * Delivers all signals of the previous tick and returns their number.
      *
-     * @param wakeFlagsFinal false if model code runs before {@link #openInboxes}
+     * @param wakeFlagsFinal false if model code runs before {@link #wakeRecipients}
      */
     public long receiveSignals(TickView sendingTick, BatchSet batches, boolean wakeFlagsFinal) {
         Workspace workspace = Workspace.getCurrent();
@@ -96,7 +96,14 @@ public final class ShardSignals {
         return appliedCount;
     }
 
-    /** Makes the delivered signals readable and adds the vertices that they wake to {@code activeVertices}. */
+    /** Adds the vertices that the delivered signals wake to {@code activeVertices}. */
+    public void wakeRecipients(int tick, IndexSet activeVertices) {
+        for (Inbox inbox : inboxes) {
+            inbox.wakeRecipients(tick, activeVertices, Workspace.getCurrent().senders);
+        }
+    }
+
+    /** Makes the delivered signals readable for {@code activeVertices}, which must be final. */
     public void openInboxes(IndexSet activeVertices) {
         for (Inbox inbox : inboxes) {
             inbox.openInbox(activeVertices, Workspace.getCurrent().senders);

@@ -1,6 +1,7 @@
 package io.tickgraph.engine.signal;
 
 import io.tickgraph.engine.memory.IndexList;
+import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.engine.memory.NativeBuffer;
@@ -47,7 +48,7 @@ final class SignalLists {
         long signalsAddress = signals.reserveBytes(Math.addExact(signalCount, batch.targetCount) * SIGNAL_BYTES);
         for (int row = 0; row < batch.rowCount; row++) {
             int message = messageCount++;
-            UnsafeApi.putLong(getElementAddress(message, 0), batch.getSourceId(graph, row));
+            UnsafeApi.putLong(getElementAddress(message, 0), ~(2L * batch.sources[row] + (batch.remote ? 1 : 0)));
             for (int word = 0; word < wordCount; word++) {
                 UnsafeApi.putLong(getElementAddress(message, word + 1), batch.words[row * wordCount + word]);
             }
@@ -60,8 +61,8 @@ final class SignalLists {
         }
     }
 
-    /** Groups the signals by a counting sort. {@code targets} has every vertex with a positive count. */
-    void groupByTarget(IndexList targets, SignalCounts counts) {
+    /** Groups the signals of {@code recipients}, which {@code targets} lists, by a counting sort. */
+    void groupByTarget(IndexSet recipients, IndexList targets, SignalCounts counts) {
         starts.allocate();
         int end = 0;
         for (int index = 0; index < targets.getSize(); index++) {
@@ -69,13 +70,18 @@ final class SignalLists {
             end += counts.getCount(target);
             UnsafeApi.putInt(starts.getAddress(target), end);
         }
-        long outputAddress = messagesByTarget.reserveBytes((long) signalCount * Integer.BYTES);
+        long outputAddress = messagesByTarget.reserveBytes((long) end * Integer.BYTES);
         for (int index = signalCount - 1; index >= 0; index--) {
             long signal = signals.getAddress() + index * SIGNAL_BYTES;
+            if (!recipients.contains(UnsafeApi.getInt(signal))) {
+                continue;
+            }
+            int message = UnsafeApi.getInt(signal + Integer.BYTES);
+            resolveSourceId(message);
             long startAddress = starts.getAddress(UnsafeApi.getInt(signal));
             int position = UnsafeApi.getInt(startAddress) - 1;
             UnsafeApi.putInt(startAddress, position);
-            UnsafeApi.putInt(outputAddress + (long) position * Integer.BYTES, UnsafeApi.getInt(signal + Integer.BYTES));
+            UnsafeApi.putInt(outputAddress + (long) position * Integer.BYTES, message);
         }
         signals.trimCapacity();
     }
@@ -97,6 +103,16 @@ final class SignalLists {
         sortBuffer = IntArrays.EMPTY_ARRAY;
         messages.trimCapacity();
         messagesByTarget.trimCapacity();
+    }
+
+    /** Replaces a message's negative encoding of its source vertex or group, since most are never read. */
+    private void resolveSourceId(int message) {
+        long address = getElementAddress(message, 0);
+        long encoded = ~UnsafeApi.getLong(address);
+        if (encoded >= 0) {
+            int source = (int) (encoded / 2);
+            UnsafeApi.putLong(address, encoded % 2 == 1 ? graph.getGroupSourceId(source) : graph.getVertexId(source));
+        }
     }
 
     private void sortSignals(int vertex, int count) {

@@ -57,13 +57,7 @@ final class WordAccumulator {
 
     /** Resets the words of {@code vertices}, or all words if it is null. */
     void clearWords(@Nullable IndexList vertices) {
-        if (vertices == null) {
-            values.clear();
-            return;
-        }
-        for (int index = 0; index < vertices.getSize(); index++) {
-            values.put(vertices.getValues()[index], 0);
-        }
+        values.clear(vertices);
     }
 
     private long encodeWord(long word) {

@@ -10,6 +10,7 @@ final class Workspace {
     final IndexList senders = new IndexList();
     final IndexList toggledSenders = new IndexList();
     final IndexList freeChunks = new IndexList();
+    final IndexList wakeUnits = new IndexList();
     final IndexList selectedPositions = new IndexList();
     final IndexList selectedRows = new IndexList();
     final EdgeBatch edges = new EdgeBatch();

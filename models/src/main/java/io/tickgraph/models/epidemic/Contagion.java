@@ -17,18 +17,22 @@ record Contagion(
         SignalType counted,
         SignalType detailed,
         boolean sendsDetailed) {
-    static Contagion declareContagion(Configuration configuration, Restrictions restrictions) {
+    static Contagion declareContagion(Configuration configuration, Restrictions restrictions, InfectionTrial trial) {
         ModelBuilder builder = configuration.builder();
         var table =
                 TransmissionTable.buildTable(builder.getParameters(), configuration.disease(), configuration.layers());
-        var function = ExposureFunction.parseFunction(configuration, table, restrictions);
+        var function = ExposureFunction.parseFunction(configuration, table, restrictions, trial);
         return new Contagion(
                 table,
                 restrictions,
-                builder.addSignalType("contact", 0).deliverToWakingOnly().buildCombined(),
+                builder.addSignalType("contact", 0)
+                        .deliverToWakingOnly()
+                        .wakeWithProbability(trial.stream(), trial.computeHazardBound(table, 0))
+                        .buildCombined(),
                 builder.addSignalType("exposure", Exposure.PAYLOAD_BYTES)
                         .withEdgeFunction(function)
                         .deliverToWakingOnly()
+                        .wakeWithProbability(trial.stream(), 1)
                         .buildUncombined(1),
                 table.classCount() > 1
                         || !function.isUniform()

@@ -26,12 +26,13 @@ public final class EpidemicModel implements Model {
         var caseResponse = CaseResponse.declareResponse(configuration);
         var restrictions = Restrictions.declareRestrictions(
                 configuration, InterventionEntry.listEntries(configuration, "closure"), caseResponse.hasRules());
-        var contagion = Contagion.declareContagion(configuration, restrictions);
+        var trial = InfectionTrial.declareTrial(builder);
+        var contagion = Contagion.declareContagion(configuration, restrictions, trial);
         return new EpidemicProgram(
                 disease.initialState(),
                 fields,
                 Progression.declareProgression(builder, disease, fields),
-                Infection.declareInfection(builder, contagion, fields),
+                Infection.declareInfection(builder, contagion, fields, trial),
                 ScheduledEvents.declareEvents(configuration),
                 caseResponse,
                 outputs);

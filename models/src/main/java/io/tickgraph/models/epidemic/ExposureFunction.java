@@ -9,22 +9,25 @@ import io.tickgraph.api.Trigger;
 import io.tickgraph.models.EdgeWeights;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the {@link Exposure} that crosses one edge.
  *
+ * @param hazardBounds {@link InfectionTrial#computeHazardBound} of each contact class
  * @param layerFactors the constant multiplier of each layer, including {@code weight_scale}
  */
 record ExposureFunction(
         int[][] contactClasses,
+        double[] hazardBounds,
         Layers layers,
         double[] layerFactors,
         @Nullable EdgeAttribute weight,
         Restrictions.Restriction[] restrictions)
         implements EdgeFunction {
     static ExposureFunction parseFunction(
-            Configuration configuration, TransmissionTable table, Restrictions restrictions) {
+            Configuration configuration, TransmissionTable table, Restrictions restrictions, InfectionTrial trial) {
         Parameter model = configuration.builder().getParameters();
         double[] layerFactors = new double[configuration.layers().count()];
         Arrays.fill(layerFactors, Parameters.parseMultiplier(model.get("weight_scale")));
@@ -41,6 +44,9 @@ record ExposureFunction(
         boolean readsLayer = table.dependsOnLayer() || restrictions.all().length > 0 || !scaledLayers.isEmpty();
         return new ExposureFunction(
                 table.contactClasses(),
+                IntStream.range(0, table.classCount())
+                        .mapToDouble(contactClass -> trial.computeHazardBound(table, contactClass))
+                        .toArray(),
                 readsLayer ? configuration.layers() : Layers.SINGLE,
                 layerFactors,
                 parseWeight(
@@ -75,15 +81,22 @@ record ExposureFunction(
         }
         double strength = layerFactors[layer] * (weight == null ? 1 : EdgeWeights.getWeight(signal, weight));
         int pendingMask = 0;
+        double pendingBound = 1;
         for (Restrictions.Restriction restriction : restrictions) {
             Trigger trigger = restriction.trigger();
             if ((trigger == null || signal.isActive(trigger)) && restriction.layers()[layer]) {
                 int pendingBit = restriction.membershipBit() & ~Exposure.getMask(payload);
                 pendingMask |= pendingBit;
+                pendingBound *= restriction.factor() > 1 ? restriction.factor() : 1;
                 strength *= pendingBit == 0 ? restriction.factor() : 1;
             }
         }
+        if (!(strength > 0)) {
+            return false;
+        }
         signal.setWord(0, Exposure.encodeWord(strength, classes[layer], pendingMask));
-        return strength > 0;
+        // A pending restriction may have a factor above 1.
+        signal.setWakeProbability(Math.min(strength, Float.MAX_VALUE) * pendingBound * hazardBounds[classes[layer]]);
+        return true;
     }
 }

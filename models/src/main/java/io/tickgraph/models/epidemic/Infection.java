@@ -13,13 +13,13 @@ record Infection(
         RandomStream infectionStream,
         RandomStream infectorStream,
         RandomStream outcomeStream) {
-    static Infection declareInfection(ModelBuilder builder, Contagion contagion, PersonFields fields) {
+    static Infection declareInfection(
+            ModelBuilder builder, Contagion contagion, PersonFields fields, InfectionTrial trial) {
         return new Infection(
                 contagion,
                 fields,
-                StratifiedValue.parseValue(
-                        builder.getParameters().get("susceptibility"), builder.getGraph(), Parameters::parseMultiplier),
-                builder.addRandomStream("infection"),
+                trial.susceptibility(),
+                trial.stream(),
                 builder.addRandomStream("infector"),
                 builder.addRandomStream("outcome"));
     }
