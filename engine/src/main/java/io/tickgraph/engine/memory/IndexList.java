@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** A reusable list of indexes whose array is exposed to hot loops. */
 public final class IndexList {
-    private static final int UNROLL_COUNT = 8;
+    private static final int UNROLL_COUNT = 4;
 
     private int[] values = new int[2 * Long.SIZE];
     private int size;

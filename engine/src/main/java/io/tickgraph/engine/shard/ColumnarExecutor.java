@@ -213,7 +213,9 @@ final class ColumnarExecutor implements ShardExecutor {
             // Short calls let the JIT compiler replace the loop's code without on-stack replacement.
             for (int start = 0; start < vertices.getSize(); start += UPDATE_BATCH_SIZE) {
                 int end = Math.min(vertices.getSize(), start + UPDATE_BATCH_SIZE);
-                
+                if (vertices.getSize() < graph.getVertexCount() / 2) {
+                    state.touchVertices(vertices.getValues(), start, end);
+                }
                 updateLoop.updateVertices(cursor, vertices.getValues(), start, end);
             }
         });

@@ -2,6 +2,7 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.GraphShard;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.lang.invoke.MethodHandles;
@@ -22,6 +23,7 @@ final class SignalCounts {
     private static final VarHandle LONG_VIEW =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int CARRY = 128;
+    private static final int PACKED_BLOCK_LENGTH = 16 << 10;
     private static final long LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
 
     /** Multiplication by this moves the high bit of byte {@code i} to bit {@code 56 + i}. */
@@ -30,6 +32,9 @@ final class SignalCounts {
     private final int paddedLength;
     private byte[] counts = new byte[0];
     private final Int2IntOpenHashMap carries = new Int2IntOpenHashMap();
+
+    /** The sum of the touched bytes. Storing it keeps the compiler from removing the loads. */
+    int touchChecksum;
 
     SignalCounts(int vertexCount, boolean acceptsPackedTargets) {
         paddedLength = getFirstPaddingIndex(vertexCount) + (acceptsPackedTargets ? PADDING_COUNT : 0);
@@ -67,10 +72,15 @@ final class SignalCounts {
     /** Increments the counts of a packed list and returns how many of its elements were not padding. */
     int incrementPacked(long address, int length) {
         byte[] bytes = allocateCounts();
-        for (int index = incrementUntilOverflow(bytes, address, 0, length);
-                index < length;
-                index = incrementUntilOverflow(bytes, address, index + 1, length)) {
-            moveCarry(getPackedTarget(address, index));
+        for (int start = 0; start < length; start += PACKED_BLOCK_LENGTH) {
+            int end = Math.min(length, start + PACKED_BLOCK_LENGTH);
+            touchChecksum += NativeMemory.touchRange(
+                    address + (long) start * GraphShard.TARGET_BYTES, (end - start) * GraphShard.TARGET_BYTES);
+            for (int index = incrementUntilOverflow(bytes, address, start, end);
+                    index < end;
+                    index = incrementUntilOverflow(bytes, address, index + 1, end)) {
+                moveCarry(getPackedTarget(address, index));
+            }
         }
         int signalCount = length;
         for (int padding = paddedLength - PADDING_COUNT; padding < paddedLength; padding++) {

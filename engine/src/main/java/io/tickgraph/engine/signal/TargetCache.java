@@ -27,10 +27,10 @@ final class TargetCache {
     private final int firstPaddingTarget;
     private final NativeBuffer chunks;
     private final NativeBuffer owners;
-    private final IndexSet senders;
+    private IndexSet senders;
 
     /** The senders of the previous delivery. If {@link #populated}, exactly these have chunks. */
-    private final IndexSet previousSenders;
+    private IndexSet previousSenders;
 
     private boolean populated;
     private int chunkCount;
@@ -76,8 +76,9 @@ final class TargetCache {
         long signalCount = worthCaching
                 ? deliverCached(loadedSources, inbox, workspace)
                 : deliverUncached(loadedSources, inbox, workspace.edges);
-        previousSenders.clear();
-        previousSenders.addAll(senders);
+        IndexSet recycled = previousSenders;
+        previousSenders = senders;
+        senders = recycled;
         senders.clear();
         return signalCount;
     }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The columns of one shard and their digest. The fields come first, in declaration order. */
 public final class ShardState {
     private static final int DIGEST_BATCH_SIZE = 2048;
+    private static final int MAX_TOUCHED_COLUMN_COUNT = 16;
 
     private final GraphShard graph;
     private final NativeArena arena;
@@ -27,6 +28,9 @@ public final class ShardState {
 
     /** Less than the field count between restoring the parent of a fork that appends fields and the first tick. */
     private int digestFieldCount;
+
+    /** The sum of the touched bytes. Storing it keeps the compiler from removing the loads. */
+    int touchChecksum;
 
     private long digest;
     private @Nullable PreservedPages preservedPages;
@@ -56,6 +60,15 @@ public final class ShardState {
     public void setField(StateColumn column, int vertex, long vertexId, long bits) {
         digest += StateDigest.computeChange(vertexId, column.getIndex(), column.get(vertex), bits);
         column.setBits(vertex, bits);
+    }
+
+    /** Prefetches the values of {@code vertices[start..end)}, unless the state is too wide to be used in every update. */
+    public void touchVertices(int[] vertices, int start, int end) {
+        for (int index = 0; columns.size() <= MAX_TOUCHED_COLUMN_COUNT && index < columns.size(); index++) {
+            if (columns.get(index).isAllocated()) {
+                touchChecksum += columns.get(index).touchElements(vertices, start, end);
+            }
+        }
     }
 
     public long getDigest() {
