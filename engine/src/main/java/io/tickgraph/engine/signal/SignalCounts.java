@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
  * overflow moves {@link #CARRY} to a hash map instead; only a byte of at least that value can have an entry there.
  */
 final class SignalCounts {
-    /** The number of counters after those of the vertices. Packed lists address them to fill unused elements. */
-    static final int PADDING_COUNT = 8;
+    /**
+ * The number of counters after those of the vertices, which packed lists address to fill unused elements. With few of
+ * them, close increments of one address would defeat the processor's memory disambiguation.
+ */
+static final int PADDING_COUNT = 512;
 
     private static final VarHandle LONG_VIEW =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);

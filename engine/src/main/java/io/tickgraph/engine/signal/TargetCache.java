@@ -19,7 +19,9 @@ final class TargetCache {
     /** Above one sender per this many sources, the graph is read almost sequentially and a copy only costs memory. */
     private static final int MIN_SOURCES_PER_SENDER = 3;
 
-    private final GraphShard graph;
+    private static final int LONG_CHUNK_LENGTH = 8;
+
+private final GraphShard graph;
     private final boolean remote;
     private final int sourceCount;
     private final int chunkLength;
@@ -41,7 +43,7 @@ final class TargetCache {
         this.remote = remote;
         sourceCount = remote ? graph.getGroupCount() : graph.getVertexCount();
         int meanDegree = (remote ? graph.getIncomingEdgeCount() : graph.getLocalEdgeCount()) / Math.max(1, sourceCount);
-        chunkLength = meanDegree < SignalCounts.PADDING_COUNT / 2 ? 1 : SignalCounts.PADDING_COUNT;
+        chunkLength = meanDegree < LONG_CHUNK_LENGTH / 2 ? 1 : LONG_CHUNK_LENGTH;
         chunkBytes = (long) chunkLength * GraphShard.TARGET_BYTES;
         firstPaddingTarget = SignalCounts.getFirstPaddingIndex(graph.getVertexCount());
         chunks = new NativeBuffer(arena);
@@ -65,7 +67,7 @@ final class TargetCache {
         senders.listDifference(previousSenders, loadedSources);
         boolean worthCaching = 2 * loadedSources.getSize() < senderCount
                 && senderCount <= sourceCount / MIN_SOURCES_PER_SENDER
-                && firstPaddingTarget < GraphShard.MAX_VERTEX_COUNT;
+                && firstPaddingTarget + SignalCounts.PADDING_COUNT <= GraphShard.MAX_VERTEX_COUNT;
         if (!worthCaching || !populated) {
             senders.listMembers(loadedSources);
             chunkCount = 0;
@@ -135,21 +137,23 @@ final class TargetCache {
             for (int position = batch.rowStarts[row]; position < end; position += chunkLength) {
                 int chunk = freeCount > 0 ? free[--freeCount] : chunkCount++;
                 UnsafeApi.putInt(getOwnerAddress(chunk), batch.sources[row]);
-                storeChunk(getChunkAddress(chunk), batch.targets, position, end - position);
+                storeChunk(chunk, batch.targets, position, end - position);
             }
         }
         freeChunks.resize(freeCount);
     }
 
-    private void storeChunk(long address, int[] targets, int position, int remainingCount) {
+    private void storeChunk(int chunk, int[] targets, int position, int remainingCount) {
+long address = getChunkAddress(chunk);
         if (chunkLength == 1) {
             SignalCounts.putPackedTarget(address, 0, targets[position]);
             return;
         }
-        for (int lane = 0; lane < SignalCounts.PADDING_COUNT; lane++) {
+        int padding = firstPaddingTarget + ((chunk * LONG_CHUNK_LENGTH) & (SignalCounts.PADDING_COUNT - 1));
+for (int lane = 0; lane < LONG_CHUNK_LENGTH; lane++) {
             int usedMask = (lane - remainingCount) >> (Integer.SIZE - 1);
             SignalCounts.putPackedTarget(
-                    address, lane, (targets[position + lane] & usedMask) | ((firstPaddingTarget + lane) & ~usedMask));
+                    address, lane, (targets[position + lane] & usedMask) | ((padding + lane) & ~usedMask));
         }
     }
 
