@@ -43,12 +43,5 @@ public final class NativeMemory {
         }
     }
 
-    /** Reads one byte per cache line of a range, as a prefetch. The caller must store the returned checksum. */
-    public static int touchRange(long address, int sizeBytes) {
-        int checksum = 0;
-        for (int offset = 0; offset < sizeBytes; offset += CACHE_LINE_BYTES) {
-            checksum += UnsafeApi.getByte(address + offset);
-        }
-        return checksum;
-    }
+    
 }

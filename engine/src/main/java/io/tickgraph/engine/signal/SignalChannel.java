@@ -18,14 +18,14 @@ final class SignalChannel {
     private final Sender sender;
     private final Inbox inbox;
     private final @Nullable EdgeEvaluator evaluator;
-    private final @Nullable TargetCache localCache;
-    private final @Nullable TargetCache remoteCache;
+    private final @Nullable CountedSources localSources;
+    private final @Nullable CountedSources remoteSources;
     private @Nullable IndexSet skippedTargets;
     private boolean deliveryStarted;
     private boolean hasQueuedGroups;
     private long appliedCount;
 
-    SignalChannel(SignalType type, GraphShard graph, Sender sender, Inbox inbox, NativeArena arena) {
+    SignalChannel(SignalType type, GraphShard graph, Sender sender, Inbox inbox) {
         this.type = type;
         this.graph = graph;
         this.sender = sender;
@@ -33,9 +33,9 @@ final class SignalChannel {
         format = new PayloadFormat(type);
         EdgeFunction function = type.edgeFunction();
         evaluator = function == null ? null : new EdgeEvaluator(type, function, graph);
-        boolean cacheable = PayloadFormat.isCountOnly(type) && !type.perEdge();
-        localCache = cacheable ? new TargetCache(graph, false, arena) : null;
-        remoteCache = cacheable ? new TargetCache(graph, true, arena) : null;
+        boolean countOnly = PayloadFormat.isCountOnly(type) && !type.perEdge();
+        localSources = countOnly ? new CountedSources(graph, false) : null;
+        remoteSources = countOnly ? new CountedSources(graph, true) : null;
     }
 
     SignalType getType() {
@@ -55,28 +55,32 @@ final class SignalChannel {
         appliedCount = 0;
         skippedTargets = type.wakingOnly() && wakeFlagsFinal ? inbox.getNonWaking() : null;
 
-        inbox.clearAccumulators(workspace.senders);
-        sender.deliverLocalSignals(this, workspace);
+        if (localSources == null) {
+inbox.clearAccumulators(workspace.senders);
+sender.deliverLocalSignals(this, workspace);
+} else {
+inbox.retainCounts();
+sender.deliverLocalSignals(this, workspace);
+appliedCount = localSources.deliverSignals(inbox, workspace);
+}
     }
 
     /** Ends a delivery and returns the number of signals that it applied. */
     long finishDelivery(Workspace workspace) {
-        if (remoteCache != null) {
-            appliedCount += remoteCache.deliverSignals(inbox, workspace);
+        if (remoteSources != null) {
+            appliedCount += remoteSources.deliverSignals(inbox, workspace);
         }
         deliveryStarted = false;
         return appliedCount;
     }
 
-    /** Delivers the local signals of {@code senders} through the target cache. Returns false if the type has none. */
-    boolean deliverThroughCache(IndexSet senders, Workspace workspace) {
-        if (localCache == null) {
-            return false;
-        }
-        localCache.getSenders().addAll(senders);
-        appliedCount += localCache.deliverSignals(inbox, workspace);
-        return true;
-    }
+    /** Takes over the local {@code senders} of a count-only type. Returns false for any other type. */
+boolean acceptCountedSenders(IndexSet senders) {
+if (localSources != null) {
+localSources.getSenders().addAll(senders);
+}
+return localSources != null;
+}
 
     /** Delivers {@code workspace.edges}, whose words are payloads. */
     void deliverEdges(Workspace workspace) {
@@ -149,8 +153,8 @@ final class SignalChannel {
         int senderCount = input.readCount(groupCount);
         int[] groups =
                 readSenders(code, input, graph.getGroupStart(sourceShard), groupCount, senderCount, workspace.senders);
-        if (remoteCache != null) {
-            IndexSet senders = remoteCache.getSenders();
+        if (remoteSources != null) {
+            IndexSet senders = remoteSources.getSenders();
             for (int index = 0; index < senderCount; index++) {
                 senders.add(groups[index]);
             }

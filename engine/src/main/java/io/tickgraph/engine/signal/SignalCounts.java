@@ -3,30 +3,26 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeMemory;
-import io.tickgraph.graph.GraphShard;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The exact number of signals per vertex, in one byte each so that the array stays in the cache. A byte that would
- * overflow moves {@link #CARRY} to a hash map instead; only a byte of at least that value can have an entry there.
+ * The exact number of signals per vertex, in one byte each so that the array stays in the cache. The rest of a large count
+ * is in a hash map; only a byte of at least {@link #MIN_LARGE_COUNT} can have an entry there.
  */
 final class SignalCounts {
-    /**
- * The number of counters after those of the vertices, which packed lists address to fill unused elements. With few of
- * them, close increments of one address would defeat the processor's memory disambiguation.
- */
-static final int PADDING_COUNT = 512;
-
     private static final VarHandle LONG_VIEW =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final int CARRY = 128;
-    private static final int PACKED_BLOCK_LENGTH = 16 << 10;
+    private static final int MIN_LARGE_COUNT = 128;
+
+/** The part of a large count that stays in its byte, so that 64 changes in either direction need no lookup. */
+private static final int RETAINED_COUNT = 192;
+
+
     private static final long LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
 
     /** Multiplication by this moves the high bit of byte {@code i} to bit {@code 56 + i}. */
@@ -37,25 +33,10 @@ static final int PADDING_COUNT = 512;
     private final Int2IntOpenHashMap carries = new Int2IntOpenHashMap();
 
     /** The sum of the touched bytes. Storing it keeps the compiler from removing the loads. */
-    int touchChecksum;
+int touchChecksum;
 
-    SignalCounts(int vertexCount, boolean acceptsPackedTargets) {
-        paddedLength = getFirstPaddingIndex(vertexCount) + (acceptsPackedTargets ? PADDING_COUNT : 0);
-    }
-
-    static int getFirstPaddingIndex(int vertexCount) {
-        return IndexSet.countWords(vertexCount) * Long.SIZE;
-    }
-
-    /** Returns an element of a packed list of 24-bit targets, which one readable byte must follow. */
-    static int getPackedTarget(long address, int index) {
-        return UnsafeApi.getInt(address + (long) index * GraphShard.TARGET_BYTES) & (GraphShard.MAX_VERTEX_COUNT - 1);
-    }
-
-    static void putPackedTarget(long address, int index, int target) {
-        long element = address + (long) index * GraphShard.TARGET_BYTES;
-        UnsafeApi.putShort(element, (short) target);
-        UnsafeApi.putByte(element + Short.BYTES, (byte) (target >>> Short.SIZE));
+SignalCounts(int vertexCount) {
+        paddedLength = IndexSet.countWords(vertexCount) * Long.SIZE;
     }
 
     int getCount(int vertex) {
@@ -63,46 +44,41 @@ static final int PADDING_COUNT = 512;
         return count >= 0 ? count : Byte.toUnsignedInt(count) + carries.get(vertex);
     }
 
-    void incrementAll(int[] vertices, int vertexCount) {
-        byte[] bytes = allocateCounts();
-        for (int index = 0; index < vertexCount; index++) {
-            if (++bytes[vertices[index]] == 0) {
-                moveCarry(vertices[index]);
-            }
+    /** Adds {@code delta}, which is 1 or -1, to the counts of the first {@code vertexCount} vertices. */
+void changeAll(int[] vertices, int vertexCount, int delta) {
+        if (counts.length < paddedLength) {
+            counts = new byte[paddedLength];
         }
-    }
+        int boundary = delta > 0 ? 0 : MIN_LARGE_COUNT - 1;
+int index = changeUntilBoundary(counts, vertices, 0, vertexCount, delta, boundary);
+while (index < vertexCount) {
+int vertex = vertices[index];
+int count = (delta > 0 ? 2 * MIN_LARGE_COUNT : boundary) + carries.remove(vertex);
+counts[vertex] = 0;
+addCount(vertex, count);
+index = changeUntilBoundary(counts, vertices, index + 1, vertexCount, delta, boundary);
+}
+}
 
-    /** Increments the counts of a packed list and returns how many of its elements were not padding. */
-    int incrementPacked(long address, int length) {
-        byte[] bytes = allocateCounts();
-        for (int start = 0; start < length; start += PACKED_BLOCK_LENGTH) {
-            int end = Math.min(length, start + PACKED_BLOCK_LENGTH);
-            touchChecksum += NativeMemory.touchRange(
-                    address + (long) start * GraphShard.TARGET_BYTES, (end - start) * GraphShard.TARGET_BYTES);
-            for (int index = incrementUntilOverflow(bytes, address, start, end);
-                    index < end;
-                    index = incrementUntilOverflow(bytes, address, index + 1, end)) {
-                moveCarry(getPackedTarget(address, index));
-            }
-        }
-        int signalCount = length;
-        for (int padding = paddedLength - PADDING_COUNT; padding < paddedLength; padding++) {
-            signalCount -= getCount(padding);
-            bytes[padding] = 0;
-            carries.remove(padding);
-        }
-        return signalCount;
-    }
-
-    void addCount(int vertex, int addend) {
+void addCount(int vertex, int addend) {
         int count = Math.addExact(getCount(vertex), addend);
-        counts[vertex] = (byte) Math.min(count, CARRY);
-        if (count >= CARRY) {
-            carries.put(vertex, count - CARRY);
+        int retained = Math.min(count, RETAINED_COUNT);
+counts[vertex] = (byte) retained;
+if (count >= MIN_LARGE_COUNT) {
+carries.put(vertex, count - retained);
         }
     }
 
-    /** Adds every vertex with a positive count to {@code vertices}, reading eight counts at a time. */
+    /** Reads one count per cache line, as a prefetch. */
+void touchCounts() {
+int checksum = 0;
+for (int vertex = 0; vertex < counts.length; vertex += NativeMemory.CACHE_LINE_BYTES) {
+checksum += counts[vertex];
+}
+touchChecksum = checksum;
+}
+
+/** Adds every vertex with a positive count to {@code vertices}, reading eight counts at a time. */
     void collectNonZero(IndexSet vertices) {
         for (int wordIndex = 0; wordIndex < vertices.getWordCount(); wordIndex++) {
             long bits = 0;
@@ -127,27 +103,16 @@ static final int PADDING_COUNT = 512;
         }
     }
 
-    /** Returns the first index whose count wrapped to zero, or {@code length}. A call in this loop would force spills. */
-    private static int incrementUntilOverflow(byte[] bytes, long address, int start, int length) {
-        long element = address + (long) start * GraphShard.TARGET_BYTES;
-        for (int index = start; index < length; index++) {
-            if (++bytes[getPackedTarget(element, 0)] == 0) {
-                return index;
-            }
-            element += GraphShard.TARGET_BYTES;
-        }
-        return length;
-    }
-
-    private void moveCarry(int vertex) {
-        counts[vertex] = (byte) CARRY;
-        carries.addTo(vertex, CARRY);
-    }
-
-    private byte[] allocateCounts() {
-        if (counts.length < paddedLength) {
-            counts = new byte[paddedLength];
-        }
-        return counts;
-    }
+/** Returns the first index whose byte became {@code boundary}, or {@code end}. A call in this loop would force spills. */
+private static int changeUntilBoundary(byte[] bytes, int[] vertices, int start, int end, int delta, int boundary) {
+for (int index = start; index < end; index++) {
+int vertex = vertices[index];
+byte count = (byte) (bytes[vertex] + delta);
+bytes[vertex] = count;
+if (count == boundary) {
+return index;
+}
+}
+return end;
+}
 }
