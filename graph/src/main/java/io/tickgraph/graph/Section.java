@@ -61,13 +61,14 @@ record Section(MemorySegment segment, long address, long maxOffset) {
         } while (Long.compareUnsigned(source, end) < 0);
     }
 
-    /** Reads one byte at each offset {@code indexes[i] * strideBytes} and returns their sum. */
-    int touchElements(int[] indexes, int count, long strideBytes) {
-        int checksum = 0;
-        for (int position = 0; position < count; position++) {
-            checksum += UnsafeApi.getByte(getAddress(indexes[position] * strideBytes));
-        }
-        return checksum;
+    /** Reads 8 bytes at each offset {@code indexes[i] * strideBytes} and {@code spanBytes} later, and returns a checksum. */
+int touchElements(int[] indexes, int count, long strideBytes, long spanBytes) {
+long checksum = 0;
+for (int position = 0; position < count; position++) {
+long last = getAddress(Integer.toUnsignedLong(indexes[position]) * strideBytes + spanBytes);
+checksum += UnsafeApi.getLong(last - spanBytes) + UnsafeApi.getLong(last);
+}
+return (int) checksum;
     }
 
     private long getAddress(long offset) {

@@ -80,6 +80,7 @@ public final class LocalRun implements AutoCloseable {
         pool.runTasks(shards.length, index -> {
             results[index] = executors[shards[index]].executeTick(tick, globals, gatherInbox(shards[index]));
             markDestinations(results[index].outbox(), hasBatch);
+            executors[shards[index]].prepareNextTick(); // While the shard is still in this core's cache.
         });
         TickTotals totals = applyResults(tick, shards, List.of(results));
         Arrays.setAll(nextWakeTicks, shard -> hasBatch[shard] ? tick + 1 : nextWakeTicks[shard]);
@@ -127,6 +128,12 @@ public final class LocalRun implements AutoCloseable {
         for (Outbox outbox : outboxes) {
             offsets[outbox.sourceShard + 1] = outbox.batches.getSizeBytes(shard);
         }
+        for (Outbox outbox : outboxes) {
+            // Loads that overlap their cache misses, unlike the copies below. The stored value is not used.
+            offsets[0] += outbox.batches.data()[Math.max(0, outbox.batches.offsets()[shard + 1] - 1)]
+                    + outbox.batches.data()[Math.max(0, outbox.batches.offsets()[shard] - 1)];
+        }
+        offsets[0] = 0;
         for (int source = 0; source < executors.length; source++) {
             offsets[source + 1] = Math.addExact(offsets[source + 1], offsets[source]);
         }

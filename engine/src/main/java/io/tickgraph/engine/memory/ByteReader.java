@@ -81,6 +81,25 @@ public final class ByteReader {
         return readCount(Integer.MAX_VALUE);
     }
 
+    /** Reads {@code count} indexes below {@code limit} that {@link ByteWriter#writeGaps} wrote, adding {@code base}. */
+    public void readGaps(int base, int limit, int[] output, int count) {
+        long previous = -1;
+        for (int index = 0; index < count; ) {
+            checkFormat(count - index <= end - position, "a list of gaps is truncated");
+            int offset = position - index;
+            for (; index < count && data[offset + index] >= 0; index++) {
+                previous += data[offset + index] + 1;
+                output[index] = base + (int) previous;
+            }
+            position = offset + index;
+            if (index < count) {
+                previous += readCount() + 1L;
+                output[index++] = base + (int) previous;
+            }
+        }
+        checkFormat(previous < limit, "a gap leads past the end of its list");
+    }
+
     public String readString() {
         int sizeBytes = readCount();
         checkFormat(sizeBytes <= end - position, "a string is truncated");

@@ -42,6 +42,24 @@ public final class ByteWriter {
         size = position + 1;
     }
 
+    /** Writes, for each of {@code count} ascending indexes, how many were skipped before it, as a varint. */
+    public void writeGaps(int[] indexes, int count) {
+        int previous = -1;
+        for (int index = 0; index < count; ) {
+            byte[] output = reserveBytes(count - index);
+            int offset = size - index;
+            for (; index < count && indexes[index] - previous <= 0x80; index++) {
+                output[offset + index] = (byte) (indexes[index] - previous - 1);
+                previous = indexes[index];
+            }
+            size = offset + index;
+            if (index < count) {
+                writeVarint(indexes[index] - previous - 1);
+                previous = indexes[index++];
+            }
+        }
+    }
+
     /** Writes {@code value} as a zigzag-encoded varint. */
     public void writeSigned(long value) {
         writeVarint((value << 1) ^ (value >> (Long.SIZE - 1)));

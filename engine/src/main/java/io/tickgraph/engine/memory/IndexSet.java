@@ -35,6 +35,27 @@ public final class IndexSet {
         summary[wordIndex >>> WORD_SHIFT] |= 1L << wordIndex;
     }
 
+    /** Adds the first {@code count} of the ascending {@code indexes}. */
+    public void addAscending(int[] indexes, int count) {
+        if (count == 0) {
+            return;
+        }
+        int firstWord = indexes[0] >>> WORD_SHIFT;
+        int lastWord = indexes[count - 1] >>> WORD_SHIFT;
+        if (lastWord - firstWord > count) {
+            for (int position = 0; position < count; position++) {
+                add(indexes[position]);
+            }
+            return;
+        }
+        for (int position = 0; position < count; position++) {
+            words[indexes[position] >>> WORD_SHIFT] |= 1L << indexes[position];
+        }
+        for (int wordIndex = firstWord; wordIndex <= lastWord; wordIndex++) {
+            addWord(wordIndex, words[wordIndex]);
+        }
+    }
+
     public void remove(int index) {
         setWord(index >>> WORD_SHIFT, words[index >>> WORD_SHIFT] & ~(1L << index));
     }
@@ -80,8 +101,6 @@ public final class IndexSet {
         }
     }
 
-    
-
     /** Adds the members of a set with the same capacity. */
     public void addAll(IndexSet other) {
         addDifference(other, this);
@@ -119,6 +138,16 @@ public final class IndexSet {
                         wordIndex << WORD_SHIFT,
                         words[wordIndex] & (excluded == null ? -1L : ~excluded.words[wordIndex]));
             }
+        }
+    }
+
+    /** Replaces the content of {@code output} with the members in a range of words, each minus {@code origin}. */
+    public void listWords(int firstWord, int endWord, int origin, IndexList output) {
+        output.resize(0);
+        int wordIndex = firstWord;
+        while (wordIndex < endWord) {
+            output.appendBits((wordIndex << WORD_SHIFT) - origin, words[wordIndex]);
+            wordIndex = words[wordIndex] == 0 ? findNextWord(wordIndex) : wordIndex + 1;
         }
     }
 

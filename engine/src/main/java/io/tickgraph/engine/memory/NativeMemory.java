@@ -42,6 +42,4 @@ public final class NativeMemory {
             output[index] = getUnsigned(address + ((long) index << sizeShift), sizeShift);
         }
     }
-
-    
 }

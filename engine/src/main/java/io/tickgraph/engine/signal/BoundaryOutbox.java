@@ -77,10 +77,8 @@ final class BoundaryOutbox {
             return;
         }
         int firstSlot = topology.getFirstSlot(destinationShard);
-        boundaryIndexes.resize(0);
-        for (; nextWord < endWord; nextWord = activeSlots.findNextWord(nextWord + 1)) {
-            boundaryIndexes.appendBits((nextWord << IndexSet.WORD_SHIFT) - firstSlot, activeSlots.getWord(nextWord));
-        }
+        activeSlots.listWords(nextWord, endWord, firstSlot, boundaryIndexes);
+        nextWord = activeSlots.findNextWord(endWord);
         if (combinesFanIn
                 && boundaryIndexes.getSize() >= FanInClasses.MIN_CLASS_SIZE
                 && topology.getFanInClasses().classCount() > 0) {
@@ -135,11 +133,7 @@ final class BoundaryOutbox {
             }
         } else {
             SectionKind.writeHeader(output, type, SectionKind.GAPS, senderCount);
-            int previous = -1;
-            for (int position = 0; position < senderCount; position++) {
-                output.writeVarint(indexes[position] - previous - 1);
-                previous = indexes[position];
-            }
+            output.writeGaps(indexes, senderCount);
         }
     }
 

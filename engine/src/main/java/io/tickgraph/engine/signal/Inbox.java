@@ -33,9 +33,9 @@ public final class Inbox {
     private final IndexSet excluded;
 
     /** The number of changes of a count since {@link #targets} was last complete or cleared. */
-private long changeCount;
+    private long changeCount;
 
-private boolean targetsComplete = true;
+    private boolean targetsComplete = true;
 
     Inbox(SignalType type, GraphShard graph, long maxDegree, NativeArena arena) {
         this.type = type;
@@ -90,28 +90,28 @@ private boolean targetsComplete = true;
     }
 
     /** Adds {@code delta}, which is 1 or -1, to the count of each target of {@code batch}. */
-void changeCounts(EdgeBatch batch, int delta) {
-boolean wasDense = isDense();
-changeCount += batch.targetCount;
-if (isDense() && !wasDense) {
-counts.touchCounts();
-targetsComplete = false;
-}
-counts.changeAll(batch.targets, batch.targetCount, delta);
-for (int position = 0; !isDense() && position < batch.targetCount; position++) {
-int target = batch.targets[position];
-if (delta > 0) {
-targets.add(target);
-} else if (counts.getCount(target) == 0) {
-targets.remove(target);
-}
-}
-}
+    void changeCounts(EdgeBatch batch, int delta) {
+        boolean wasDense = isDense();
+        changeCount += batch.targetCount;
+        if (isDense() && !wasDense) {
+            counts.touchCounts();
+            targetsComplete = false;
+        }
+        counts.changeAll(batch.targets, batch.targetCount, delta);
+        for (int position = 0; !isDense() && position < batch.targetCount; position++) {
+            int target = batch.targets[position];
+            if (delta > 0) {
+                targets.add(target);
+            } else if (counts.getCount(target) == 0) {
+                targets.remove(target);
+            }
+        }
+    }
 
-void deliverBatch(EdgeBatch batch) {
-// This also checks the bounds of the targets, which the off-heap structures rely on.
-changeCounts(batch, 1);
-for (int word = 0; word < accumulators.length; word++) {
+    void deliverBatch(EdgeBatch batch) {
+        // This also checks the bounds of the targets, which the off-heap structures rely on.
+        changeCounts(batch, 1);
+        for (int word = 0; word < accumulators.length; word++) {
             accumulators[word].combineBatch(batch, word, accumulators.length);
         }
         if (lists != null) {
@@ -127,8 +127,6 @@ for (int word = 0; word < accumulators.length; word++) {
         }
     }
 
-    
-
     /** Delivers a batch in which each edge stands for {@code multiplicity} signals that the sender has combined. */
     void deliverPartial(EdgeBatch batch, int multiplicity) {
         ByteReader.checkFormat(
@@ -141,21 +139,20 @@ for (int word = 0; word < accumulators.length; word++) {
     }
 
     /** Adds the vertices that the delivered signals wake to {@code activeVertices}. */
-    void wakeRecipients(int tick, IndexSet activeVertices, IndexList scratch) {
-if (isDense()) {
-targets.clear();
-counts.collectNonZero(targets);
-targetsComplete = true;
-}
-if (targets.isEmpty()) {
-return;
-}
+    void wakeRecipients(int tick, IndexSet activeVertices) {
+        if (isDense()) {
+            targets.clear();
+            counts.collectNonZero(targets);
+            targetsComplete = true;
+        }
+        if (targets.isEmpty()) {
+            return;
+        }
         recipients.addDifference(targets, excluded);
         if (wakeFilter == null) {
             activeVertices.addDifference(targets, nonWaking);
         } else {
-            targets.listDifference(nonWaking, scratch);
-            wakeFilter.wakeVertices(tick, scratch, counts, activeVertices);
+            wakeFilter.wakeVertices(tick, targets, nonWaking, counts, activeVertices);
         }
     }
 
@@ -177,13 +174,13 @@ return;
     }
 
     /** Starts a delivery that keeps the counts of the previous one. */
-void retainCounts() {
-if (targetsComplete) {
-changeCount = 0;
-}
-}
+    void retainCounts() {
+        if (targetsComplete) {
+            changeCount = 0;
+        }
+    }
 
-/** Resets counts and words. It runs just before a delivery, which then finds them in the cache. */
+    /** Resets counts and words. It runs just before a delivery, which then finds them in the cache. */
     void clearAccumulators(IndexList scratch) {
         if (changeCount == 0) {
             return;

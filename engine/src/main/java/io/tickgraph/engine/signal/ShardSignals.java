@@ -99,7 +99,7 @@ public final class ShardSignals {
     /** Adds the vertices that the delivered signals wake to {@code activeVertices}. */
     public void wakeRecipients(int tick, IndexSet activeVertices) {
         for (Inbox inbox : inboxes) {
-            inbox.wakeRecipients(tick, activeVertices, Workspace.getCurrent().senders);
+            inbox.wakeRecipients(tick, activeVertices);
         }
     }
 

@@ -6,7 +6,6 @@ import io.tickgraph.api.TickView;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
-import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.graph.GraphShard;
 import org.jspecify.annotations.Nullable;
 
@@ -56,13 +55,13 @@ final class SignalChannel {
         skippedTargets = type.wakingOnly() && wakeFlagsFinal ? inbox.getNonWaking() : null;
 
         if (localSources == null) {
-inbox.clearAccumulators(workspace.senders);
-sender.deliverLocalSignals(this, workspace);
-} else {
-inbox.retainCounts();
-sender.deliverLocalSignals(this, workspace);
-appliedCount = localSources.deliverSignals(inbox, workspace);
-}
+            inbox.clearAccumulators(workspace.senders);
+            sender.deliverLocalSignals(this, workspace);
+        } else {
+            inbox.retainCounts();
+            sender.deliverLocalSignals(this, workspace);
+            appliedCount = localSources.deliverSignals(inbox, workspace);
+        }
     }
 
     /** Ends a delivery and returns the number of signals that it applied. */
@@ -75,12 +74,12 @@ appliedCount = localSources.deliverSignals(inbox, workspace);
     }
 
     /** Takes over the local {@code senders} of a count-only type. Returns false for any other type. */
-boolean acceptCountedSenders(IndexSet senders) {
-if (localSources != null) {
-localSources.getSenders().addAll(senders);
-}
-return localSources != null;
-}
+    boolean acceptCountedSenders(IndexSet senders) {
+        if (localSources != null) {
+            localSources.getSenders().addAll(senders);
+        }
+        return localSources != null;
+    }
 
     /** Delivers {@code workspace.edges}, whose words are payloads. */
     void deliverEdges(Workspace workspace) {
@@ -154,10 +153,7 @@ return localSources != null;
         int[] groups =
                 readSenders(code, input, graph.getGroupStart(sourceShard), groupCount, senderCount, workspace.senders);
         if (remoteSources != null) {
-            IndexSet senders = remoteSources.getSenders();
-            for (int index = 0; index < senderCount; index++) {
-                senders.add(groups[index]);
-            }
+            remoteSources.getSenders().addAscending(groups, senderCount);
             return;
         }
         EdgeBatch batch = workspace.edges;
@@ -191,10 +187,12 @@ return localSources != null;
             return groups.getValues();
         }
         int[] values = groups.resize(senderCount);
-        int nextIndex = 0;
+        if (code == SectionKind.GAPS) {
+            input.readGaps(firstGroup, groupCount, values, senderCount);
+            return values;
+        }
         for (int position = 0; position < senderCount; position++) {
-            nextIndex += code == SectionKind.GAPS ? input.readCount(groupCount - nextIndex - 1) : 0;
-            values[position] = firstGroup + nextIndex++;
+            values[position] = firstGroup + position;
         }
         return values;
     }

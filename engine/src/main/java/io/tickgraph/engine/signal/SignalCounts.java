@@ -19,9 +19,8 @@ final class SignalCounts {
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int MIN_LARGE_COUNT = 128;
 
-/** The part of a large count that stays in its byte, so that 64 changes in either direction need no lookup. */
-private static final int RETAINED_COUNT = 192;
-
+    /** The part of a large count that stays in its byte, so that 64 changes in either direction need no lookup. */
+    private static final int RETAINED_COUNT = 192;
 
     private static final long LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
 
@@ -33,9 +32,9 @@ private static final int RETAINED_COUNT = 192;
     private final Int2IntOpenHashMap carries = new Int2IntOpenHashMap();
 
     /** The sum of the touched bytes. Storing it keeps the compiler from removing the loads. */
-int touchChecksum;
+    int touchChecksum;
 
-SignalCounts(int vertexCount) {
+    SignalCounts(int vertexCount) {
         paddedLength = IndexSet.countWords(vertexCount) * Long.SIZE;
     }
 
@@ -45,40 +44,40 @@ SignalCounts(int vertexCount) {
     }
 
     /** Adds {@code delta}, which is 1 or -1, to the counts of the first {@code vertexCount} vertices. */
-void changeAll(int[] vertices, int vertexCount, int delta) {
+    void changeAll(int[] vertices, int vertexCount, int delta) {
         if (counts.length < paddedLength) {
             counts = new byte[paddedLength];
         }
         int boundary = delta > 0 ? 0 : MIN_LARGE_COUNT - 1;
-int index = changeUntilBoundary(counts, vertices, 0, vertexCount, delta, boundary);
-while (index < vertexCount) {
-int vertex = vertices[index];
-int count = (delta > 0 ? 2 * MIN_LARGE_COUNT : boundary) + carries.remove(vertex);
-counts[vertex] = 0;
-addCount(vertex, count);
-index = changeUntilBoundary(counts, vertices, index + 1, vertexCount, delta, boundary);
-}
-}
+        int index = changeUntilBoundary(counts, vertices, 0, vertexCount, delta, boundary);
+        while (index < vertexCount) {
+            int vertex = vertices[index];
+            int count = (delta > 0 ? 2 * MIN_LARGE_COUNT : boundary) + carries.remove(vertex);
+            counts[vertex] = 0;
+            addCount(vertex, count);
+            index = changeUntilBoundary(counts, vertices, index + 1, vertexCount, delta, boundary);
+        }
+    }
 
-void addCount(int vertex, int addend) {
+    void addCount(int vertex, int addend) {
         int count = Math.addExact(getCount(vertex), addend);
         int retained = Math.min(count, RETAINED_COUNT);
-counts[vertex] = (byte) retained;
-if (count >= MIN_LARGE_COUNT) {
-carries.put(vertex, count - retained);
+        counts[vertex] = (byte) retained;
+        if (count >= MIN_LARGE_COUNT) {
+            carries.put(vertex, count - retained);
         }
     }
 
     /** Reads one count per cache line, as a prefetch. */
-void touchCounts() {
-int checksum = 0;
-for (int vertex = 0; vertex < counts.length; vertex += NativeMemory.CACHE_LINE_BYTES) {
-checksum += counts[vertex];
-}
-touchChecksum = checksum;
-}
+    void touchCounts() {
+        int checksum = 0;
+        for (int vertex = 0; vertex < counts.length; vertex += NativeMemory.CACHE_LINE_BYTES) {
+            checksum += counts[vertex];
+        }
+        touchChecksum = checksum;
+    }
 
-/** Adds every vertex with a positive count to {@code vertices}, reading eight counts at a time. */
+    /** Adds every vertex with a positive count to {@code vertices}, reading eight counts at a time. */
     void collectNonZero(IndexSet vertices) {
         for (int wordIndex = 0; wordIndex < vertices.getWordCount(); wordIndex++) {
             long bits = 0;
@@ -103,16 +102,16 @@ touchChecksum = checksum;
         }
     }
 
-/** Returns the first index whose byte became {@code boundary}, or {@code end}. A call in this loop would force spills. */
-private static int changeUntilBoundary(byte[] bytes, int[] vertices, int start, int end, int delta, int boundary) {
-for (int index = start; index < end; index++) {
-int vertex = vertices[index];
-byte count = (byte) (bytes[vertex] + delta);
-bytes[vertex] = count;
-if (count == boundary) {
-return index;
-}
-}
-return end;
-}
+    /** Returns the first index whose byte became {@code boundary}, or {@code end}. A call in this loop would force spills. */
+    private static int changeUntilBoundary(byte[] bytes, int[] vertices, int start, int end, int delta, int boundary) {
+        for (int index = start; index < end; index++) {
+            int vertex = vertices[index];
+            byte count = (byte) (bytes[vertex] + delta);
+            bytes[vertex] = count;
+            if (count == boundary) {
+                return index;
+            }
+        }
+        return end;
+    }
 }

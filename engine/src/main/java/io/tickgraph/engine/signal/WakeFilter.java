@@ -36,12 +36,17 @@ final class WakeFilter {
         }
     }
 
-    /** Adds the {@code candidates} whose draw succeeds to {@code activeVertices}, and overwrites the list. */
-    void wakeVertices(int tick, IndexList candidates, SignalCounts counts, IndexSet activeVertices) {
-        int[] vertices = candidates.getValues();
-        int wokenCount = selectVertices(stream.computeTickKey(tick, 0), vertices, candidates.getSize(), counts);
-        for (int index = 0; index < wokenCount; index++) {
-            activeVertices.add(vertices[index]);
+    /** Adds the {@code targets} outside {@code nonWaking} whose draw succeeds to {@code activeVertices}. */
+    void wakeVertices(int tick, IndexSet targets, IndexSet nonWaking, SignalCounts counts, IndexSet activeVertices) {
+        long tickKey = stream.computeTickKey(tick, 0);
+        for (int word = targets.findNextWord(0); word < targets.getWordCount(); word = targets.findNextWord(word + 1)) {
+            activeVertices.addWord(
+                    word,
+                    selectVertices(
+                            tickKey,
+                            word << IndexSet.WORD_SHIFT,
+                            targets.getWord(word) & ~nonWaking.getWord(word),
+                            counts));
         }
     }
 
@@ -49,17 +54,17 @@ final class WakeFilter {
         unitSums.clear(vertices);
     }
 
-    private int selectVertices(long tickKey, int[] vertices, int vertexCount, SignalCounts counts) {
-        int selectedCount = 0;
-        for (int index = 0; index < vertexCount; index++) {
-            int vertex = vertices[index];
+    private long selectVertices(long tickKey, int firstVertex, long candidates, SignalCounts counts) {
+        long selected = 0;
+        for (long bits = candidates; bits != 0; bits &= bits - 1) {
+            int vertex = firstVertex + Long.numberOfTrailingZeros(bits);
             long units =
                     unitSums.isAllocated() ? unitSums.get(vertex) : (long) counts.getCount(vertex) * unitsPerSignal;
-            long draw =
-                    RandomStream.drawWithKey(tickKey, graph.getVertexId(vertex)) >>> (Long.SIZE - RandomWake.UNIT_BITS);
-            vertices[selectedCount] = vertex;
-            selectedCount += (int) ((draw - units) >>> (Long.SIZE - 1));
+            if (RandomStream.drawWithKey(tickKey, graph.getVertexId(vertex)) >>> (Long.SIZE - RandomWake.UNIT_BITS)
+                    < units) {
+                selected |= Long.lowestOneBit(bits);
+            }
         }
-        return selectedCount;
+        return selected;
     }
 }
