@@ -101,7 +101,17 @@ public final class IndexSet {
         }
     }
 
-    /** Adds the members of a set with the same capacity. */
+    public int countMembers() {
+int count = 0;
+for (int summaryIndex = 0; summaryIndex < summary.length; summaryIndex++) {
+for (long bits = summary[summaryIndex]; bits != 0; bits &= bits - 1) {
+count += Long.bitCount(words[getWordIndex(summaryIndex, bits)]);
+}
+}
+return count;
+}
+
+/** Adds the members of a set with the same capacity. */
     public void addAll(IndexSet other) {
         addDifference(other, this);
     }

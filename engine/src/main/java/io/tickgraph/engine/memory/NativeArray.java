@@ -61,11 +61,7 @@ public class NativeArray {
 
     /** Reads the elements at {@code indexes[start..end)} in a minimal loop, as a prefetch, and returns a checksum. */
     public final int touchElements(int[] indexes, int start, int end) {
-        int checksum = 0;
-        for (int position = start; position < end; position++) {
-            checksum += UnsafeApi.getByte(getAddress(indexes[position]));
-        }
-        return checksum;
+        return NativeMemory.touchElements(address, strideBytes, indexes, start, end);
     }
 
     /** Stores the low bytes of {@code value}. */

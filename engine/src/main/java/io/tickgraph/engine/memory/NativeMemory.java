@@ -42,4 +42,22 @@ public final class NativeMemory {
             output[index] = getUnsigned(address + ((long) index << sizeShift), sizeShift);
         }
     }
+
+    /** Reads one byte per cache line of a range, as a prefetch. The caller must store the returned checksum. */
+    public static int touchRange(long address, int sizeBytes) {
+        int checksum = 0;
+        for (int offset = 0; offset < sizeBytes; offset += CACHE_LINE_BYTES) {
+            checksum += UnsafeApi.getByte(address + offset);
+        }
+        return checksum;
+    }
+
+/** Like {@link #touchRange}, for the first byte of the elements {@code indexes[start..end)} of an array. */
+public static int touchElements(long address, long strideBytes, int[] indexes, int start, int end) {
+int checksum = 0;
+for (int position = start; position < end; position++) {
+checksum += UnsafeApi.getByte(address + indexes[position] * strideBytes);
+}
+return checksum;
+}
 }

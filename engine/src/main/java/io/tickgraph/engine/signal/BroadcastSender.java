@@ -65,7 +65,7 @@ public final class BroadcastSender implements Sender {
 
     @Override
     public void deliverLocalSignals(SignalChannel channel, Workspace workspace) {
-        if (signalCount == 0 || channel.acceptCountedSenders(senders)) {
+        if (signalCount == 0 || channel.deliverThroughCache(senders, workspace)) {
             return;
         }
         senders.listMembers(workspace.senders);

@@ -32,15 +32,12 @@ public final class Inbox {
     /** The vertices that cannot be recipients. */
     private final IndexSet excluded;
 
-    /** The number of changes of a count since {@link #targets} was last complete or cleared. */
-    private long changeCount;
-
-    private boolean targetsComplete = true;
+    private long signalCount;
 
     Inbox(SignalType type, GraphShard graph, long maxDegree, NativeArena arena) {
         this.type = type;
         vertexCount = graph.getVertexCount();
-        counts = new SignalCounts(vertexCount);
+        counts = new SignalCounts(vertexCount, PayloadFormat.isCountOnly(type));
         accumulators = type.combiners().stream()
                 .map(combiner -> new WordAccumulator(combiner, maxDegree, vertexCount, arena))
                 .toArray(WordAccumulator[]::new);
@@ -89,28 +86,15 @@ public final class Inbox {
         return nonWaking;
     }
 
-    /** Adds {@code delta}, which is 1 or -1, to the count of each target of {@code batch}. */
-    void changeCounts(EdgeBatch batch, int delta) {
-        boolean wasDense = isDense();
-        changeCount += batch.targetCount;
-        if (isDense() && !wasDense) {
-            counts.touchCounts();
-            targetsComplete = false;
-        }
-        counts.changeAll(batch.targets, batch.targetCount, delta);
-        for (int position = 0; !isDense() && position < batch.targetCount; position++) {
-            int target = batch.targets[position];
-            if (delta > 0) {
-                targets.add(target);
-            } else if (counts.getCount(target) == 0) {
-                targets.remove(target);
-            }
-        }
-    }
-
     void deliverBatch(EdgeBatch batch) {
         // This also checks the bounds of the targets, which the off-heap structures rely on.
-        changeCounts(batch, 1);
+        counts.incrementAll(batch.targets, batch.targetCount);
+        signalCount += batch.targetCount;
+        if (!isDense()) {
+            for (int position = 0; position < batch.targetCount; position++) {
+                targets.add(batch.targets[position]);
+            }
+        }
         for (int word = 0; word < accumulators.length; word++) {
             accumulators[word].combineBatch(batch, word, accumulators.length);
         }
@@ -127,6 +111,19 @@ public final class Inbox {
         }
     }
 
+    /** Delivers count-only signals to a packed list of targets and returns their number, which excludes the padding. */
+    int deliverPackedTargets(long address, int length) {
+        int deliveredCount = counts.incrementPacked(address, length);
+        signalCount += deliveredCount;
+        for (int index = 0; !isDense() && index < length; index++) {
+            int target = SignalCounts.getPackedTarget(address, index);
+            if (target < vertexCount) {
+                targets.add(target);
+            }
+        }
+        return deliveredCount;
+    }
+
     /** Delivers a batch in which each edge stands for {@code multiplicity} signals that the sender has combined. */
     void deliverPartial(EdgeBatch batch, int multiplicity) {
         ByteReader.checkFormat(
@@ -140,13 +137,11 @@ public final class Inbox {
 
     /** Adds the vertices that the delivered signals wake to {@code activeVertices}. */
     void wakeRecipients(int tick, IndexSet activeVertices) {
-        if (isDense()) {
-            targets.clear();
-            counts.collectNonZero(targets);
-            targetsComplete = true;
-        }
-        if (targets.isEmpty()) {
+        if (signalCount == 0) {
             return;
+        }
+        if (isDense()) {
+            counts.collectNonZero(targets);
         }
         recipients.addDifference(targets, excluded);
         if (wakeFilter == null) {
@@ -158,7 +153,7 @@ public final class Inbox {
 
     /** Makes the signals readable for {@code activeVertices}, which must be final. */
     void openInbox(IndexSet activeVertices, IndexList scratch) {
-        if (changeCount > 0 && lists != null) {
+        if (signalCount > 0 && lists != null) {
             recipients.retainAll(activeVertices);
             recipients.listMembers(scratch);
             lists.groupByTarget(recipients, scratch, counts);
@@ -167,22 +162,18 @@ public final class Inbox {
 
     /** Ends the visibility of the signals. */
     void closeInbox() {
+        if (signalCount == 0) {
+            return;
+        }
         recipients.clear();
         if (lists != null) {
             lists.clear();
         }
     }
 
-    /** Starts a delivery that keeps the counts of the previous one. */
-    void retainCounts() {
-        if (targetsComplete) {
-            changeCount = 0;
-        }
-    }
-
     /** Resets counts and words. It runs just before a delivery, which then finds them in the cache. */
     void clearAccumulators(IndexList scratch) {
-        if (changeCount == 0) {
+        if (signalCount == 0) {
             return;
         }
         IndexList modified = null;
@@ -195,11 +186,11 @@ public final class Inbox {
             accumulator.clearWords(modified);
         }
         targets.clear();
-        changeCount = 0;
+        signalCount = 0;
     }
 
     private boolean isDense() {
-        return changeCount > vertexCount / DENSE_RATIO;
+        return signalCount > vertexCount / DENSE_RATIO;
     }
 
     private SignalLists getLists() {

@@ -37,7 +37,7 @@ public final class ShardSignals {
                     ? new EdgeSender(type, graph, outEdges)
                     : new BroadcastSender(type, topology, state, arena);
             inboxes[index] = new Inbox(type, graph, topology.getMaxDegree(), arena);
-            channels[index] = new SignalChannel(type, graph, senders[index], inboxes[index]);
+            channels[index] = new SignalChannel(type, graph, senders[index], inboxes[index], arena);
         }
     }
 

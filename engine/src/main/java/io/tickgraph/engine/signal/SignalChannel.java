@@ -6,6 +6,7 @@ import io.tickgraph.api.TickView;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.graph.GraphShard;
 import org.jspecify.annotations.Nullable;
 
@@ -17,14 +18,14 @@ final class SignalChannel {
     private final Sender sender;
     private final Inbox inbox;
     private final @Nullable EdgeEvaluator evaluator;
-    private final @Nullable CountedSources localSources;
-    private final @Nullable CountedSources remoteSources;
+    private final @Nullable TargetCache localCache;
+    private final @Nullable TargetCache remoteCache;
     private @Nullable IndexSet skippedTargets;
     private boolean deliveryStarted;
     private boolean hasQueuedGroups;
     private long appliedCount;
 
-    SignalChannel(SignalType type, GraphShard graph, Sender sender, Inbox inbox) {
+    SignalChannel(SignalType type, GraphShard graph, Sender sender, Inbox inbox, NativeArena arena) {
         this.type = type;
         this.graph = graph;
         this.sender = sender;
@@ -32,9 +33,9 @@ final class SignalChannel {
         format = new PayloadFormat(type);
         EdgeFunction function = type.edgeFunction();
         evaluator = function == null ? null : new EdgeEvaluator(type, function, graph);
-        boolean countOnly = PayloadFormat.isCountOnly(type) && !type.perEdge();
-        localSources = countOnly ? new CountedSources(graph, false) : null;
-        remoteSources = countOnly ? new CountedSources(graph, true) : null;
+        boolean cacheable = PayloadFormat.isCountOnly(type) && !type.perEdge();
+        localCache = cacheable ? new TargetCache(graph, false, arena) : null;
+        remoteCache = cacheable ? new TargetCache(graph, true, arena) : null;
     }
 
     SignalType getType() {
@@ -54,31 +55,27 @@ final class SignalChannel {
         appliedCount = 0;
         skippedTargets = type.wakingOnly() && wakeFlagsFinal ? inbox.getNonWaking() : null;
 
-        if (localSources == null) {
-            inbox.clearAccumulators(workspace.senders);
-            sender.deliverLocalSignals(this, workspace);
-        } else {
-            inbox.retainCounts();
-            sender.deliverLocalSignals(this, workspace);
-            appliedCount = localSources.deliverSignals(inbox, workspace);
-        }
+        inbox.clearAccumulators(workspace.senders);
+        sender.deliverLocalSignals(this, workspace);
     }
 
     /** Ends a delivery and returns the number of signals that it applied. */
     long finishDelivery(Workspace workspace) {
-        if (remoteSources != null) {
-            appliedCount += remoteSources.deliverSignals(inbox, workspace);
+        if (remoteCache != null) {
+            appliedCount += remoteCache.deliverSignals(inbox, workspace);
         }
         deliveryStarted = false;
         return appliedCount;
     }
 
-    /** Takes over the local {@code senders} of a count-only type. Returns false for any other type. */
-    boolean acceptCountedSenders(IndexSet senders) {
-        if (localSources != null) {
-            localSources.getSenders().addAll(senders);
+    /** Delivers the local signals of {@code senders} through the target cache. Returns false if the type has none. */
+    boolean deliverThroughCache(IndexSet senders, Workspace workspace) {
+        if (localCache == null) {
+            return false;
         }
-        return localSources != null;
+        localCache.getSenders().addAll(senders);
+        appliedCount += localCache.deliverSignals(inbox, workspace);
+        return true;
     }
 
     /** Delivers {@code workspace.edges}, whose words are payloads. */
@@ -152,8 +149,8 @@ final class SignalChannel {
         int senderCount = input.readCount(groupCount);
         int[] groups =
                 readSenders(code, input, graph.getGroupStart(sourceShard), groupCount, senderCount, workspace.senders);
-        if (remoteSources != null) {
-            remoteSources.getSenders().addAscending(groups, senderCount);
+        if (remoteCache != null) {
+            remoteCache.getSenders().addAscending(groups, senderCount);
             return;
         }
         EdgeBatch batch = workspace.edges;
@@ -188,12 +185,12 @@ final class SignalChannel {
         }
         int[] values = groups.resize(senderCount);
         if (code == SectionKind.GAPS) {
-            input.readGaps(firstGroup, groupCount, values, senderCount);
-            return values;
-        }
-        for (int position = 0; position < senderCount; position++) {
-            values[position] = firstGroup + position;
-        }
+input.readGaps(firstGroup, groupCount, values, senderCount);
+return values;
+}
+for (int position = 0; position < senderCount; position++) {
+values[position] = firstGroup + position;
+}
         return values;
     }
 
