@@ -12,7 +12,7 @@ public class RowBatch {
     private static final int CACHE_LINE_SHIFT = 6;
     private static final int LONG_BLOCK_LENGTH = 16;
     private static final int SHORT_BLOCK_LENGTH = 4;
-private static final long RECORD_PAIR_SPAN_BYTES = 2 * GraphShard.VERTEX_RECORD_BYTES - Long.BYTES;
+    private static final long RECORD_PAIR_SPAN_BYTES = 2 * GraphShard.VERTEX_RECORD_BYTES - Long.BYTES;
 
     /** The rest of a longer row is left to the hardware prefetcher. */
     private static final int MAX_TOUCHED_LINE_COUNT = 4;
@@ -63,7 +63,8 @@ private static final long RECORD_PAIR_SPAN_BYTES = 2 * GraphShard.VERTEX_RECORD_
 
     /** Loads the targets of the local edges of the sources, which are vertices. */
     public final void loadLocalEdges(GraphShard shard) {
-        touchChecksum = shard.vertexRecords.touchElements(sources, rowCount, GraphShard.VERTEX_RECORD_BYTES, RECORD_PAIR_SPAN_BYTES);
+        touchChecksum = shard.vertexRecords.touchElements(
+                sources, rowCount, GraphShard.VERTEX_RECORD_BYTES, RECORD_PAIR_SPAN_BYTES);
         int position = 0;
         for (int row = 0; row < rowCount; row++) {
             int vertex = sources[row];
@@ -111,7 +112,8 @@ private static final long RECORD_PAIR_SPAN_BYTES = 2 * GraphShard.VERTEX_RECORD_
 
     /** Loads the boundary entries of the sources, which are vertices, instead of targets. */
     public final void loadBoundaryEntries(GraphShard shard) {
-        touchChecksum = shard.vertexRecords.touchElements(sources, rowCount, GraphShard.VERTEX_RECORD_BYTES, RECORD_PAIR_SPAN_BYTES);
+        touchChecksum = shard.vertexRecords.touchElements(
+                sources, rowCount, GraphShard.VERTEX_RECORD_BYTES, RECORD_PAIR_SPAN_BYTES);
         int position = 0;
         for (int row = 0; row < rowCount; row++) {
             position += shard.getBoundaryDegree(sources[row]);

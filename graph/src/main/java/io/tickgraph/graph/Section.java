@@ -62,13 +62,13 @@ record Section(MemorySegment segment, long address, long maxOffset) {
     }
 
     /** Reads 8 bytes at each offset {@code indexes[i] * strideBytes} and {@code spanBytes} later, and returns a checksum. */
-int touchElements(int[] indexes, int count, long strideBytes, long spanBytes) {
-long checksum = 0;
-for (int position = 0; position < count; position++) {
-long last = getAddress(Integer.toUnsignedLong(indexes[position]) * strideBytes + spanBytes);
-checksum += UnsafeApi.getLong(last - spanBytes) + UnsafeApi.getLong(last);
-}
-return (int) checksum;
+    int touchElements(int[] indexes, int count, long strideBytes, long spanBytes) {
+        long checksum = 0;
+        for (int position = 0; position < count; position++) {
+            long last = getAddress(Integer.toUnsignedLong(indexes[position]) * strideBytes + spanBytes);
+            checksum += UnsafeApi.getLong(last - spanBytes) + UnsafeApi.getLong(last);
+        }
+        return (int) checksum;
     }
 
     private long getAddress(long offset) {

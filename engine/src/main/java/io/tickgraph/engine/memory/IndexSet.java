@@ -102,16 +102,16 @@ public final class IndexSet {
     }
 
     public int countMembers() {
-int count = 0;
-for (int summaryIndex = 0; summaryIndex < summary.length; summaryIndex++) {
-for (long bits = summary[summaryIndex]; bits != 0; bits &= bits - 1) {
-count += Long.bitCount(words[getWordIndex(summaryIndex, bits)]);
-}
-}
-return count;
-}
+        int count = 0;
+        for (int summaryIndex = 0; summaryIndex < summary.length; summaryIndex++) {
+            for (long bits = summary[summaryIndex]; bits != 0; bits &= bits - 1) {
+                count += Long.bitCount(words[getWordIndex(summaryIndex, bits)]);
+            }
+        }
+        return count;
+    }
 
-/** Adds the members of a set with the same capacity. */
+    /** Adds the members of a set with the same capacity. */
     public void addAll(IndexSet other) {
         addDifference(other, this);
     }
@@ -154,10 +154,17 @@ return count;
     /** Replaces the content of {@code output} with the members in a range of words, each minus {@code origin}. */
     public void listWords(int firstWord, int endWord, int origin, IndexList output) {
         output.resize(0);
-        int wordIndex = firstWord;
-        while (wordIndex < endWord) {
-            output.appendBits((wordIndex << WORD_SHIFT) - origin, words[wordIndex]);
-            wordIndex = words[wordIndex] == 0 ? findNextWord(wordIndex) : wordIndex + 1;
+        for (int wordIndex = findNextWord(firstWord); wordIndex < endWord; ) {
+            int summaryIndex = wordIndex >>> WORD_SHIFT;
+            long bits = summary[summaryIndex] & (-1L << wordIndex);
+            if (summaryIndex == endWord >>> WORD_SHIFT) {
+                bits &= ~(-1L << endWord);
+            }
+            for (; bits != 0; bits &= bits - 1) {
+                int listedWord = getWordIndex(summaryIndex, bits);
+                output.appendBits((listedWord << WORD_SHIFT) - origin, words[listedWord]);
+            }
+            wordIndex = findNextWord((summaryIndex + 1) << WORD_SHIFT);
         }
     }
 

@@ -52,12 +52,12 @@ public final class NativeMemory {
         return checksum;
     }
 
-/** Like {@link #touchRange}, for the first byte of the elements {@code indexes[start..end)} of an array. */
-public static int touchElements(long address, long strideBytes, int[] indexes, int start, int end) {
-int checksum = 0;
-for (int position = start; position < end; position++) {
-checksum += UnsafeApi.getByte(address + indexes[position] * strideBytes);
-}
-return checksum;
-}
+    /** Like {@link #touchRange}, for the first byte of the elements {@code indexes[start..end)} of an array. */
+    public static int touchElements(long address, long strideBytes, int[] indexes, int start, int end) {
+        int checksum = 0;
+        for (int position = start; position < end; position++) {
+            checksum += UnsafeApi.getByte(address + indexes[position] * strideBytes);
+        }
+        return checksum;
+    }
 }

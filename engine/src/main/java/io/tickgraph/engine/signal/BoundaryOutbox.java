@@ -11,15 +11,17 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The current broadcasts of one type by slot, which is the order of the batches. Encoding is therefore a sequential
- * scan, and the boundary entries of a vertex are read only when its broadcast changes.
+ * One tick's broadcasts and changes of repeating broadcasts of one type, by slot. That is the order of the batches, so
+ * encoding is a sequential scan.
  */
 final class BoundaryOutbox {
     private final SignalType type;
     private final PayloadFormat format;
     private final ShardTopology topology;
     private final GraphShard graph;
-    private final IndexSet activeSlots;
+
+    /** Indexed by the roles of {@link SectionKind}. */
+    private final IndexSet[] slotsByRole = new IndexSet[SectionKind.ROLE_COUNT];
 
     /** For each payload word, its values by slot. */
     private final NativeArray[] payloads;
@@ -27,66 +29,84 @@ final class BoundaryOutbox {
     private final boolean combinesFanIn;
     private @Nullable PartialResults partials;
 
-    /** The first non-empty word of {@link #activeSlots} that has not been encoded in this tick. */
-    private int nextWord;
+    /** For each role, the first non-empty word of its slots that has not been encoded in this tick. */
+    private final int[] nextWords = new int[SectionKind.ROLE_COUNT];
 
     BoundaryOutbox(SignalType type, ShardTopology topology, NativeArena arena) {
         this.type = type;
         this.topology = topology;
         format = new PayloadFormat(type);
         graph = topology.getGraph();
-        activeSlots = new IndexSet(topology.getSlotCount());
-        payloads = new NativeArray[format.getWordCount()];
-        Arrays.setAll(payloads, word -> new NativeArray(topology.getSlotCount(), format.getWordBytes(word), arena));
+        Arrays.setAll(slotsByRole, _ -> new IndexSet(topology.getSlotCount()));
+        payloads = format.createArrays(topology.getSlotCount(), arena);
         // Without a payload, a dense broadcast already costs at most one bit.
         combinesFanIn = PayloadFormat.combinesPayloads(type)
                 && type.payloadBytes() > 0
                 && topology.getMaxDegree() >= FanInClasses.MIN_CLASS_SIZE;
     }
 
-    /** Activates the slots of the batch's sources if they are inactive, and conversely. */
-    void toggleSenders(EdgeBatch batch) {
-        batch.loadBoundaryEntries(graph);
-        for (int position = 0; position < batch.targetCount; position++) {
-            activeSlots.toggle(topology.getSlot(batch.targets[position]));
+    void clear() {
+        for (IndexSet slots : slotsByRole) {
+            slots.clear();
         }
     }
 
-    /** Stores the words of the batch's sources in their slots. */
-    void setPayloads(EdgeBatch batch) {
+    /** Adds the slots of the batch's sources in {@code role}, with the batch's words if the role has payloads. */
+    void addSenders(int role, EdgeBatch batch) {
         batch.loadBoundaryEntries(graph);
+        int[] slots = batch.targets;
+        IndexSet roleSlots = slotsByRole[role];
+        for (int position = 0; position < batch.targetCount; position++) {
+            slots[position] = topology.getSlot(slots[position]);
+            roleSlots.add(slots[position]);
+        }
+        if (role == SectionKind.TOGGLE || payloads.length == 0) {
+            return;
+        }
         int[] rows = batch.computeRowsByPosition();
         for (int word = 0; word < payloads.length; word++) {
             NativeArray values = payloads[word];
             values.allocate();
             for (int position = 0; position < batch.targetCount; position++) {
-                values.put(
-                        topology.getSlot(batch.targets[position]),
-                        batch.words[rows[position] * payloads.length + word]);
+                values.put(slots[position], batch.words[rows[position] * payloads.length + word]);
             }
         }
     }
 
-    void beginEncoding() {
-        nextWord = activeSlots.findNextWord(0);
+    /** Returns whether there is anything to encode. */
+    boolean beginEncoding() {
+        Arrays.setAll(nextWords, role -> slotsByRole[role].findNextWord(0));
+        return Math.min(
+                        nextWords[SectionKind.ONCE],
+                        Math.min(nextWords[SectionKind.START], nextWords[SectionKind.TOGGLE]))
+                < slotsByRole[0].getWordCount();
     }
 
     void encodeBatch(int destinationShard, ByteWriter output, IndexList boundaryIndexes) {
         int endWord = topology.getFirstSlot(destinationShard + 1) >>> IndexSet.WORD_SHIFT;
-        if (nextWord >= endWord) {
-            return;
+        for (int role = 0; role < SectionKind.ROLE_COUNT; role++) {
+            if (nextWords[role] < endWord) {
+                slotsByRole[role].listWords(
+                        nextWords[role], endWord, topology.getFirstSlot(destinationShard), boundaryIndexes);
+                nextWords[role] = slotsByRole[role].findNextWord(endWord);
+                writeSections(role, destinationShard, boundaryIndexes, output);
+            }
         }
+    }
+
+    private void writeSections(int role, int destinationShard, IndexList boundaryIndexes, ByteWriter output) {
         int firstSlot = topology.getFirstSlot(destinationShard);
-        activeSlots.listWords(nextWord, endWord, firstSlot, boundaryIndexes);
-        nextWord = activeSlots.findNextWord(endWord);
         if (combinesFanIn
+                && role == SectionKind.ONCE
                 && boundaryIndexes.getSize() >= FanInClasses.MIN_CLASS_SIZE
                 && topology.getFanInClasses().classCount() > 0) {
             writePartials(firstSlot, boundaryIndexes, output);
         }
         if (boundaryIndexes.getSize() > 0) {
-            writeSenders(destinationShard, boundaryIndexes, output);
-            writePayloads(firstSlot, boundaryIndexes, output);
+            writeSenders(role * SectionKind.ENCODING_COUNT, destinationShard, boundaryIndexes, output);
+        }
+        if (role != SectionKind.TOGGLE) {
+            format.writePayloads(payloads, firstSlot, boundaryIndexes, output);
         }
     }
 
@@ -114,15 +134,15 @@ final class BoundaryOutbox {
         partials.drainTo(output);
     }
 
-    private void writeSenders(int destinationShard, IndexList boundaryIndexes, ByteWriter output) {
+    private void writeSenders(int firstCode, int destinationShard, IndexList boundaryIndexes, ByteWriter output) {
         int[] indexes = boundaryIndexes.getValues();
         int senderCount = boundaryIndexes.getSize();
         int listSize = graph.getBoundaryListSize(destinationShard);
         int wordCount = IndexSet.countWords(listSize);
         if (senderCount == listSize) {
-            SectionKind.writeHeader(output, type, SectionKind.ALL, senderCount);
+            SectionKind.writeHeader(output, type, firstCode + SectionKind.ALL, senderCount);
         } else if (senderCount > wordCount * Long.BYTES) {
-            SectionKind.writeHeader(output, type, SectionKind.BITMAP, senderCount);
+            SectionKind.writeHeader(output, type, firstCode + SectionKind.BITMAP, senderCount);
             int position = 0;
             for (int word = 0; word < wordCount; word++) {
                 long bits = 0;
@@ -132,17 +152,8 @@ final class BoundaryOutbox {
                 output.writeFixed(bits, Long.BYTES);
             }
         } else {
-            SectionKind.writeHeader(output, type, SectionKind.GAPS, senderCount);
+            SectionKind.writeHeader(output, type, firstCode + SectionKind.GAPS, senderCount);
             output.writeGaps(indexes, senderCount);
-        }
-    }
-
-    private void writePayloads(int firstSlot, IndexList boundaryIndexes, ByteWriter output) {
-        int[] indexes = boundaryIndexes.getValues();
-        for (int position = 0; payloads.length > 0 && position < boundaryIndexes.getSize(); position++) {
-            for (int word = 0; word < payloads.length; word++) {
-                output.writeFixed(payloads[word].get(firstSlot + indexes[position]), format.getWordBytes(word));
-            }
         }
     }
 }

@@ -30,7 +30,11 @@ public final class BroadcastSender implements Sender {
     /** During a tick, the vertices whose broadcast may have changed. Between ticks, those with mode {@link #ONCE}. */
     private final IndexSet changed;
 
+    /** The members of {@link #senders} with mode {@link #REPEATING}. */
+    private final IndexSet repeatingSenders;
+
     private long signalCount;
+    private boolean hasBatches;
     private boolean needsNextTick;
 
     BroadcastSender(SignalType type, ShardTopology topology, ShardState state, NativeArena arena) {
@@ -42,6 +46,7 @@ public final class BroadcastSender implements Sender {
                 payloads, word -> state.addColumn("payload " + word + " " + type.name(), format.getWordBytes(word)));
         outbox = new BoundaryOutbox(type, topology, arena);
         senders = new IndexSet(graph.getVertexCount());
+        repeatingSenders = new IndexSet(graph.getVertexCount());
         changed = new IndexSet(graph.getVertexCount());
     }
 
@@ -65,16 +70,8 @@ public final class BroadcastSender implements Sender {
 
     @Override
     public void deliverLocalSignals(SignalChannel channel, Workspace workspace) {
-        if (signalCount == 0 || channel.deliverThroughCache(senders, workspace)) {
-            return;
-        }
-        senders.listMembers(workspace.senders);
-
-        EdgeBatch batch = workspace.edges;
-        for (int first = 0; first < workspace.senders.getSize(); first += batch.rowCount) {
-            selectSenders(workspace.senders, first, payloads.length, batch);
-            batch.loadEdges(graph);
-            channel.deliverEdges(workspace);
+        if (signalCount > 0) {
+            channel.deliverSenders(false, senders, payloads, workspace);
         }
     }
 
@@ -89,23 +86,36 @@ public final class BroadcastSender implements Sender {
 
     @Override
     public long finishTick(Workspace workspace) {
+        if (hasBatches) {
+            outbox.clear();
+            hasBatches = false;
+        }
         changed.listMembers(workspace.senders);
+        if (workspace.senders.getSize() == 0) {
+            return signalCount;
+        }
         changed.clear();
-        IndexList toggled = workspace.toggledSenders;
-        applyModes(workspace.senders, toggled);
+        classifySenders(workspace.senders, workspace.sendersByRole);
         EdgeBatch batch = workspace.edges;
-        for (int first = 0; first < toggled.getSize(); first += batch.rowCount) {
-            selectSenders(toggled, first, 0, batch);
-            outbox.toggleSenders(batch);
-            toggleSenders(batch);
+        for (int role = 0; role < SectionKind.ROLE_COUNT; role++) {
+            for (int first = 0; first < workspace.sendersByRole[role].getSize(); first += batch.rowCount) {
+                batch.selectSources(
+                        false,
+                        workspace.sendersByRole[role],
+                        first,
+                        role == SectionKind.TOGGLE ? EdgeBatch.NO_PAYLOADS : payloads);
+                outbox.addSenders(role, batch);
+            }
         }
-        for (int first = 0; payloads.length > 0 && first < workspace.senders.getSize(); first += batch.rowCount) {
-            selectSenders(workspace.senders, first, payloads.length, batch);
-            outbox.setPayloads(batch);
-        }
+        applyModes(workspace.senders);
         needsNextTick = findSenderThatNeedsNextTick();
-        outbox.beginEncoding();
+        hasBatches = outbox.beginEncoding();
         return signalCount;
+    }
+
+    @Override
+    public boolean hasBatches() {
+        return hasBatches;
     }
 
     @Override
@@ -131,33 +141,48 @@ public final class BroadcastSender implements Sender {
         finishTick(workspace);
     }
 
-    /** Lists the {@code vertices} that start or stop sending in {@code toggled}, then retains only those that send. */
-    private void applyModes(IndexList vertices, IndexList toggled) {
-        int[] values = vertices.getValues();
-        int[] toggledValues = toggled.resize(vertices.getSize());
+    /** Lists each of {@code vertices} under the roles in which other shards must be told about it. */
+    private void classifySenders(IndexList vertices, IndexList[] sendersByRole) {
+        int[] once = sendersByRole[SectionKind.ONCE].resize(vertices.getSize());
+        int[] started = sendersByRole[SectionKind.START].resize(vertices.getSize());
+        int[] toggled = sendersByRole[SectionKind.TOGGLE].resize(vertices.getSize());
+        int hasPayload = Integer.signum(payloads.length);
+        int onceCount = 0;
+        int startedCount = 0;
         int toggledCount = 0;
-        int sendingCount = 0;
         for (int index = 0; index < vertices.getSize(); index++) {
-            int vertex = values[index];
+            int vertex = vertices.getValues()[index];
             int mode = (int) modes.get(vertex);
-            int sends = Integer.signum(mode);
-            toggledValues[toggledCount] = vertex;
-            toggledCount += sends ^ senders.getBit(vertex);
-            values[sendingCount] = vertex;
-            sendingCount += sends;
+            int repeats = mode / REPEATING;
+            int starts = repeats & hasPayload;
+            once[onceCount] = vertex;
+            onceCount += mode & ONCE;
+            started[startedCount] = vertex;
+            startedCount += starts;
+            toggled[toggledCount] = vertex;
+            toggledCount += (repeats ^ repeatingSenders.getBit(vertex)) & ~starts;
+        }
+        sendersByRole[SectionKind.ONCE].resize(onceCount);
+        sendersByRole[SectionKind.START].resize(startedCount);
+        sendersByRole[SectionKind.TOGGLE].resize(toggledCount);
+    }
+
+    /** Updates the sets and the signal count from the modes of {@code vertices}. */
+    private void applyModes(IndexList vertices) {
+        for (int index = 0; index < vertices.getSize(); index++) {
+            int vertex = vertices.getValues()[index];
+            int mode = (int) modes.get(vertex);
+            long change = Integer.signum(mode) - senders.getBit(vertex);
+            if (change != 0) {
+                senders.toggle(vertex);
+                signalCount += change * graph.getOutDegree(vertex);
+            }
+            if (mode / REPEATING != repeatingSenders.getBit(vertex)) {
+                repeatingSenders.toggle(vertex);
+            }
             if (mode == ONCE) {
                 changed.add(vertex);
             }
-        }
-        toggled.resize(toggledCount);
-        vertices.resize(sendingCount);
-    }
-
-    private void toggleSenders(EdgeBatch batch) {
-        for (int row = 0; row < batch.rowCount; row++) {
-            int vertex = batch.sources[row];
-            senders.toggle(vertex);
-            signalCount += (2L * senders.getBit(vertex) - 1) * graph.getOutDegree(vertex);
         }
     }
 
@@ -173,17 +198,5 @@ public final class BroadcastSender implements Sender {
             }
         }
         return false;
-    }
-
-    /** Makes the next {@code vertices} from {@code first} the sources of {@code batch}, with {@code wordCount} payload words. */
-    private void selectSenders(IndexList vertices, int first, int wordCount, EdgeBatch batch) {
-        batch.reset(false, EdgeBatch.TARGET_ROW_COUNT, wordCount);
-        batch.appendSources(
-                vertices.getValues(), first, Math.min(EdgeBatch.TARGET_ROW_COUNT, vertices.getSize() - first));
-        for (int word = 0; word < wordCount; word++) {
-            for (int row = 0; row < batch.rowCount; row++) {
-                batch.words[row * wordCount + word] = payloads[word].get(batch.sources[row]);
-            }
-        }
     }
 }

@@ -1,6 +1,7 @@
 package io.tickgraph.engine.signal;
 
 import io.tickgraph.engine.memory.IndexList;
+import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.graph.GraphShard;
 import io.tickgraph.graph.RowBatch;
 import java.util.Arrays;
@@ -12,6 +13,8 @@ final class EdgeBatch extends RowBatch {
 
     /** Rows per batch of incoming groups, which have few edges each. */
     static final int TARGET_GROUP_COUNT = 512;
+
+    static final NativeArray[] NO_PAYLOADS = new NativeArray[0];
 
     /** Whether the sources are groups of incoming cut edges instead of local vertices. */
     boolean remote;
@@ -45,6 +48,18 @@ final class EdgeBatch extends RowBatch {
         targetCount = row + 1;
         singleEdgeRows = true;
         return row;
+    }
+
+    /** Replaces the rows with the next of {@code senders} from {@code first}, and their words in {@code payloads}. */
+    void selectSources(boolean remoteSources, IndexList senders, int first, NativeArray[] payloads) {
+        int rowCapacity = remoteSources ? TARGET_GROUP_COUNT : TARGET_ROW_COUNT;
+        reset(remoteSources, rowCapacity, payloads.length);
+        appendSources(senders.getValues(), first, Math.min(rowCapacity, senders.getSize() - first));
+        for (int word = 0; word < payloads.length; word++) {
+            for (int row = 0; row < rowCount; row++) {
+                words[row * payloads.length + word] = payloads[word].get(sources[row]);
+            }
+        }
     }
 
     /** Fills each row with the edges of its source that end in this shard. */

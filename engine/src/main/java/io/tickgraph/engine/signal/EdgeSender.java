@@ -74,6 +74,11 @@ public final class EdgeSender implements Sender {
     }
 
     @Override
+    public boolean hasBatches() {
+        return signalCount > getLocalRecordCount();
+    }
+
+    @Override
     public void encodeBatch(int destinationShard, ByteWriter output, Workspace workspace) {
         if (recordCounts[destinationShard] > 0 && destinationShard != graph.getShardIndex()) {
             SectionKind.writeHeader(output, type, SectionKind.EDGES, recordCounts[destinationShard]);

@@ -2,6 +2,11 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.api.Combiner;
 import io.tickgraph.api.SignalType;
+import io.tickgraph.engine.memory.ByteWriter;
+import io.tickgraph.engine.memory.IndexList;
+import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.engine.memory.NativeArray;
+import java.util.Arrays;
 
 /** The size and the valid range of each payload word of a signal type. */
 final class PayloadFormat {
@@ -40,6 +45,29 @@ final class PayloadFormat {
 
     int getWordBytes(int wordIndex) {
         return wordBytes[wordIndex];
+    }
+
+    /** Returns one array per word, each for {@code length} payloads. */
+    NativeArray[] createArrays(int length, NativeArena arena) {
+        return Arrays.stream(wordBytes)
+                .mapToObj(sizeBytes -> new NativeArray(length, sizeBytes, arena))
+                .toArray(NativeArray[]::new);
+    }
+
+    /** Writes the payload at {@code origin} plus each of {@code indexes}. */
+    void writePayloads(NativeArray[] payloads, int origin, IndexList indexes, ByteWriter output) {
+        int[] values = indexes.getValues();
+        if (wordBytes.length == 1) {
+            for (int position = 0; position < indexes.getSize(); position++) {
+                output.writeFixed(payloads[0].get(origin + values[position]), wordBytes[0]);
+            }
+            return;
+        }
+        for (int position = 0; wordBytes.length > 0 && position < indexes.getSize(); position++) {
+            for (int word = 0; word < wordBytes.length; word++) {
+                output.writeFixed(payloads[word].get(origin + values[position]), wordBytes[word]);
+            }
+        }
     }
 
     void checkWordCount(int wordCount) {

@@ -5,28 +5,40 @@ import io.tickgraph.engine.memory.ByteWriter;
 
 /**
  * The encodings within a batch. A batch is a sequence of sections. Each starts with two varints: the signal type's
- * index times 8 plus one of these codes, and the record count. Batches are stored in logs, so the meaning of a code
- * never changes; a new encoding takes a new code.
+ * index times 16 plus a code, and the record count. Batches are stored in logs, so the meaning of a code never changes;
+ * a new encoding takes a new code.
  *
- * <p>A record names its sender by boundary index (see {@link io.tickgraph.graph.GraphShard}).
+ * <p>A record names its sender by boundary index (see {@link io.tickgraph.graph.GraphShard}). The code of a list of
+ * broadcasts is its role times {@link #ENCODING_COUNT} plus the encoding of its senders, which all payloads follow.
  */
 final class SectionKind {
-    static final int CODE_COUNT = 8;
+    static final int CODE_COUNT = 16;
+    static final int ENCODING_COUNT = 3;
+    static final int ROLE_COUNT = 3;
 
-    /** Broadcasts: for each the number of skipped boundary indexes as a varint, then all payloads. */
+    /** Encoding: for each sender, the number of skipped boundary indexes as a varint. */
     static final int GAPS = 0;
 
-    /** Broadcasts: a bitmap of the boundary list in 64-bit words, then all payloads. */
+    /** Encoding: a bitmap of the boundary list in 64-bit words. */
     static final int BITMAP = 1;
 
-    /** Broadcasts of the whole boundary list: the payloads. */
+    /** Encoding: nothing, for the whole boundary list. */
     static final int ALL = 2;
 
-    /** Combined broadcasts: for each a boundary index, the number of broadcasts and their combined 64-bit words. */
-    static final int PARTIALS = 3;
+    /** Role: broadcasts of this tick only. */
+    static final int ONCE = 0;
 
-    /** Per-edge signals: for each a boundary index, the edge's offset in the group and the payload. */
-    static final int EDGES = 4;
+    /** Role: repeating broadcasts that start or get a new payload. The receiver repeats them in every tick. */
+    static final int START = 1;
+
+    /** Role, without payloads: repeating broadcasts that stop, or that start if the type has no payload. */
+    static final int TOGGLE = 2;
+
+    /** Code of combined broadcasts: for each a boundary index, their number and their combined 64-bit words. */
+    static final int PARTIALS = 9;
+
+    /** Code of per-edge signals: for each a boundary index, the edge's offset in the group and the payload. */
+    static final int EDGES = 10;
 
     private SectionKind() {}
 

@@ -14,6 +14,9 @@ sealed interface Sender permits BroadcastSender, EdgeSender {
     /** Completes this tick's signals and returns their number. */
     long finishTick(Workspace workspace);
 
+    /** Returns whether the finished tick has sections for other shards. */
+    boolean hasBatches();
+
     /** Appends the sections for {@code destinationShard}. Called for all shards in ascending order after a tick. */
     void encodeBatch(int destinationShard, ByteWriter output, Workspace workspace);
 

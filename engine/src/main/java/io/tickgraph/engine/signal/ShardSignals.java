@@ -10,6 +10,7 @@ import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.graph.GraphShard;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -83,7 +84,7 @@ public final class ShardSignals {
         Workspace workspace = Workspace.getCurrent();
         for (SignalChannel channel : channels) {
             if (!wakeFlagsFinal) {
-                channel.finishDelivery(workspace); // An early delivery may have skipped targets; repeat it.
+                channel.abandonDelivery(); // An early delivery may have skipped targets; repeat it.
             }
             channel.startDelivery(sendingTick, wakeFlagsFinal, workspace);
         }
@@ -125,8 +126,12 @@ public final class ShardSignals {
         ByteWriter output = workspace.outbox;
         output.clear(RETAINED_OUTBOX_BYTES);
         int[] offsets = new int[graph.getShardCount() + 1];
-        for (int destinationShard = 0; destinationShard < graph.getShardCount(); destinationShard++) {
-            for (Sender sender : senders) {
+        Sender[] activeSenders =
+                Arrays.stream(senders).filter(Sender::hasBatches).toArray(Sender[]::new);
+        for (int destinationShard = 0;
+                activeSenders.length > 0 && destinationShard < graph.getShardCount();
+                destinationShard++) {
+            for (Sender sender : activeSenders) {
                 sender.encodeBatch(destinationShard, output, workspace);
             }
             offsets[destinationShard + 1] = output.getSizeBytes();
@@ -137,8 +142,8 @@ public final class ShardSignals {
     /** Returns whether the shard must execute the next tick to deliver or to repeat a signal. */
     public boolean needsNextTick() {
         boolean needed = false;
-        for (Sender sender : senders) {
-            needed |= sender.needsNextTick();
+        for (SignalChannel channel : channels) {
+            needed |= channel.needsNextTick();
         }
         return needed;
     }
@@ -146,9 +151,8 @@ public final class ShardSignals {
     /** Writes the state that is not in columns. */
     public void writeState(ByteWriter output) {
         output.writeVarint(channels.length);
-        for (int index = 0; index < channels.length; index++) {
-            inboxes[index].getNonWaking().writeTo(output);
-            senders[index].writeState(output);
+        for (SignalChannel channel : channels) {
+            channel.writeState(output, Workspace.getCurrent());
         }
     }
 
@@ -156,8 +160,7 @@ public final class ShardSignals {
     public void restoreState(ByteReader input) {
         int typeCount = input.readCount(channels.length);
         for (int index = 0; index < typeCount; index++) {
-            inboxes[index].getNonWaking().readFrom(input, graph.getVertexCount());
-            senders[index].restoreState(input, Workspace.getCurrent());
+            channels[index].restoreState(input, Workspace.getCurrent());
         }
     }
 

@@ -4,9 +4,11 @@ import io.tickgraph.api.EdgeFunction;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
 import io.tickgraph.engine.memory.ByteReader;
+import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.graph.GraphShard;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ final class SignalChannel {
     private final GraphShard graph;
     private final Sender sender;
     private final Inbox inbox;
+    private final RemoteRepeats repeats;
     private final @Nullable EdgeEvaluator evaluator;
     private final @Nullable TargetCache localCache;
     private final @Nullable TargetCache remoteCache;
@@ -31,6 +34,7 @@ final class SignalChannel {
         this.sender = sender;
         this.inbox = inbox;
         format = new PayloadFormat(type);
+        repeats = new RemoteRepeats(format, graph.getGroupCount(), arena);
         EdgeFunction function = type.edgeFunction();
         evaluator = function == null ? null : new EdgeEvaluator(type, function, graph);
         boolean cacheable = PayloadFormat.isCountOnly(type) && !type.perEdge();
@@ -61,21 +65,48 @@ final class SignalChannel {
 
     /** Ends a delivery and returns the number of signals that it applied. */
     long finishDelivery(Workspace workspace) {
-        if (remoteCache != null) {
-            appliedCount += remoteCache.deliverSignals(inbox, workspace);
-        }
+        deliverSenders(true, repeats.getGroups(), repeats.getPayloads(), workspace);
         deliveryStarted = false;
         return appliedCount;
     }
 
-    /** Delivers the local signals of {@code senders} through the target cache. Returns false if the type has none. */
-    boolean deliverThroughCache(IndexSet senders, Workspace workspace) {
-        if (localCache == null) {
-            return false;
+    /** Makes the next {@link #startDelivery} start again. */
+    void abandonDelivery() {
+        deliveryStarted = false;
+    }
+
+    /** Returns whether the shard must execute the next tick to deliver or to repeat a signal. */
+    boolean needsNextTick() {
+        return sender.needsNextTick() || !repeats.getGroups().isEmpty();
+    }
+
+    /** Writes the state that is not in columns. */
+    void writeState(ByteWriter output, Workspace workspace) {
+        inbox.getNonWaking().writeTo(output);
+        sender.writeState(output);
+        repeats.writeState(output, workspace.senders);
+    }
+
+    void restoreState(ByteReader input, Workspace workspace) {
+        inbox.getNonWaking().readFrom(input, graph.getVertexCount());
+        sender.restoreState(input, workspace);
+        repeats.restoreState(input, workspace.senders);
+    }
+
+    /** Delivers the broadcasts of {@code senders}, which are incoming groups if {@code remote} and otherwise vertices. */
+    void deliverSenders(boolean remote, IndexSet senders, NativeArray[] payloads, Workspace workspace) {
+        TargetCache cache = remote ? remoteCache : localCache;
+        if (cache != null) {
+            cache.getSenders().addAll(senders);
+            appliedCount += cache.deliverSignals(inbox, workspace);
+            return;
         }
-        localCache.getSenders().addAll(senders);
-        appliedCount += localCache.deliverSignals(inbox, workspace);
-        return true;
+        senders.listMembers(workspace.senders);
+        for (int first = 0; first < workspace.senders.getSize(); first += workspace.edges.rowCount) {
+            workspace.edges.selectSources(remote, workspace.senders, first, payloads);
+            workspace.edges.loadEdges(graph);
+            deliverEdges(workspace);
+        }
     }
 
     /** Delivers {@code workspace.edges}, whose words are payloads. */
@@ -103,13 +134,9 @@ final class SignalChannel {
      */
     void deliverSection(int code, ByteReader input, int sourceShard, Workspace workspace) {
         switch (code) {
-            case SectionKind.GAPS, SectionKind.BITMAP, SectionKind.ALL ->
-                deliverBroadcasts(code, input, sourceShard, workspace);
             case SectionKind.PARTIALS -> deliverPartials(input, sourceShard, workspace);
             case SectionKind.EDGES -> deliverEdgeRecords(input, sourceShard, input.readCount(), workspace);
-            default ->
-                throw new IllegalArgumentException(
-                        "The batch from shard=" + sourceShard + " has the unknown section code " + code);
+            default -> deliverBroadcasts(code, input, sourceShard, workspace);
         }
     }
 
@@ -145,14 +172,29 @@ final class SignalChannel {
 
     private void deliverBroadcasts(int code, ByteReader input, int sourceShard, Workspace workspace) {
         ByteReader.checkFormat(!type.perEdge(), "a per-edge type has broadcasts");
+        int role = code / SectionKind.ENCODING_COUNT;
+        ByteReader.checkFormat(role < SectionKind.ROLE_COUNT, "a batch has an unknown section code");
         int groupCount = getGroupCount(sourceShard);
         int senderCount = input.readCount(groupCount);
-        int[] groups =
-                readSenders(code, input, graph.getGroupStart(sourceShard), groupCount, senderCount, workspace.senders);
-        if (remoteCache != null) {
+        int[] groups = readSenders(
+                code % SectionKind.ENCODING_COUNT,
+                input,
+                graph.getGroupStart(sourceShard),
+                groupCount,
+                senderCount,
+                workspace.senders);
+        if (role == SectionKind.TOGGLE) {
+            repeats.toggleBroadcasts(groups, senderCount);
+        } else if (role == SectionKind.START) {
+            repeats.startBroadcasts(groups, senderCount, input);
+        } else if (remoteCache != null) {
             remoteCache.getSenders().addAscending(groups, senderCount);
-            return;
+        } else {
+            queueBroadcasts(groups, senderCount, input, workspace);
         }
+    }
+
+    private void queueBroadcasts(int[] groups, int senderCount, ByteReader input, Workspace workspace) {
         EdgeBatch batch = workspace.edges;
         for (int first = 0; first < senderCount; ) {
             if (!hasQueuedGroups) {
@@ -170,8 +212,8 @@ final class SignalChannel {
     }
 
     private static int[] readSenders(
-            int code, ByteReader input, int firstGroup, int groupCount, int senderCount, IndexList groups) {
-        if (code == SectionKind.BITMAP) {
+            int encoding, ByteReader input, int firstGroup, int groupCount, int senderCount, IndexList groups) {
+        if (encoding == SectionKind.BITMAP) {
             groups.resize(0);
             for (int offset = 0; offset < groupCount; offset += Long.SIZE) {
                 groups.appendBits(firstGroup + offset, input.readFixed(Long.BYTES));
@@ -184,13 +226,13 @@ final class SignalChannel {
             return groups.getValues();
         }
         int[] values = groups.resize(senderCount);
-        if (code == SectionKind.GAPS) {
-input.readGaps(firstGroup, groupCount, values, senderCount);
-return values;
-}
-for (int position = 0; position < senderCount; position++) {
-values[position] = firstGroup + position;
-}
+        if (encoding == SectionKind.GAPS) {
+            input.readGaps(firstGroup, groupCount, values, senderCount);
+            return values;
+        }
+        for (int position = 0; position < senderCount; position++) {
+            values[position] = firstGroup + position;
+        }
         return values;
     }
 

@@ -18,16 +18,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class SignalCounts {
     /**
- * The number of counters after those of the vertices, which packed lists address to fill unused elements. With few of
- * them, close increments of one address would defeat the processor's memory disambiguation.
- */
-static final int PADDING_COUNT = 512;
+     * The number of counters after those of the vertices, which packed lists address to fill unused elements. With few of
+     * them, close increments of one address would defeat the processor's memory disambiguation.
+     */
+    static final int PADDING_COUNT = 512;
 
     /** The number of packed targets that are incremented between two checks for overflow. */
-private static final int GROUP_LENGTH = 8;
+    private static final int GROUP_LENGTH = 8;
 
-private static final int GROUP_BYTES = GROUP_LENGTH * GraphShard.TARGET_BYTES;
-private static final VarHandle LONG_VIEW =
+    private static final int GROUP_BYTES = GROUP_LENGTH * GraphShard.TARGET_BYTES;
+    private static final VarHandle LONG_VIEW =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int CARRY = 128;
     private static final int PACKED_BLOCK_LENGTH = 16 << 10;
@@ -69,8 +69,8 @@ private static final VarHandle LONG_VIEW =
 
     void incrementAll(int[] vertices, int vertexCount) {
         allocateCounts();
-for (int index = 0; index < vertexCount; index++) {
-incrementCount(vertices[index]);
+        for (int index = 0; index < vertexCount; index++) {
+            incrementCount(vertices[index]);
         }
     }
 
@@ -78,25 +78,27 @@ incrementCount(vertices[index]);
     int incrementPacked(long address, int length) {
         byte[] bytes = allocateCounts();
         int groupedLength = length & -GROUP_LENGTH;
-for (int start = 0; start < groupedLength; start += PACKED_BLOCK_LENGTH) {
-long group = address + (long) start * GraphShard.TARGET_BYTES;
-int blockBytes = Math.min(PACKED_BLOCK_LENGTH, groupedLength - start) * GraphShard.TARGET_BYTES;
-long end = group + blockBytes;
-touchChecksum += NativeMemory.touchRange(group, blockBytes);
-for (group = incrementUntilOverflow(bytes, group, end); group < end; group = incrementUntilOverflow(bytes, group + GROUP_BYTES, end)) {
-repairGroup(group);
-}
-}
-for (int index = groupedLength; index < length; index++) {
-incrementCount(getPackedTarget(address, index));
-}
-int signalCount = length;
+        for (int start = 0; start < groupedLength; start += PACKED_BLOCK_LENGTH) {
+            long group = address + (long) start * GraphShard.TARGET_BYTES;
+            int blockBytes = Math.min(PACKED_BLOCK_LENGTH, groupedLength - start) * GraphShard.TARGET_BYTES;
+            long end = group + blockBytes;
+            touchChecksum += NativeMemory.touchRange(group, blockBytes);
+            for (group = incrementUntilOverflow(bytes, group, end);
+                    group < end;
+                    group = incrementUntilOverflow(bytes, group + GROUP_BYTES, end)) {
+                repairGroup(group);
+            }
+        }
+        for (int index = groupedLength; index < length; index++) {
+            incrementCount(getPackedTarget(address, index));
+        }
+        int signalCount = length;
         for (int padding = paddedLength - PADDING_COUNT; padding < paddedLength; padding++) {
             signalCount -= getCount(padding);
             if (bytes[padding] < 0) {
-carries.remove(padding);
-}
-bytes[padding] = 0;
+                carries.remove(padding);
+            }
+            bytes[padding] = 0;
         }
         return signalCount;
     }
@@ -135,38 +137,38 @@ bytes[padding] = 0;
     }
 
     /** Increments whole groups. Returns the address of the first in which a count wrapped, or {@code end}. */
-private static long incrementUntilOverflow(byte[] bytes, long start, long end) {
-for (long group = start; group != end; group += GROUP_BYTES) {
-int usedBits = 0;
-for (int lane = 0; lane < GROUP_LENGTH; lane++) {
-int vertex = getPackedTarget(group, lane);
-int count = Byte.toUnsignedInt(bytes[vertex]) + 1;
-bytes[vertex] = (byte) count;
-usedBits |= count;
-}
-if (usedBits >= 2 * CARRY) {
-return group;
-}
-}
-return end;
-}
+    private static long incrementUntilOverflow(byte[] bytes, long start, long end) {
+        for (long group = start; group != end; group += GROUP_BYTES) {
+            int usedBits = 0;
+            for (int lane = 0; lane < GROUP_LENGTH; lane++) {
+                int vertex = getPackedTarget(group, lane);
+                int count = Byte.toUnsignedInt(bytes[vertex]) + 1;
+                bytes[vertex] = (byte) count;
+                usedBits |= count;
+            }
+            if (usedBits >= 2 * CARRY) {
+                return group;
+            }
+        }
+        return end;
+    }
 
-/** Undoes the wrapping increments of a group and repeats them with carries. */
-private void repairGroup(long group) {
-for (int lane = 0; lane < GROUP_LENGTH; lane++) {
-counts[getPackedTarget(group, lane)]--;
-}
-for (int lane = 0; lane < GROUP_LENGTH; lane++) {
-incrementCount(getPackedTarget(group, lane));
-}
-}
+    /** Undoes the wrapping increments of a group and repeats them with carries. */
+    private void repairGroup(long group) {
+        for (int lane = 0; lane < GROUP_LENGTH; lane++) {
+            counts[getPackedTarget(group, lane)]--;
+        }
+        for (int lane = 0; lane < GROUP_LENGTH; lane++) {
+            incrementCount(getPackedTarget(group, lane));
+        }
+    }
 
-private void incrementCount(int vertex) {
-if (++counts[vertex] == 0) {
-counts[vertex] = (byte) CARRY;
-carries.addTo(vertex, CARRY);
-}
-}
+    private void incrementCount(int vertex) {
+        if (++counts[vertex] == 0) {
+            counts[vertex] = (byte) CARRY;
+            carries.addTo(vertex, CARRY);
+        }
+    }
 
     private byte[] allocateCounts() {
         if (counts.length < paddedLength) {

@@ -22,7 +22,7 @@ final class TargetCache {
 
     private static final int LONG_CHUNK_LENGTH = 8;
 
-private final GraphShard graph;
+    private final GraphShard graph;
     private final boolean remote;
     private final int sourceCount;
     private final int chunkLength;
@@ -36,9 +36,9 @@ private final GraphShard graph;
     private IndexSet previousSenders;
 
     /** The sum of the touched bytes. Storing it keeps the compiler from removing the loads. */
-int touchChecksum;
+    int touchChecksum;
 
-private boolean populated;
+    private boolean populated;
     private int chunkCount;
 
     /** Creates a cache of incoming groups if {@code remote}, otherwise of local rows. */
@@ -112,9 +112,7 @@ private boolean populated;
     }
 
     private void loadBatch(IndexList sources, int first, EdgeBatch batch) {
-        int rowCapacity = remote ? EdgeBatch.TARGET_GROUP_COUNT : EdgeBatch.TARGET_ROW_COUNT;
-        batch.reset(remote, rowCapacity, 0);
-        batch.appendSources(sources.getValues(), first, Math.min(rowCapacity, sources.getSize() - first));
+        batch.selectSources(remote, sources, first, EdgeBatch.NO_PAYLOADS);
         batch.loadEdges(graph);
     }
 
@@ -136,8 +134,9 @@ private boolean populated;
         owners.reserveBytes(maxChunkCount * Integer.BYTES);
         int[] free = freeChunks.getValues();
         int freeCount = freeChunks.getSize();
-int firstReused = (int) Math.max(0, freeCount - (maxChunkCount - chunkCount));
-touchChecksum += NativeMemory.touchElements(chunks.getAddress() + chunkBytes / 2, chunkBytes, free, firstReused, freeCount);
+        int firstReused = (int) Math.max(0, freeCount - (maxChunkCount - chunkCount));
+        touchChecksum += NativeMemory.touchElements(
+                chunks.getAddress() + chunkBytes / 2, chunkBytes, free, firstReused, freeCount);
         for (int row = 0; row < batch.rowCount; row++) {
             int end = batch.rowStarts[row + 1];
             for (int position = batch.rowStarts[row]; position < end; position += chunkLength) {
@@ -150,13 +149,13 @@ touchChecksum += NativeMemory.touchElements(chunks.getAddress() + chunkBytes / 2
     }
 
     private void storeChunk(int chunk, int[] targets, int position, int remainingCount) {
-long address = getChunkAddress(chunk);
+        long address = getChunkAddress(chunk);
         if (chunkLength == 1) {
             SignalCounts.putPackedTarget(address, 0, targets[position]);
             return;
         }
         int padding = firstPaddingTarget + ((chunk * LONG_CHUNK_LENGTH) & (SignalCounts.PADDING_COUNT - 1));
-for (int lane = 0; lane < LONG_CHUNK_LENGTH; lane++) {
+        for (int lane = 0; lane < LONG_CHUNK_LENGTH; lane++) {
             int usedMask = (lane - remainingCount) >> (Integer.SIZE - 1);
             SignalCounts.putPackedTarget(
                     address, lane, (targets[position + lane] & usedMask) | ((padding + lane) & ~usedMask));
