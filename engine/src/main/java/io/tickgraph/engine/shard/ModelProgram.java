@@ -17,6 +17,9 @@ import java.lang.foreign.MemorySegment;
 final class ModelProgram implements ShardProgram {
     private static final long FIXED_MEMORY_BYTES = 32 << 10;
 
+    /** A cloned loop must be compiled again, which a run on a smaller graph does not repay. */
+    private static final long MIN_SPECIALIZED_VERTEX_COUNT = 1_000_000;
+
     private final ModelDefinition model;
     private final GraphManifest manifest;
 
@@ -28,7 +31,9 @@ final class ModelProgram implements ShardProgram {
         this.manifest = manifest;
 
         plan = DeclaredPlan.createFor(model);
-        updateLoop = (UpdateLoop) Specializer.createClone(UpdateLoopTemplate.class, model.program());
+        updateLoop = manifest.vertexCount() < MIN_SPECIALIZED_VERTEX_COUNT
+                ? new UpdateLoopTemplate(model.program())
+                : (UpdateLoop) Specializer.createClone(UpdateLoopTemplate.class, model.program());
     }
 
     @Override

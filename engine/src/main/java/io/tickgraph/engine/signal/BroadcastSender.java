@@ -172,7 +172,7 @@ public final class BroadcastSender implements Sender {
         for (int index = 0; index < vertices.getSize(); index++) {
             int vertex = vertices.getValues()[index];
             int mode = (int) modes.get(vertex);
-            long change = Integer.signum(mode) - senders.getBit(vertex);
+            long change = (long) Integer.signum(mode) - senders.getBit(vertex);
             if (change != 0) {
                 senders.toggle(vertex);
                 signalCount += change * graph.getOutDegree(vertex);

@@ -64,6 +64,22 @@ final class ReferenceEquivalenceTest {
         assertEquals(computeForkDigests(seed, 1), computeForkDigests(seed, 2 + seed % 4));
     }
 
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void matchesReferenceWithEpidemic(int seed) throws IOException {
+        assertMatchesReference(seed, """
+        name = 'epidemic'
+        states = ['S', 'I', 'R']
+        weight_attribute = %s
+        transmissions = [{ from = 'S', to = 'I', contact = 'I', probability = 0.04 }]
+        transitions = [
+          { from = 'I', to = 'R', dwell = { distribution = 'geometric', mean = 6 } },
+          { from = 'R', to = 'S', dwell = { distribution = 'geometric', mean = 9 } },
+        ]
+        seeds = [{ tick = 0, state = 'I', fraction = 0.2 }]
+        """.formatted(seed % 3 == 0));
+    }
+
     private void assertMatchesReference(int seed, String modelTable) throws IOException {
         var random = new SplittableRandom(seed);
         int forkTick = random.nextInt(TICK_COUNT);
@@ -79,11 +95,11 @@ final class ReferenceEquivalenceTest {
                     assertTickMatches(reference, model, actual);
                     assertEquals(previousSentCount, actual.signalsApplied(), "signalsApplied at tick=" + tick);
                     previousSentCount = actual.signalsSent();
-                    // The first tick of a fork wakes every shard.
-                    boolean includeShardCount = tick != forkTick + 1;
+                    // The first tick of a fork wakes every shard, and a model may restart its repeating broadcasts in
+                    // it.
+                    boolean includeCosts = tick != forkTick + 1;
                     assertEquals(
-                            describeTick(actual, includeShardCount),
-                            describeTick(restored.executeNextTick(), includeShardCount));
+                            describeTick(actual, includeCosts), describeTick(restored.executeNextTick(), includeCosts));
                     reloadRandomShards(restored, program, graph.shardFiles().size(), random);
                     if (tick == forkTick) {
                         restored.continueAsFork(program);
@@ -110,15 +126,14 @@ final class ReferenceEquivalenceTest {
         assertEquals(expectedOutput, actualOutput);
     }
 
-    private static List<Object> describeTick(TickTotals totals, boolean includeShardCount) {
+    private static List<Object> describeTick(TickTotals totals, boolean includeCosts) {
         return List.of(
                 totals.tick(),
                 totals.digest(),
                 Arrays.toString(totals.counters()),
                 totals.signalsSent(),
                 totals.signalsApplied(),
-                totals.batchBytes(),
-                includeShardCount ? totals.executedShardCount() : -1,
+                includeCosts ? List.of(totals.batchBytes(), totals.executedShardCount()) : List.of(),
                 totals.outputs().stream().map(HexFormat.of()::formatHex).toList());
     }
 
