@@ -8,6 +8,10 @@
   </parent>
   <artifactId>tickgraph-server</artifactId>
 
+  <properties>
+    <dependencies.allowed>${modules.through.protocol}</dependencies.allowed>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tickgraph</groupId>
@@ -69,6 +73,13 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <!-- DashboardRoutes has this version in a resource path. -->
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>uplot</artifactId>
+      <version>1.6.30</version>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>io.javalin</groupId>

@@ -80,8 +80,9 @@ final class StartCommand implements Callable<Integer> {
         ClusterFile clusterFile = cluster.start(
                 new LocalClusterOptions(coordinatorCount, machineCount, workersPerMachine, workerOptions),
                 processNames);
-        System.err.println("The cluster has " + clusterFile.processes().size() + " processes and listens at "
-                + clusterFile.apiUrls().getFirst() + ".");
+        System.err.println(
+                "The cluster has " + clusterFile.processes().size() + " processes. Its dashboard and API are at "
+                        + clusterFile.apiUrls().getFirst() + ".");
         System.err.println(
                 "Use it with --cluster " + cluster.getClusterFilePath() + ", or set TICKGRAPH_CLUSTER to that path.");
         return 0;

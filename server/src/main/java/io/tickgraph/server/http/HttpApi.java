@@ -61,6 +61,7 @@ public final class HttpApi implements AutoCloseable {
             configureServer(config, options);
             config.routes.before(context -> authenticateRequest(context, options.credentials()));
             registerErrorHandlers(config.routes);
+            DashboardRoutes.registerRoutes(config.routes);
             new ClusterRoutes(cluster).registerRoutes(config.routes);
             new BlobRoutes(blobs).registerRoutes(config.routes);
             new GraphRoutes(cluster, blobs).registerRoutes(config.routes);
@@ -108,6 +109,9 @@ public final class HttpApi implements AutoCloseable {
     private static void authenticateRequest(Context context, ClusterCredentials credentials) {
         // A cached response could show a committed tick that goes backward.
         context.header(Header.CACHE_CONTROL, "no-store").header(Header.X_CONTENT_TYPE_OPTIONS, "nosniff");
+        if (DashboardRoutes.isPublic(context)) {
+            return;
+        }
         String authorization = context.header(Header.AUTHORIZATION);
         if (authorization == null
                 || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())

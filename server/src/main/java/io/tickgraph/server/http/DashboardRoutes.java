@@ -1,0 +1,61 @@
+package io.tickgraph.server.http;
+
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.javalin.http.Header;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Serves the dashboard's files. They are the same on every cluster; the page gets all data from the authenticated API. */
+final class DashboardRoutes {
+    private static final String DASHBOARD_DIRECTORY = "/io/tickgraph/server/dashboard/";
+    private static final String UPLOT_DIRECTORY = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
+    private static final String CONTENT_SECURITY_POLICY =
+            "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+    private static final Map<String, String> CONTENT_TYPES =
+            Map.of("html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
+    private static final Map<String, String> RESOURCES_BY_PATH = indexResources();
+
+    private DashboardRoutes() {}
+
+    static void registerRoutes(RoutesConfig routes) {
+        RESOURCES_BY_PATH.forEach((path, resource) -> routes.get(path, context -> sendResource(context, resource)));
+    }
+
+    /** Returns whether the request is for one of the files, and so needs no token. */
+    static boolean isPublic(Context context) {
+        return HandlerType.GET.equals(context.method()) && RESOURCES_BY_PATH.containsKey(context.path());
+    }
+
+    private static void sendResource(Context context, String resource) {
+        context.header(Header.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
+                .contentType(CONTENT_TYPES.get(resource.substring(resource.lastIndexOf('.') + 1)) + "; charset=utf-8")
+                .result(Objects.requireNonNull(DashboardRoutes.class.getResourceAsStream(resource), resource));
+    }
+
+    private static Map<String, String> indexResources() {
+        Map<String, String> resources = new HashMap<>(Map.of("/", DASHBOARD_DIRECTORY + "index.html"));
+        for (String name : List.of(
+                "style.css",
+                "icon.svg",
+                "main.js",
+                "api.js",
+                "dom.js",
+                "format.js",
+                "runs.js",
+                "curves.js",
+                "shards.js",
+                "timings.js",
+                "events.js",
+                "workers.js")) {
+            resources.put("/dashboard/" + name, DASHBOARD_DIRECTORY + name);
+        }
+        for (String name : List.of("uPlot.esm.js", "uPlot.min.css")) {
+            resources.put("/dashboard/" + name, UPLOT_DIRECTORY + name);
+        }
+        return Map.copyOf(resources);
+    }
+}

@@ -1,0 +1,99 @@
+// Sign-in and the polling loop. One refresh runs at a time, so an older response never replaces a newer one.
+
+import { UnauthorizedError, deleteToken, fetchJson, hasToken, storeToken } from "./api.js";
+import { Curves } from "./curves.js";
+import { getElement, showMessage } from "./dom.js";
+import { renderEvents } from "./events.js";
+import { recordCommits, renderRunList, renderRunSummary, sortRuns } from "./runs.js";
+import { renderShards } from "./shards.js";
+import { renderTimings } from "./timings.js";
+import { renderCluster } from "./workers.js";
+
+const POLL_INTERVAL_MILLIS = 1000;
+
+let curves;
+
+async function refreshRun(run, cluster) {
+  const runCurves = curves?.runId === run.run_id ? curves : new Curves(run.run_id);
+  const views = ["shards", "events", "timings"].map((view) => fetchJson(`runs/${run.run_id}/${view}`));
+  const [shards, events, timings] = await Promise.all(views);
+  await runCurves.fetchNewTicks(run.committed_tick);
+  if (curves !== runCurves) {
+    curves?.destroyChart();
+    curves = runCurves;
+  }
+  getElement("run").hidden = false;
+  renderRunSummary(run, curves.lastTick, shards);
+  curves.renderChart();
+  renderShards(run, shards, events, cluster);
+  renderTimings(timings);
+  renderEvents(run, events);
+}
+
+/** The fragment of the URL selects a run. Without one, the page stays with the run that it showed first. */
+function selectRun(runs) {
+  const findRun = (runId) => runs.find((run) => run.run_id === runId);
+  return location.hash ? findRun(Number(location.hash.slice(1))) : (findRun(curves?.runId) ?? runs[0]);
+}
+
+async function refreshPage() {
+  const [cluster, runs] = await Promise.all([fetchJson("cluster"), fetchJson("runs").then(sortRuns)]);
+  const run = selectRun(runs);
+  getElement("dashboard").hidden = false;
+  getElement("sign-out").hidden = false;
+  recordCommits(runs);
+  renderCluster(cluster);
+  renderRunList(runs, run);
+  if (run) {
+    showMessage("no-run", "");
+    await refreshRun(run, cluster);
+  } else {
+    getElement("run").hidden = true;
+    showMessage("no-run", location.hash ? "This run does not exist." : "No runs. Start one with 'tickgraph run'.");
+  }
+}
+
+function waitForNextPoll() {
+  return new Promise((resolve) => {
+    setTimeout(resolve, POLL_INTERVAL_MILLIS);
+    window.onhashchange = resolve;
+  });
+}
+
+async function pollUntilUnauthorized() {
+  getElement("sign-in").hidden = true;
+  while (hasToken()) {
+    try {
+      if (!document.hidden) {
+        await refreshPage();
+        showMessage("connection-error", "");
+      }
+    } catch (error) {
+      if (error instanceof UnauthorizedError) {
+        deleteToken();
+        getElement("sign-in-error").hidden = false;
+        break;
+      }
+      const advice = "Anything shown is out of date. Retrying; every other coordinator also serves this page.";
+      showMessage("connection-error", `This coordinator gives no current answer (${error.message}). ${advice}`);
+    }
+    await waitForNextPoll();
+  }
+  for (const id of ["dashboard", "cluster-summary", "sign-out", "connection-error"]) {
+    getElement(id).hidden = true;
+  }
+  getElement("sign-in").hidden = false;
+  getElement("token").focus();
+}
+
+getElement("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  storeToken(getElement("token").value.trim());
+  event.target.reset();
+  pollUntilUnauthorized();
+});
+getElement("sign-out").addEventListener("click", () => {
+  deleteToken();
+  location.reload();
+});
+pollUntilUnauthorized();
