@@ -6,6 +6,13 @@
   <version>0.1.0</version>
   <packaging>pom</packaging>
 
+  <licenses>
+    <license>
+      <name>Apache-2.0</name>
+      <url>https://www.apache.org/licenses/LICENSE-2.0</url>
+    </license>
+  </licenses>
+
   <modules>
     <module>api</module>
     <module>models</module>
@@ -23,6 +30,18 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+
+    <!-- The dependency order. Each module sets dependencies.allowed to the modules before it. -->
+    <modules.through.api>io.tickgraph:tickgraph-api</modules.through.api>
+    <modules.through.models>${modules.through.api},io.tickgraph:tickgraph-models</modules.through.models>
+    <modules.through.graph>${modules.through.models},io.tickgraph:tickgraph-graph</modules.through.graph>
+    <modules.through.engine>${modules.through.graph},io.tickgraph:tickgraph-engine</modules.through.engine>
+    <modules.through.storage>${modules.through.engine},io.tickgraph:tickgraph-storage</modules.through.storage>
+    <modules.through.protocol>${modules.through.storage},io.tickgraph:tickgraph-protocol</modules.through.protocol>
+    <modules.through.server>${modules.through.protocol},io.tickgraph:tickgraph-server</modules.through.server>
+    <modules.through.cli>${modules.through.server},io.tickgraph:tickgraph-cli</modules.through.cli>
+    <dependencies.banned>io.tickgraph</dependencies.banned>
+    <dependencies.allowed>${modules.through.cli}</dependencies.allowed>
   </properties>
 
   <dependencyManagement>
@@ -121,7 +140,7 @@
   </build>
 
   <profiles>
-    <!-- Format check, javac lint, Error Prone and NullAway. Active unless -Dquick is given. -->
+    <!-- Module order, format check, javac lint, Error Prone and NullAway. Active unless -Dquick is given. -->
     <profile>
       <id>lint</id>
       <activation>
@@ -131,6 +150,27 @@
       </activation>
       <build>
         <plugins>
+          <plugin>
+            <artifactId>maven-enforcer-plugin</artifactId>
+            <version>3.6.2</version>
+            <executions>
+              <execution>
+                <id>enforce-module-order</id>
+                <goals>
+                  <goal>enforce</goal>
+                </goals>
+                <configuration>
+                  <rules>
+                    <bannedDependencies>
+                      <excludes>${dependencies.banned}</excludes>
+                      <includes>${dependencies.allowed}</includes>
+                      <message>A dependency of ${project.artifactId} violates the module order in pom.xml: </message>
+                    </bannedDependencies>
+                  </rules>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>

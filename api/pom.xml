@@ -7,4 +7,53 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tickgraph-api</artifactId>
+
+  <properties>
+    <dependencies.banned>io.tickgraph,*:*:*:*:compile,*:*:*:*:runtime</dependencies.banned>
+    <dependencies.allowed>${modules.through.api}</dependencies.allowed>
+  </properties>
+
+  <profiles>
+    <!-- Publishes the sources and a POM without a parent. Active unless -Dquick is given without -Prelease. -->
+    <profile>
+      <id>release</id>
+      <activation>
+        <property>
+          <name>!quick</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>flatten-maven-plugin</artifactId>
+            <version>1.7.3</version>
+            <executions>
+              <execution>
+                <phase>package</phase>
+                <goals>
+                  <goal>flatten</goal>
+                </goals>
+                <configuration>
+                  <outputDirectory>${project.build.directory}</outputDirectory>
+                  <flattenedPomFilename>tickgraph-api.pom</flattenedPomFilename>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-source-plugin</artifactId>
+            <version>3.3.1</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar-no-fork</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

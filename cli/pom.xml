@@ -8,6 +8,11 @@
   </parent>
   <artifactId>tickgraph-cli</artifactId>
 
+  <properties>
+    <dependencies.allowed>${modules.through.server}</dependencies.allowed>
+    <release.apiDirectory>maven-repository/io/tickgraph/tickgraph-api/${project.version}</release.apiDirectory>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tickgraph</groupId>
@@ -77,4 +82,33 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <id>release</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-assembly-plugin</artifactId>
+            <version>3.7.1</version>
+            <executions>
+              <execution>
+                <phase>package</phase>
+                <goals>
+                  <goal>single</goal>
+                </goals>
+                <configuration>
+                  <descriptors>src/assembly/release.xml</descriptors>
+                  <finalName>tickgraph-${project.version}</finalName>
+                  <appendAssemblyId>false</appendAssemblyId>
+                  <attach>false</attach>
+                  <tarLongFileMode>posix</tarLongFileMode>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -8,6 +8,10 @@
   </parent>
   <artifactId>tickgraph-engine</artifactId>
 
+  <properties>
+    <dependencies.allowed>${modules.through.graph}</dependencies.allowed>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tickgraph</groupId>

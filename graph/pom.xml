@@ -8,6 +8,10 @@
   </parent>
   <artifactId>tickgraph-graph</artifactId>
 
+  <properties>
+    <dependencies.allowed>${modules.through.models}</dependencies.allowed>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tickgraph</groupId>

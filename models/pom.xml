@@ -8,6 +8,11 @@
   </parent>
   <artifactId>tickgraph-models</artifactId>
 
+  <properties>
+    <dependencies.banned>io.tickgraph,*:*:*:*:compile,*:*:*:*:runtime</dependencies.banned>
+    <dependencies.allowed>${modules.through.api}</dependencies.allowed>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tickgraph</groupId>

@@ -8,6 +8,10 @@
   </parent>
   <artifactId>tickgraph-protocol</artifactId>
 
+  <properties>
+    <dependencies.allowed>${modules.through.storage}</dependencies.allowed>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tickgraph</groupId>

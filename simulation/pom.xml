@@ -8,6 +8,10 @@
   </parent>
   <artifactId>tickgraph-simulation</artifactId>
 
+  <properties>
+    <dependencies.allowed>${modules.through.protocol}</dependencies.allowed>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tickgraph</groupId>

@@ -8,6 +8,10 @@
   </parent>
   <artifactId>tickgraph-storage</artifactId>
 
+  <properties>
+    <dependencies.allowed>${modules.through.engine}</dependencies.allowed>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tickgraph</groupId>

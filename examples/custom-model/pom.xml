@@ -34,4 +34,25 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- In an unpacked release, tickgraph-api comes from the release's own Maven repository. -->
+    <profile>
+      <id>unpacked-release</id>
+      <activation>
+        <file>
+          <exists>${basedir}/../../maven-repository</exists>
+        </file>
+      </activation>
+      <repositories>
+        <repository>
+          <id>tickgraph</id>
+          <url>${project.baseUri}../../maven-repository</url>
+          <releases>
+            <checksumPolicy>ignore</checksumPolicy>
+          </releases>
+        </repository>
+      </repositories>
+    </profile>
+  </profiles>
 </project>
