@@ -52,9 +52,7 @@ def get_json(cluster: dict[str, Any], path: str) -> Any:
     raise ConnectionError(f"No coordinator answered GET {path}")
 
 
-def watch_run(
-    cluster: dict[str, Any], run_id: str, interval_seconds: float
-) -> Iterator[tuple[float, dict[str, Any]]]:
+def watch_run(cluster: dict[str, Any], run_id: str, interval_seconds: float) -> Iterator[tuple[float, dict[str, Any]]]:
     """Polls every coordinator, and yields (monotonic time, status) for each new committed tick and at the end."""
     answers: SimpleQueue[tuple[float, dict[str, Any]]] = SimpleQueue()
     is_finished = threading.Event()

@@ -59,7 +59,11 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
 
     def list_run_arguments(run_index: int, tick_count: int) -> list[str]:
         overrides = [f"seed={arguments.seed + run_index}", f"ticks={tick_count}", *arguments.set]
-        return [str(EXAMPLES_DIRECTORY / f"{scenario_name}.toml"), f"--graph={graph}", *(f"--set={o}" for o in overrides)]
+        return [
+            str(EXAMPLES_DIRECTORY / f"{scenario_name}.toml"),
+            f"--graph={graph}",
+            *(f"--set={o}" for o in overrides),
+        ]
 
     def measure_indexed_run(run_index: int) -> dict[str, Any]:
         def start_faults(run_id: str) -> None:

@@ -59,7 +59,9 @@ def summarize_activity(cluster: dict[str, Any], run_id: str) -> dict[str, Any]:
     timings = get_json(cluster, f"runs/{run_id}/timings")
     tick_count = timings.pop("tick_count")
     return {
-        "phase_ms": {name.removesuffix("_nanos"): round(nanos / tick_count / 1e6, 2) for name, nanos in timings.items()},
+        "phase_ms": {
+            name.removesuffix("_nanos"): round(nanos / tick_count / 1e6, 2) for name, nanos in timings.items()
+        },
         "takeover_count": sum(shard["recovery_count"] for shard in get_json(cluster, f"runs/{run_id}/shards")),
         "migration_count": sum(event["type"] == "migration" for event in get_json(cluster, f"runs/{run_id}/events")),
     }

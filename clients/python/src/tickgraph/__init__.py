@@ -1,0 +1,18 @@
+"""Submit, follow and analyse tickgraph runs. See docs/python-client.md."""
+
+from tickgraph.cluster import Cluster
+from tickgraph.errors import ClusterUnavailableError, InvalidInputError, RunFailedError, TickgraphError
+from tickgraph.run import Run, RunStatus
+from tickgraph.sweep import SweepResults, run_sweep
+
+__all__ = [
+    "Cluster",
+    "ClusterUnavailableError",
+    "InvalidInputError",
+    "Run",
+    "RunFailedError",
+    "RunStatus",
+    "SweepResults",
+    "TickgraphError",
+    "run_sweep",
+]

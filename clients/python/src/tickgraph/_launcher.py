@@ -1,0 +1,49 @@
+"""Runs the tickgraph command for the operations that involve its file formats."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from tickgraph.errors import InvalidInputError, TickgraphError
+
+PathArgument = str | os.PathLike[str]
+
+INVALID_INPUT_EXIT_STATUS = 2
+
+
+def run_command(arguments: list[str], *, shows_progress: bool = False) -> str:
+    """Returns stdout. The cluster is only ever the one in arguments, never that of $TICKGRAPH_CLUSTER."""
+    launcher = shutil.which(os.environ.get("TICKGRAPH_LAUNCHER") or "tickgraph")
+    if launcher is None:
+        raise TickgraphError("Found no tickgraph command. Add its directory to PATH, or set TICKGRAPH_LAUNCHER.")
+    error_lines = []
+    with subprocess.Popen(
+        [launcher, *arguments],
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        env={**os.environ, "TICKGRAPH_CLUSTER": ""},
+        text=True,
+        errors="replace",
+    ) as process:
+        try:
+            # These commands write at most an id to stdout, so its pipe cannot fill meanwhile.
+            for line in process.stderr or ():
+                error_lines.append(line)
+                if shows_progress:
+                    sys.stderr.write(line)
+            output = process.communicate()[0]
+        finally:
+            process.terminate()
+    if process.returncode != 0:
+        message = "".join(["\n", *error_lines]).split("\nerror: ", 1)[-1].strip()
+        error_type = InvalidInputError if process.returncode == INVALID_INPUT_EXIT_STATUS else TickgraphError
+        raise error_type(message or f"tickgraph {arguments[0]} exited with status {process.returncode}")
+    return output.strip()
+
+
+def resolve_path(path: PathArgument) -> Path:
+    """Returns an absolute path, which survives a change of directory and is never parsed as an option."""
+    return Path(path).expanduser().absolute()

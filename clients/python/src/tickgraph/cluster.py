@@ -1,0 +1,79 @@
+"""The entry point for work on a cluster."""
+
+import os
+import uuid
+from typing import Any
+
+from tickgraph._launcher import PathArgument, resolve_path, run_command
+from tickgraph._overrides import Overrides, format_overrides
+from tickgraph._session import Session
+from tickgraph.errors import InvalidInputError
+from tickgraph.run import Run, RunStatus
+
+
+class Cluster:
+    """A cluster, given by its cluster.json or that file's directory. The default is $TICKGRAPH_CLUSTER.
+
+    A submission is retried with one request id, so it never starts two runs. Pass your own request_id to extend that
+    to a repeated call, such as a notebook cell that is executed again.
+    """
+
+    def __init__(self, path: PathArgument | None = None, *, retry_timeout_seconds: int = 30) -> None:
+        path = path or os.environ.get("TICKGRAPH_CLUSTER")
+        if not path:
+            raise InvalidInputError("Pass the path of cluster.json, or set TICKGRAPH_CLUSTER")
+        cluster_path = resolve_path(path)
+        self._session = Session(
+            cluster_path / "cluster.json" if cluster_path.is_dir() else cluster_path, retry_timeout_seconds
+        )
+
+    @property
+    def command_options(self) -> list[str]:
+        """The options that direct a tickgraph command to this cluster."""
+        return list(self._session.command_options)
+
+    def get_status(self) -> dict[str, Any]:
+        """Returns the leader, coordinators and workers."""
+        return dict(self._session.send_request("GET", "cluster"))
+
+    def list_runs(self) -> list[RunStatus]:
+        return [RunStatus.from_json(run) for run in self._session.send_request("GET", "runs")]
+
+    def get_run(self, run_id: int) -> Run:
+        run = Run(self._session, int(run_id))
+        run.get_status()
+        return run
+
+    def upload_graph(self, graph_directory: PathArgument) -> str:
+        """Returns the graph id."""
+        return run_command(["graph", "upload", str(resolve_path(graph_directory)), *self.command_options])
+
+    def submit_run(
+        self,
+        scenario_file: PathArgument,
+        graph_directory: PathArgument,
+        overrides: Overrides | None = None,
+        *,
+        request_id: str | None = None,
+    ) -> Run:
+        """Validates the scenario, uploads what the cluster lacks and queues the run."""
+        run_id = run_command(
+            [
+                "run",
+                str(resolve_path(scenario_file)),
+                f"--graph={resolve_path(graph_directory)}",
+                f"--request-id={request_id or uuid.uuid4()}",
+                "--detach",
+                *(f"--set={override}" for override in format_overrides(overrides)),
+                *self.command_options,
+            ]
+        )
+        return Run(self._session, int(run_id))
+
+    def submit_toml(
+        self, scenario_toml: str, graph_id: str, overrides: Overrides | None = None, *, request_id: str | None = None
+    ) -> Run:
+        """Queues a scenario that refers to no file on an uploaded graph. Does not need the tickgraph command."""
+        return Run.submit_request(
+            self._session, "runs", {"scenario_toml": scenario_toml, "graph_id": graph_id}, overrides, request_id
+        )

@@ -1,0 +1,154 @@
+"""One run on a cluster: status, control, forks and results."""
+
+import dataclasses
+import math
+import operator
+import tempfile
+import time
+import uuid
+from pathlib import Path
+from typing import Any, Literal
+
+import pandas as pd
+from tqdm.auto import tqdm
+
+from tickgraph._launcher import PathArgument, resolve_path, run_command
+from tickgraph._overrides import Overrides, format_overrides
+from tickgraph._session import Session
+from tickgraph._tables import read_csv_table
+from tickgraph.errors import ClusterUnavailableError, InvalidInputError, RunFailedError
+
+POLL_INTERVAL_SECONDS = 0.2
+
+
+@dataclasses.dataclass(frozen=True)
+class RunStatus:
+    """reason says why the run is paused or has failed. committed_tick is -1 before tick 0, fork_tick if not a fork."""
+
+    run_id: int
+    state: Literal["QUEUED", "RUNNING", "PAUSED", "COMPLETED", "FAILED", "CANCELLED"]
+    reason: str
+    committed_tick: int
+    final_tick: int
+    fork_tick: int
+    coordinator: str
+    request_id: str
+    graph_id: str
+
+    @classmethod
+    def from_json(cls, status: dict[str, Any]) -> "RunStatus":
+        return cls(**{field.name: status[field.name] for field in dataclasses.fields(cls)})
+
+
+class Run:
+    """A handle for a run. Obtain one from a Cluster."""
+
+    def __init__(self, session: Session, run_id: int) -> None:
+        self.run_id = run_id
+        self._session = session
+        self._path = f"runs/{run_id}"
+
+    def __repr__(self) -> str:
+        return f"Run(run_id={self.run_id})"
+
+    @classmethod
+    def submit_request(
+        cls, session: Session, path: str, inputs: dict[str, object], overrides: Overrides | None, request_id: str | None
+    ) -> "Run":
+        """Posts a submission or a fork. All attempts carry the same request id."""
+        body = {**inputs, "overrides": format_overrides(overrides), "request_id": request_id or str(uuid.uuid4())}
+        return cls(session, session.send_request("POST", path, body, is_fenced=True)["run_id"])
+
+    def get_status(self) -> RunStatus:
+        return RunStatus.from_json(self._session.send_request("GET", self._path))
+
+    def wait_for_completion(self, *, timeout_seconds: float = math.inf, shows_progress: bool = True) -> "Run":
+        """Returns this run once it is COMPLETED, outlasting any outage. Raises RunFailedError or TimeoutError."""
+        deadline = time.monotonic() + timeout_seconds
+        with tqdm(desc=f"run {self.run_id}", unit="tick", disable=not shows_progress) as progress_bar:
+            while True:
+                try:
+                    status = self.get_status()
+                except ClusterUnavailableError:
+                    description = "no coordinator answers"
+                else:
+                    description = f"{status.state} {status.reason}".strip()
+                    progress_bar.total = status.final_tick
+                    progress_bar.update(max(0, status.committed_tick) - progress_bar.n)
+                    if status.state in ("FAILED", "CANCELLED"):
+                        raise RunFailedError(f"Run {self.run_id} ended at tick {status.committed_tick}: {description}")
+                    if status.state == "COMPLETED":
+                        progress_bar.set_postfix_str(description)
+                        return self
+                progress_bar.set_postfix_str(description)
+                if time.monotonic() >= deadline:
+                    raise TimeoutError(f"Run {self.run_id} did not end within {timeout_seconds} s: {description}")
+                time.sleep(POLL_INTERVAL_SECONDS)
+
+    def fork_at_tick(self, tick: int, overrides: Overrides | None = None, *, request_id: str | None = None) -> "Run":
+        """Queues a run that shares the ticks 0..tick with this one. The overrides cannot refer to files."""
+        return Run.submit_request(
+            self._session, f"{self._path}/fork", {"tick": operator.index(tick)}, overrides, request_id
+        )
+
+    def pause_run(self) -> RunStatus:
+        return self._send_action("pause")
+
+    def resume_run(self) -> RunStatus:
+        return self._send_action("resume")
+
+    def cancel_run(self) -> RunStatus:
+        return self._send_action("cancel")
+
+    def delete_run(self) -> None:
+        self._session.send_request("DELETE", self._path)
+
+    def read_ticks(self) -> pd.DataFrame:
+        """Returns the committed ticks, with the columns of ticks.csv."""
+        ticks = self._session.send_request("GET", f"{self._path}/ticks")
+        counter_names = list(ticks[-1]["counters"]) if ticks else []
+        return pd.DataFrame(
+            [
+                [tick["tick"], tick["digest"], *(tick["counters"].get(name, 0) for name in counter_names)]
+                for tick in ticks
+            ],
+            columns=["tick", "digest", *counter_names],
+        )
+
+    def read_events(self) -> pd.DataFrame:
+        """Returns the latest takeovers, replays, migrations and pauses."""
+        return pd.DataFrame(
+            self._session.send_request("GET", f"{self._path}/events"),
+            columns=["time", "type", "shard", "from_tick", "to_tick", "worker", "detail"],
+        )
+
+    def download_results(self, output_directory: PathArgument) -> None:
+        """Writes ticks.csv, manifest.json and the model's output tables."""
+        self._run_command("results", f"--output={resolve_path(output_directory)}")
+
+    def read_table(self, name: str) -> pd.DataFrame:
+        """Returns an output table, such as "transitions" or "rt". To read several, use download_results."""
+        with tempfile.TemporaryDirectory(prefix="tickgraph-") as directory:
+            self.download_results(directory)
+            paths_by_name = {
+                path.stem: path for suffix in ("parquet", "csv") for path in Path(directory).glob(f"*.{suffix}")
+            }
+            if name not in paths_by_name:
+                raise InvalidInputError(
+                    f"Run {self.run_id} has no table {name!r}; expected one of {sorted(paths_by_name)}"
+                )
+            path = paths_by_name[name]
+            return read_csv_table(path) if path.suffix == ".csv" else pd.read_parquet(path)
+
+    def read_state(self, tick: int) -> pd.DataFrame:
+        """Returns the state of every vertex after a committed tick."""
+        with tempfile.TemporaryDirectory(prefix="tickgraph-") as directory:
+            path = Path(directory, "state.csv")
+            self._run_command("export", f"--tick={tick}", f"--output={path}")
+            return read_csv_table(path)
+
+    def _send_action(self, action: str) -> RunStatus:
+        return RunStatus.from_json(self._session.send_request("POST", f"{self._path}/{action}", is_fenced=True))
+
+    def _run_command(self, command: str, *options: str) -> None:
+        run_command([command, str(self.run_id), *options, *self._session.command_options])

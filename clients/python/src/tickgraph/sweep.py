@@ -1,0 +1,53 @@
+"""Runs a sweep file and reads its tables."""
+
+import dataclasses
+from pathlib import Path
+
+import pandas as pd
+
+from tickgraph._launcher import PathArgument, resolve_path, run_command
+from tickgraph._tables import read_csv_table
+from tickgraph.cluster import Cluster
+
+
+@dataclasses.dataclass(frozen=True)
+class SweepResults:
+    """The output directory of a completed sweep."""
+
+    directory: Path
+
+    @property
+    def report_path(self) -> Path:
+        return self.directory / "report.html"
+
+    def read_ticks(self) -> pd.DataFrame:
+        """Returns a row per run and tick."""
+        return read_csv_table(self.directory / "sweep.csv")
+
+    def read_runs(self) -> pd.DataFrame:
+        """Returns a row per run, with its fork tick and its directory."""
+        return read_csv_table(self.directory / "runs.csv")
+
+    def read_summary(self) -> pd.DataFrame:
+        """Returns a row per scenario, counter and outcome, with quantiles and paired differences."""
+        return read_csv_table(self.directory / "summary.csv")
+
+
+def run_sweep(
+    sweep_file: PathArgument,
+    graph_directory: PathArgument,
+    output_directory: PathArgument,
+    *,
+    cluster: Cluster | None = None,
+    shows_progress: bool = True,
+) -> SweepResults:
+    """Executes the runs that output_directory lacks, on cluster or else on this machine."""
+    directory = resolve_path(output_directory)
+    arguments = [
+        "sweep",
+        str(resolve_path(sweep_file)),
+        f"--graph={resolve_path(graph_directory)}",
+        f"--output={directory}",
+    ]
+    run_command(arguments + (cluster.command_options if cluster else []), shows_progress=shows_progress)
+    return SweepResults(directory)

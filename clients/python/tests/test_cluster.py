@@ -1,0 +1,184 @@
+"""The client against real processes."""
+
+import dataclasses
+import http.client
+import json
+import signal
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import pandas as pd
+import pytest
+
+from cluster_fixtures import ENDEMIC_SCENARIO, TIMEOUT_SECONDS, LocalCluster, run_tickgraph
+from tickgraph import Cluster, ClusterUnavailableError, InvalidInputError, Run, RunFailedError, run_sweep
+from tickgraph._tables import read_csv_table
+
+
+@dataclasses.dataclass
+class LossyProxy:
+    """Forwards requests to a coordinator, but drops the first successful response for each request id."""
+
+    cluster_path: Path
+    dropped_request_ids: set[str]
+
+
+@pytest.fixture
+def lossy_proxy(local_cluster: LocalCluster, tmp_path: Path) -> Iterator[LossyProxy]:
+    cluster_file = local_cluster.read_file()
+    proxy = LossyProxy(tmp_path / "cluster.json", set())
+
+    class Handler(BaseHTTPRequestHandler):
+        def forward_request(self) -> None:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            with closing(http.client.HTTPConnection(urlsplit(cluster_file["api_urls"][0]).netloc)) as connection:
+                connection.request(self.command, self.path, body, dict(self.headers))
+                response = connection.getresponse()
+                content = response.read()
+            if self.command == "POST" and b"request_id" in body and response.status == http.client.OK:
+                request_id = json.loads(body)["request_id"]
+                if request_id not in proxy.dropped_request_ids:
+                    proxy.dropped_request_ids.add(request_id)
+                    return
+            self.send_response_only(response.status)
+            self.send_header("Content-Length", str(len(content)))
+            self.send_header("Connection", "close")
+            self.end_headers()
+            self.wfile.write(content)
+
+        do_GET = do_POST = do_PUT = forward_request  # noqa: N815 - BaseHTTPRequestHandler dispatches on these names.
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        proxy.cluster_path.write_text(
+            json.dumps({**cluster_file, "api_urls": [f"http://127.0.0.1:{server.server_port}"]})
+        )
+        yield proxy
+        server.shutdown()
+
+
+def test_results_equal_the_reference(
+    cluster: Cluster, graph_directory: Path, tmp_path: Path, capsys: pytest.CaptureFixture[str]
+) -> None:
+    run = cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, {"ticks": 30, "model.outputs": {"transitions": True}})
+    run.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS)
+    options = ["--set=ticks=30", "--set=model.outputs.transitions=true", "--export-tick=30"]
+    run_tickgraph("reference", ENDEMIC_SCENARIO, "--graph", graph_directory, "--output", tmp_path, *options)
+
+    assert "30/30" in capsys.readouterr().err
+    pd.testing.assert_frame_equal(run.read_ticks(), read_csv_table(tmp_path / "ticks.csv"))
+    pd.testing.assert_frame_equal(run.read_table("transitions"), read_csv_table(tmp_path / "transitions.csv"))
+    pd.testing.assert_frame_equal(run.read_state(30), read_csv_table(tmp_path / "state-30.csv"))
+    with pytest.raises(InvalidInputError, match=r"no table 'transition'.*'transitions'"):
+        run.read_table("transition")
+
+
+def test_fork_shares_the_past_of_its_parent(cluster: Cluster, graph_directory: Path) -> None:
+    parent = cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, {"ticks": 40, "model.seeds.0.fraction": 0.01})
+    parent_ticks = parent.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS).read_ticks()
+    fork_tick = parent_ticks.loc[parent_ticks["I"] >= 100, "tick"].min()
+
+    fork = parent.fork_at_tick(fork_tick, {"model.interventions": [{"type": "closure", "start": fork_tick + 1}]})
+    fork_ticks = fork.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS).read_ticks()
+
+    pd.testing.assert_frame_equal(fork_ticks.head(fork_tick + 1), parent_ticks.head(fork_tick + 1))
+    assert fork_ticks["new_E"].iloc[fork_tick + 2 :].sum() == 0 < parent_ticks["new_E"].iloc[fork_tick + 2 :].sum()
+
+
+def test_lost_response_starts_no_second_run(cluster: Cluster, graph_directory: Path, lossy_proxy: LossyProxy) -> None:
+    graph_id = cluster.upload_graph(graph_directory)
+    initial_run_count = len(cluster.list_runs())
+    proxied_cluster = Cluster(lossy_proxy.cluster_path, retry_timeout_seconds=TIMEOUT_SECONDS)
+
+    proxied_cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, {"ticks": 3})
+    run = proxied_cluster.submit_toml(ENDEMIC_SCENARIO.read_text(), graph_id, {"ticks": 3})
+    run.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS).fork_at_tick(3)
+
+    assert len(lossy_proxy.dropped_request_ids) == 3
+    assert len(cluster.list_runs()) == initial_run_count + 3
+
+
+def test_request_id_identifies_a_run(cluster: Cluster, graph_directory: Path) -> None:
+    states = ["S", "E", "I", "R", "X é😀\\"]
+    run = cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, {"ticks": 1, "model.states": states}, request_id="a")
+    inputs = ENDEMIC_SCENARIO.read_text(), run.get_status().graph_id
+
+    assert cluster.submit_toml(*inputs, {"ticks": 1, "model.states": states}, request_id="a").run_id == run.run_id
+    assert states[-1] in run.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS).read_ticks()
+    with pytest.raises(InvalidInputError, match="other inputs"):
+        cluster.submit_toml(*inputs, {"ticks": 2}, request_id="a")
+
+
+def test_invalid_input_names_its_cause(
+    cluster: Cluster, local_cluster: LocalCluster, graph_directory: Path, tmp_path: Path
+) -> None:
+    with pytest.raises(InvalidInputError, match="Did you mean 'ticks'"):
+        cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, {"tick": 1})
+    with pytest.raises(InvalidInputError, match="9999"):
+        cluster.get_run(9999)
+    (tmp_path / "cluster.json").write_text(json.dumps({**local_cluster.read_file(), "token": "wrong"}))
+    with pytest.raises(InvalidInputError, match="token"):
+        Cluster(tmp_path).list_runs()
+
+
+def test_wait_reports_a_timeout_and_a_cancellation(active_run: Run) -> None:
+    assert active_run.pause_run().state == "PAUSED"
+    with pytest.raises(TimeoutError, match="PAUSED"):
+        active_run.wait_for_completion(timeout_seconds=0)
+    assert active_run.resume_run().state == "RUNNING"
+    active_run.cancel_run()
+    with pytest.raises(RunFailedError, match="CANCELLED"):
+        active_run.wait_for_completion()
+
+
+def test_sweep_is_equal_with_and_without_a_cluster(cluster: Cluster, graph_directory: Path, tmp_path: Path) -> None:
+    sweep_file = tmp_path / "sweep.toml"
+    sweep_file.write_text(
+        f"scenario = '{ENDEMIC_SCENARIO}'\nreplicates = 2\nset.ticks = 9\n[[scenarios]]\nname = 'None'"
+    )
+
+    local = run_sweep(sweep_file, graph_directory, tmp_path / "local")
+    remote = run_sweep(sweep_file, graph_directory, tmp_path / "remote", cluster=cluster)
+
+    assert sum(run.request_id.startswith("sweep-") for run in cluster.list_runs()) == 2
+    assert local.read_ticks()["scenario"].tolist() == ["None"] * 20
+    assert local.read_runs()["seed"].tolist() == [42, 43]
+    pd.testing.assert_frame_equal(local.read_ticks(), remote.read_ticks())
+    pd.testing.assert_frame_equal(local.read_summary(), remote.read_summary())
+    assert local.report_path.read_bytes() == remote.report_path.read_bytes()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
+def test_client_follows_a_failover(
+    cluster: Cluster, local_cluster: LocalCluster, active_run: Run, signal_number: signal.Signals
+) -> None:
+    status = active_run.get_status()
+    initial_run_count = len(cluster.list_runs())
+    # A new client starts with the first entry of api_urls, which is coordinator-1.
+    new_client = Cluster(local_cluster.directory, retry_timeout_seconds=TIMEOUT_SECONDS)
+
+    with local_cluster.interrupt_processes(["coordinator-1"], signal_number):
+        run = new_client.submit_toml(ENDEMIC_SCENARIO.read_text(), status.graph_id, {"ticks": 10})
+        ticks = run.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS).read_ticks()
+        assert active_run.get_status().committed_tick >= status.committed_tick
+
+    pd.testing.assert_frame_equal(ticks, active_run.read_ticks().head(11))
+    assert len(cluster.list_runs()) == initial_run_count + 1
+
+
+def test_wait_outlasts_the_loss_of_the_quorum(local_cluster: LocalCluster, active_run: Run) -> None:
+    run = Cluster(local_cluster.directory, retry_timeout_seconds=1).get_run(active_run.run_id)
+
+    with ThreadPoolExecutor() as executor:
+        with local_cluster.interrupt_processes(["coordinator-1", "coordinator-2"], signal.SIGKILL):
+            waiting = executor.submit(run.wait_for_completion, timeout_seconds=TIMEOUT_SECONDS)
+            for _ in range(2):
+                with pytest.raises(ClusterUnavailableError):
+                    run.get_status()
+        active_run.cancel_run()
+        assert isinstance(waiting.exception(), RunFailedError)
