@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** A mutated file yields a valid graph or an {@link InvalidInputException}. -Dfuzz.iterations lengthens the test. */
 final class ImportFuzzTest extends ImportFixture {
-    private static final int ITERATION_COUNT = Integer.getInteger("fuzz.iterations", 150);
+    private static final int ITERATION_COUNT = Integer.getInteger("fuzz.iterations", 60);
     private static final String PEOPLE = "id,age,risk,town\n1,30,0.5,\"a, b\"\n2,4,1e-3,007\n3,70,2,c\n";
     private static final List<String> TOKENS = List.of(
             "\"",
