@@ -11,5 +11,5 @@ public interface EdgeSignal extends Edge, TickView {
     void setWord(int wordIndex, long value);
 
     /** Replaces the probability of {@link RandomWake} for this signal. It has no effect if the type declares none. */
-    default void setWakeProbability(double probability) {}
+    void setWakeProbability(double probability);
 }

@@ -1,6 +1,8 @@
 package io.tickgraph.engine.reference;
 
 import io.tickgraph.api.EdgeFunction;
+import io.tickgraph.api.RandomStream;
+import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
 import io.tickgraph.engine.reference.Outbox.SentSignals;
@@ -55,10 +57,27 @@ final class Channel {
     }
 
     /** Sets {@code awake[vertex - start]} for each vertex that a signal wakes. */
-    void markWokenVertices(int start, byte[] awake) {
-        if (inbox != null) {
-            for (int index = 0; index < awake.length; index++) {
-                awake[index] |= (byte) (Integer.signum(inbox.getCount(start + index)) & wakeFlags[start + index]);
+    void markWokenVertices(int start, int tick, byte[] awake) {
+        if (inbox == null) {
+            return;
+        }
+        RandomWake randomWake = type.randomWake();
+        byte[] recipients = randomWake == null ? awake : new byte[awake.length];
+        for (int index = 0; index < recipients.length; index++) {
+            recipients[index] |= (byte) (Integer.signum(inbox.getCount(start + index)) & wakeFlags[start + index]);
+        }
+        if (randomWake != null) {
+            long unitsPerSignal = RandomWake.convertToUnits(randomWake.probability());
+            var cursor = new GraphCursor(graph);
+            for (int vertex : Flags.listSetFlags(recipients, start)) {
+                cursor.selectVertex(vertex);
+                long units = type.edgeFunction() != null
+                        ? inbox.getWakeUnits(vertex)
+                        : inbox.getCount(vertex) * unitsPerSignal;
+                double draw = RandomStream.toUnitInterval(randomWake.stream().draw(cursor.getId(), tick, 0));
+                if (draw < (double) units / RandomWake.UNIT_COUNT) {
+                    awake[vertex - start] = 1;
+                }
             }
         }
     }
@@ -125,6 +144,9 @@ final class Channel {
                 edge.selectEdge(edgeIndex);
                 if (acceptsSignals(edge.getTarget()) && edge.applyFunction(function)) {
                     getInbox().addSignal(rangeIndex, source.getId(), edge.getTarget(), edge.getWords(), 0);
+                    if (type.randomWake() != null) {
+                        getInbox().addWakeUnits(edge.getTarget(), edge.getWakeUnits());
+                    }
                 }
             }
         }

@@ -3,6 +3,7 @@ package io.tickgraph.engine.reference;
 import io.tickgraph.api.Aggregate;
 import io.tickgraph.api.EdgeFunction;
 import io.tickgraph.api.EdgeSignal;
+import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
 import io.tickgraph.api.Trigger;
@@ -13,6 +14,8 @@ final class EdgeSignalCursor extends EdgeCursor implements EdgeSignal {
     private final SignalType type;
     private final long[] payload;
     private final long[] words;
+    private final int defaultWakeUnits;
+    private int wakeUnits;
 
     EdgeSignalCursor(GraphCursor source, TickView sendingTick, SignalType type, long[] payload) {
         super(source, sendingTick);
@@ -20,6 +23,8 @@ final class EdgeSignalCursor extends EdgeCursor implements EdgeSignal {
         this.type = type;
         this.payload = payload;
         words = new long[type.wordCount()];
+        RandomWake randomWake = type.randomWake();
+        defaultWakeUnits = randomWake == null ? 0 : RandomWake.convertToUnits(randomWake.probability());
     }
 
     /** Returns whether the signal of the selected edge is delivered, with {@link #getWords}. */
@@ -28,6 +33,7 @@ final class EdgeSignalCursor extends EdgeCursor implements EdgeSignal {
             words[index] =
                     type.combined() ? type.combiners().get(index).reduction().getIdentity() : 0;
         }
+        wakeUnits = defaultWakeUnits;
         try {
             return function.apply(this);
         } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError cause) {
@@ -37,6 +43,17 @@ final class EdgeSignalCursor extends EdgeCursor implements EdgeSignal {
 
     long[] getWords() {
         return words;
+    }
+
+    int getWakeUnits() {
+        return wakeUnits;
+    }
+
+    @Override
+    public void setWakeProbability(double probability) {
+        if (type.randomWake() != null) {
+            wakeUnits = RandomWake.convertToUnits(probability);
+        }
     }
 
     @Override

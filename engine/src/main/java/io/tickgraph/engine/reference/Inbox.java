@@ -22,6 +22,9 @@ final class Inbox {
     /** Per sending task, its uncombined signals: address of the recipient's previous signal, source id, words. */
     private final LongList[] signalLists;
 
+    /** Per vertex, the sum of the wake probabilities that an edge function gave its signals. */
+    private final long[] wakeUnits;
+
     Inbox(SignalType type, int vertexCount, int rangeCount) {
         this.type = type;
         counts = new int[vertexCount];
@@ -29,6 +32,7 @@ final class Inbox {
         combinedWords = new long[reductions.length][vertexCount];
         latestSignals = new long[type.combined() ? 0 : vertexCount];
         signalLists = new LongList[rangeCount];
+        wakeUnits = new long[type.randomWake() != null && type.edgeFunction() != null ? vertexCount : 0];
     }
 
     /** Removes the signals to the vertices {@code start..end-1}, and the storage of those sent by this range. */
@@ -36,6 +40,9 @@ final class Inbox {
         Arrays.fill(counts, start, end, 0);
         for (int word = 0; word < reductions.length; word++) {
             Arrays.fill(combinedWords[word], start, end, reductions[word].getIdentity());
+        }
+        if (wakeUnits.length > 0) {
+            Arrays.fill(wakeUnits, start, end, 0);
         }
         signalLists[rangeIndex] = new LongList();
     }
@@ -56,6 +63,14 @@ final class Inbox {
                 signals.add(words[offset + word]);
             }
         }
+    }
+
+    void addWakeUnits(int target, long units) {
+        LONGS.getAndAdd(wakeUnits, target, units);
+    }
+
+    long getWakeUnits(int vertex) {
+        return wakeUnits[vertex];
     }
 
     int getCount(int vertex) {

@@ -70,7 +70,7 @@ record RunState(
             markDueVertices(timer, tick, start, awake);
         }
         for (Channel channel : channels) {
-            channel.markWokenVertices(start, awake);
+            channel.markWokenVertices(start, tick, awake);
         }
         return Flags.listSetFlags(awake, start);
     }

@@ -10,6 +10,7 @@ import io.tickgraph.api.FieldType;
 import io.tickgraph.api.Model;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.Reduction;
 import io.tickgraph.api.Sample;
 import io.tickgraph.api.SignalType;
@@ -35,6 +36,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks the rules of the model API against traces derived from its Javadoc. */
 class ReferenceEngineTest {
@@ -142,6 +145,33 @@ class ReferenceEngineTest {
             };
         });
         assertEquals(List.of("0: 0 0", "3: 0 4", "4: 4 4"), trace);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0.25", "true, 0.6875"})
+    void randomWakeComparesTheDrawWithTheSumOfProbabilities(boolean hasEdgeFunction, double expectedSum) {
+        var expected = new ArrayList<>(List.of("0: 0"));
+        runTicks(200, builder -> {
+            var stream = builder.addRandomStream("wake");
+            IntStream.rangeClosed(1, 200)
+                    .filter(tick -> RandomStream.toUnitInterval(stream.draw(10, tick, 0)) < expectedSum)
+                    .forEach(tick -> expected.add(tick + ": 4"));
+            var options = builder.addSignalType("x", 0).wakeWithProbability(stream, 0.0625);
+            if (hasEdgeFunction) {
+                options.withEdgeFunction(signal -> {
+                    if (signal.getSourceId() == 30) {
+                        signal.setWakeProbability(0.5);
+                    }
+                    return true;
+                });
+            }
+            var type = options.buildCombined();
+            return vertex -> {
+                vertex.startBroadcast(type);
+                recordValue(vertex, vertex.getSignalCount(type));
+            };
+        });
+        assertEquals(expected, trace);
     }
 
     @Test
