@@ -27,7 +27,12 @@ public final class Column {
         return Double.longBitsToDouble(getLong(index));
     }
 
-    boolean isConstant() {
+    /** Reads the memory of a value without decoding it. {@code index} may be the element count. */
+int touchValue(int index) {
+return data.getInt(((long) index * bitWidth) >>> 3);
+}
+
+boolean isConstant() {
         return bitWidth == 0;
     }
 

@@ -63,8 +63,7 @@ public class RowBatch {
 
     /** Loads the targets of the local edges of the sources, which are vertices. */
     public final void loadLocalEdges(GraphShard shard) {
-        touchChecksum = shard.vertexRecords.touchElements(
-                sources, rowCount, GraphShard.VERTEX_RECORD_BYTES, RECORD_PAIR_SPAN_BYTES);
+        touchChecksum = shard.vertexRecords.touchElements(sources, isSequential() ? 0 : rowCount, GraphShard.VERTEX_RECORD_BYTES, RECORD_PAIR_SPAN_BYTES);
         int position = 0;
         for (int row = 0; row < rowCount; row++) {
             int vertex = sources[row];
@@ -90,7 +89,7 @@ public class RowBatch {
 
     /** Loads the targets of the incoming cut edges of the sources, which are groups. */
     public final void loadIncomingEdges(GraphShard shard) {
-        touchChecksum = shard.groupEdgeStarts.touchElements(sources, rowCount, Integer.BYTES, 0);
+        touchChecksum = shard.groupEdgeStarts.touchElements(sources, isSequential() ? 0 : rowCount, Integer.BYTES, 0);
         int position = 0;
         for (int row = 0; row < rowCount; row++) {
             int group = sources[row];
@@ -112,8 +111,7 @@ public class RowBatch {
 
     /** Loads the boundary entries of the sources, which are vertices, instead of targets. */
     public final void loadBoundaryEntries(GraphShard shard) {
-        touchChecksum = shard.vertexRecords.touchElements(
-                sources, rowCount, GraphShard.VERTEX_RECORD_BYTES, RECORD_PAIR_SPAN_BYTES);
+        touchChecksum = shard.vertexRecords.touchElements(sources, isSequential() ? 0 : rowCount, GraphShard.VERTEX_RECORD_BYTES, RECORD_PAIR_SPAN_BYTES);
         int position = 0;
         for (int row = 0; row < rowCount; row++) {
             position += shard.getBoundaryDegree(sources[row]);
@@ -131,11 +129,25 @@ public class RowBatch {
         }
     }
 
-    public final int getRowLength(int row) {
+    /** Prefetches the first and the last value of each row in an edge attribute column. */
+public final void touchEdgeValues(Column column) {
+int checksum = 0;
+for (int row = 0; row < rowCount; row++) {
+checksum += column.touchValue(firstEdges[row]) + column.touchValue(firstEdges[row] + getRowLength(row));
+}
+touchChecksum = checksum;
+}
+
+public final int getRowLength(int row) {
         return rowStarts[row + 1] - rowStarts[row];
     }
 
-    private void setRow(int row, int firstEdge, long offset, int endPosition) {
+    /** Returns whether the ascending sources are so dense that the hardware prefetcher suffices. */
+private boolean isSequential() {
+return rowCount == 0 || sources[rowCount - 1] - sources[0] < 2 * rowCount;
+}
+
+private void setRow(int row, int firstEdge, long offset, int endPosition) {
         firstEdges[row] = firstEdge;
         rowOffsets[row] = offset;
         rowStarts[row + 1] = endPosition;
@@ -145,7 +157,10 @@ public class RowBatch {
     private void touchRows(Section section, int elementBytes, int blockLength) {
         targetCount = (int) Objects.checkIndex(rowStarts[rowCount], section.maxOffset());
         reserveTargets(targetCount);
-        int lastLine = (int) (section.maxOffset() >>> CACHE_LINE_SHIFT);
+        if (isSequential()) {
+return;
+}
+int lastLine = (int) (section.maxOffset() >>> CACHE_LINE_SHIFT);
         int lineCount = 0;
         for (int row = 0; row < rowCount; row++) {
             long copiedBytes = (long) ((getRowLength(row) + blockLength - 1) & -blockLength) * elementBytes;

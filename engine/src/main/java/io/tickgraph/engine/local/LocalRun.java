@@ -6,6 +6,7 @@ import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.engine.TickResult;
+import io.tickgraph.engine.global.DeclaredPlan;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.GraphManifest;
 import java.io.ByteArrayInputStream;
@@ -42,8 +43,9 @@ public final class LocalRun implements AutoCloseable {
         executors = new ShardExecutor[shardFiles.size()];
         nextWakeTicks = new int[executors.length];
         digests = new long[executors.length];
-        plan = program.getGlobalPlan();
-        globals = plan.createInitialGlobals();
+        // Like a coordinator, evaluate the stored form of the plan.
+plan = DeclaredPlan.decode(program.getGlobalPlan().encode());
+globals = plan.createInitialGlobals();
         pool.runTasks(
                 executors.length, shard -> executors[shard] = program.createExecutor(shard, shardFiles.get(shard)));
     }

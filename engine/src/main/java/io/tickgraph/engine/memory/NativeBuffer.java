@@ -2,7 +2,7 @@ package io.tickgraph.engine.memory;
 
 /** A growable off-heap block. */
 public final class NativeBuffer {
-    private static final long RETAINED_BYTES = 256 << 10;
+    
 
     private final NativeArena arena;
     private long address;
@@ -27,9 +27,9 @@ public final class NativeBuffer {
         return address;
     }
 
-    /** Discards the content, and frees the memory unless it is small. */
-    public void trimCapacity() {
-        if (capacityBytes > RETAINED_BYTES) {
+    /** Discards the content, and frees the memory if it exceeds {@code retainedBytes}. */
+public void trimCapacity(long retainedBytes) {
+        if (capacityBytes > retainedBytes) {
             arena.free(address);
             address = 0;
             capacityBytes = 0;

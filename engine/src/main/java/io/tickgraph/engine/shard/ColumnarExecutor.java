@@ -18,6 +18,7 @@ import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.output.OutputCollector;
 import io.tickgraph.engine.signal.ShardSignals;
 import io.tickgraph.engine.signal.ShardTopology;
+import io.tickgraph.engine.signal.SignalProgram;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.graph.GraphShard;
 import java.io.IOException;
@@ -60,7 +61,7 @@ final class ColumnarExecutor implements ShardExecutor {
 
     ColumnarExecutor(
             ModelDefinition model,
-            UpdateLoop updateLoop,
+            UpdateLoop updateLoop, SignalProgram signalProgram,
             DeclaredPlan plan,
             ShardTopology topology,
             MemorySegment shardFile) {
@@ -71,7 +72,7 @@ final class ColumnarExecutor implements ShardExecutor {
         graph = topology.getGraph();
         state = new ShardState(graph, model.fields(), arena);
         schedule = new ShardSchedule(model.timers(), state, graph.getVertexCount());
-        signals = new ShardSignals(model.signalTypes(), topology, state, arena);
+        signals = new ShardSignals(signalProgram, topology, state, arena);
         output = new OutputCollector(model, graph, arena);
         cursor = new ShardVertex(model, plan, graph, state, schedule, signals, output);
     }

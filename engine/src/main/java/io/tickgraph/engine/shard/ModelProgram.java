@@ -7,11 +7,14 @@ import io.tickgraph.engine.GlobalPlan;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.global.DeclaredPlan;
+import io.tickgraph.engine.jit.Specializer;
 import io.tickgraph.engine.signal.ShardTopology;
+import io.tickgraph.engine.signal.SignalProgram;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.GraphShard;
 import io.tickgraph.graph.ShardStatistics;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
 
 /** A configured model for the sharded engine. */
 final class ModelProgram implements ShardProgram {
@@ -25,15 +28,20 @@ final class ModelProgram implements ShardProgram {
 
     private final DeclaredPlan plan;
     private final UpdateLoop updateLoop;
+private final SignalProgram signalProgram;
 
     ModelProgram(ModelDefinition model, GraphManifest manifest) {
+this(model, manifest, manifest.vertexCount() >= MIN_SPECIALIZED_VERTEX_COUNT);
+}
+
+ModelProgram(ModelDefinition model, GraphManifest manifest, boolean specialized) {
         this.model = model;
         this.manifest = manifest;
 
         plan = DeclaredPlan.createFor(model);
-        updateLoop = manifest.vertexCount() < MIN_SPECIALIZED_VERTEX_COUNT
-                ? new UpdateLoopTemplate(model.program())
-                : (UpdateLoop) Specializer.createClone(UpdateLoopTemplate.class, model.program());
+        
+updateLoop = specialized ? (UpdateLoop) Specializer.createClone(MethodHandles.lookup(), UpdateLoopTemplate.class, model.program()) : new UpdateLoopTemplate(model.program());
+signalProgram = new SignalProgram(model.signalTypes(), specialized);
     }
 
     @Override
@@ -74,7 +82,7 @@ final class ModelProgram implements ShardProgram {
     @Override
     public ShardExecutor createExecutor(int shard, MemorySegment shardFile) {
         // A scan would delay every takeover. The executor checks each index from the file before it uses it off-heap.
-        var topology = new ShardTopology(GraphShard.openWithoutScan(manifest, shard, shardFile), manifest.maxDegree());
-        return new ColumnarExecutor(model, updateLoop, plan, topology, shardFile);
+        var topology = new ShardTopology(GraphShard.openWithoutScan(manifest, shard, shardFile), manifest);
+        return new ColumnarExecutor(model, updateLoop, signalProgram, plan, topology, shardFile);
     }
 }

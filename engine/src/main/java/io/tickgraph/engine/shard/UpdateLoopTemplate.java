@@ -1,6 +1,7 @@
 package io.tickgraph.engine.shard;
 
 import io.tickgraph.api.VertexProgram;
+import io.tickgraph.engine.jit.Specializer;
 import java.lang.invoke.MethodHandles;
 import org.jspecify.annotations.Nullable;
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class EdgeEvaluator extends ShardEdge implements EdgeSignal {
     private static final int OUTPUT_ROW_COUNT = 512;
 
-    private final EdgeFunction function;
+    private final EdgeLoop loop;
     private final int payloadWordCount;
     private final long[] unsetWords;
     private final Combiner[] bounds;
@@ -30,16 +30,18 @@ final class EdgeEvaluator extends ShardEdge implements EdgeSignal {
     private int[] wakeUnits = new int[0];
     private int currentWakeUnits;
     private EdgeBatch input = new EdgeBatch();
-    private long[] outputWords = new long[0];
+    private EdgeBatch output = input;
+private int[] positions = IntArrays.EMPTY_ARRAY;
+private long[] outputWords = new long[0];
     private @Nullable TickView view;
     private int tick;
     private int row;
     private int position;
     private int outputOffset;
 
-    EdgeEvaluator(SignalType type, EdgeFunction function, GraphShard graph) {
+    EdgeEvaluator(SignalType type, EdgeLoop loop, GraphShard graph) {
         super(graph);
-        this.function = function;
+        this.loop = loop;
         RandomWake randomWake = type.randomWake();
         defaultWakeUnits = randomWake == null ? 0 : RandomWake.convertToUnits(randomWake.probability());
         payloadWordCount = type.getPayloadWordCount();
@@ -58,15 +60,17 @@ final class EdgeEvaluator extends ShardEdge implements EdgeSignal {
     /** Delivers the signals of {@code workspace.edges}, without evaluating the edges into {@code skippedTargets}. */
     void deliverBatch(Workspace workspace, @Nullable IndexSet skippedTargets, Inbox inbox) {
         input = workspace.edges;
-        int[] positions = workspace.selectedPositions.resize(input.targetCount);
-        int[] rows = workspace.selectedRows.resize(input.targetCount);
-        int selectedCount = selectEdges(input, skippedTargets, positions, rows);
+        touchAttributes(input);
+positions = workspace.selectedPositions.resize(input.targetCount);
+int selectedCount = selectEdges(input.targets, input.targetCount, skippedTargets, positions);
+row = 0;
         wakeUnits = workspace.wakeUnits.resize(OUTPUT_ROW_COUNT);
-        EdgeBatch output = workspace.evaluatedEdges;
+        output = workspace.evaluatedEdges;
         for (int first = 0; first < selectedCount; first += OUTPUT_ROW_COUNT) {
             output.reset(input.remote, OUTPUT_ROW_COUNT, unsetWords.length);
-            try {
-                evaluateEdges(positions, rows, first, Math.min(selectedCount, first + OUTPUT_ROW_COUNT), output);
+            outputWords = output.words;
+try {
+loop.evaluateEdges(this, first, Math.min(selectedCount, first + OUTPUT_ROW_COUNT));
             } catch (Throwable failure) {
                 throw ModelException.wrapFailure(
                         "The edge function failed for the signal from vertex id=" + getSourceId() + " to id="
@@ -77,33 +81,35 @@ final class EdgeEvaluator extends ShardEdge implements EdgeSignal {
         }
     }
 
-    private static int selectEdges(EdgeBatch batch, @Nullable IndexSet skippedTargets, int[] positions, int[] rows) {
-        int count = 0;
-        for (int rowIndex = 0; rowIndex < batch.rowCount; rowIndex++) {
-            int end = batch.rowStarts[rowIndex + 1];
-            for (int index = batch.rowStarts[rowIndex]; index < end; index++) {
-                positions[count] = index;
-                rows[count] = rowIndex;
-                count += skippedTargets == null ? 1 : 1 - skippedTargets.getBit(batch.targets[index]);
-            }
-        }
-        return count;
-    }
+    /** Moves to selected edge {@code index}, which must not decrease within a batch, and resets its words. */
+void moveTo(int index) {
+position = positions[index];
+while (input.rowStarts[row + 1] <= position) {
+row++;
+}
+outputOffset = output.rowCount * unsetWords.length;
+if (unsetWords.length == 1) {
+outputWords[outputOffset] = unsetWords[0];
+} else {
+System.arraycopy(unsetWords, 0, outputWords, outputOffset, unsetWords.length);
+}
+currentWakeUnits = defaultWakeUnits;
+}
 
-    private void evaluateEdges(int[] positions, int[] rows, int first, int end, EdgeBatch output) {
-        outputWords = output.words;
-        for (int index = first; index < end; index++) {
-            position = positions[index];
-            row = rows[index];
-            outputOffset = output.rowCount * unsetWords.length;
-            System.arraycopy(unsetWords, 0, outputWords, outputOffset, unsetWords.length);
-            currentWakeUnits = defaultWakeUnits;
-            if (function.apply(this)) {
-                wakeUnits[output.rowCount] = currentWakeUnits;
-                output.appendEdge(input.sources[row], input.targets[position]);
-            }
-        }
-    }
+/** Appends the current signal to the output. */
+void acceptSignal() {
+wakeUnits[output.rowCount] = currentWakeUnits;
+output.appendEdge(input.sources[row], input.targets[position]);
+}
+
+private static int selectEdges(int[] targets, int targetCount, @Nullable IndexSet skippedTargets, int[] positions) {
+int count = 0;
+for (int index = 0; index < targetCount; index++) {
+positions[count] = index;
+count += skippedTargets == null ? 1 : 1 - skippedTargets.getBit(targets[index]);
+}
+return count;
+}
 
     @Override
     int getEdge() {

@@ -6,6 +6,7 @@ import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.graph.GraphShard;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ public final class Inbox {
         accumulators = type.combiners().stream()
                 .map(combiner -> new WordAccumulator(combiner, maxDegree, vertexCount, arena))
                 .toArray(WordAccumulator[]::new);
-        lists = type.combined() ? null : new SignalLists(graph, type.wordCount(), arena);
+        lists = type.combined() ? null : new SignalLists(graph, type, arena);
         RandomWake randomWake = type.randomWake();
         wakeFilter = randomWake == null ? null : new WakeFilter(randomWake, graph, arena);
         nonWaking = new IndexSet(vertexCount);
@@ -111,7 +112,26 @@ public final class Inbox {
         }
     }
 
-    /** Delivers count-only signals to a packed list of targets and returns their number, which excludes the padding. */
+    /**
+ * Gives each vertex of an empty inbox the payloads of its local neighbors, and returns the number of signals. Unlike
+ * a push, this only reads at random, and writes sequentially.
+ */
+long pullFromAllNeighbors(GraphShard graph, NativeArray[] payloads, Workspace workspace) {
+for (int vertex = 0; vertex < vertexCount; vertex++) {
+int degree = graph.getLocalDegree(vertex);
+if (degree > 0) {
+counts.addCount(vertex, degree);
+targets.add(vertex);
+signalCount += degree;
+}
+}
+for (int word = 0; word < accumulators.length; word++) {
+accumulators[word].pullWords(graph, payloads[word], workspace.reserveOperands(vertexCount));
+}
+return signalCount;
+}
+
+/** Delivers count-only signals to a packed list of targets and returns their number, which excludes the padding. */
     int deliverPackedTargets(long address, int length) {
         int deliveredCount = counts.incrementPacked(address, length);
         signalCount += deliveredCount;

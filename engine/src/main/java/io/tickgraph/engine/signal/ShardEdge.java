@@ -2,13 +2,19 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.api.Edge;
 import io.tickgraph.api.EdgeAttribute;
+import io.tickgraph.graph.Column;
 import io.tickgraph.graph.GraphShard;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The attribute access that all edge cursors share. */
 abstract class ShardEdge implements Edge {
     final GraphShard graph;
 
-    ShardEdge(GraphShard graph) {
+    /** The columns that the model has read, by attribute index. */
+private @Nullable Column[] usedColumns = new Column[0];
+
+ShardEdge(GraphShard graph) {
         this.graph = graph;
     }
 
@@ -18,12 +24,33 @@ abstract class ShardEdge implements Edge {
     @Override
     public final long getLong(EdgeAttribute attribute) {
         return AttributeValues.convertToLong(
-                attribute, graph.getEdgeAttribute(attribute.index()).getLong(getEdge()));
+                attribute, getColumn(attribute.index()).getLong(getEdge()));
     }
 
     @Override
     public final double getDouble(EdgeAttribute attribute) {
         return AttributeValues.convertToDouble(
-                attribute, graph.getEdgeAttribute(attribute.index()).getLong(getEdge()));
+                attribute, getColumn(attribute.index()).getLong(getEdge()));
     }
+
+/** Prefetches the attributes of the edges of {@code batch} that the model has read before. */
+final void touchAttributes(EdgeBatch batch) {
+for (Column column : usedColumns) {
+if (column != null) {
+batch.touchEdgeValues(column);
+}
+}
+}
+
+private Column getColumn(int attributeIndex) {
+Column column = attributeIndex < usedColumns.length ? usedColumns[attributeIndex] : null;
+return column != null ? column : addColumn(attributeIndex);
+}
+
+private Column addColumn(int attributeIndex) {
+Column column = graph.getEdgeAttribute(attributeIndex);
+usedColumns = Arrays.copyOf(usedColumns, Math.max(usedColumns.length, attributeIndex + 1));
+usedColumns[attributeIndex] = column;
+return column;
+}
 }

@@ -26,8 +26,9 @@ public final class ShardSignals {
     private final Inbox[] inboxes;
     private final SignalChannel[] channels;
 
-    public ShardSignals(List<SignalType> types, ShardTopology topology, ShardState state, NativeArena arena) {
-        graph = topology.getGraph();
+    public ShardSignals(SignalProgram program, ShardTopology topology, ShardState state, NativeArena arena) {
+        List<SignalType> types = program.getTypes();
+graph = topology.getGraph();
         outEdges = new OutEdgeList(graph);
         senders = new Sender[types.size()];
         inboxes = new Inbox[types.size()];
@@ -38,7 +39,7 @@ public final class ShardSignals {
                     ? new EdgeSender(type, graph, outEdges)
                     : new BroadcastSender(type, topology, state, arena);
             inboxes[index] = new Inbox(type, graph, topology.getMaxDegree(), arena);
-            channels[index] = new SignalChannel(type, graph, senders[index], inboxes[index], arena);
+            channels[index] = new SignalChannel(type, program.getEdgeLoop(type), graph, senders[index], inboxes[index], arena);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tickgraph.engine.signal;
 
 import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.GraphShard;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -12,14 +13,15 @@ import org.jspecify.annotations.Nullable;
 public final class ShardTopology {
     private final GraphShard graph;
     private final long maxDegree;
+private final boolean directed;
     private final int[] firstSlots;
     private final int slotCount;
     private @Nullable FanInClasses fanInClasses;
 
-    /** {@code maxDegree} bounds the number of edges into any vertex of the whole graph. */
-    public ShardTopology(GraphShard graph, long maxDegree) {
+    public ShardTopology(GraphShard graph, GraphManifest manifest) {
         this.graph = graph;
-        this.maxDegree = maxDegree;
+        maxDegree = manifest.maxDegree();
+directed = manifest.schema().directed();
         firstSlots = new int[graph.getShardCount() + 1];
         for (int shard = 0; shard < graph.getShardCount(); shard++) {
             int listSize = Objects.checkIndex(graph.getBoundaryListSize(shard), graph.getVertexCount() + 1);
@@ -32,7 +34,12 @@ public final class ShardTopology {
         return graph;
     }
 
-    long getMaxDegree() {
+    boolean isDirected() {
+return directed;
+}
+
+/** Returns a bound on the number of edges into any vertex of the whole graph. */
+long getMaxDegree() {
         return maxDegree;
     }
 

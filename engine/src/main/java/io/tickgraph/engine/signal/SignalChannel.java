@@ -28,15 +28,14 @@ final class SignalChannel {
     private boolean hasQueuedGroups;
     private long appliedCount;
 
-    SignalChannel(SignalType type, GraphShard graph, Sender sender, Inbox inbox, NativeArena arena) {
+    SignalChannel(SignalType type, @Nullable EdgeLoop edgeLoop, GraphShard graph, Sender sender, Inbox inbox, NativeArena arena) {
         this.type = type;
         this.graph = graph;
         this.sender = sender;
         this.inbox = inbox;
         format = new PayloadFormat(type);
         repeats = new RemoteRepeats(format, graph.getGroupCount(), arena);
-        EdgeFunction function = type.edgeFunction();
-        evaluator = function == null ? null : new EdgeEvaluator(type, function, graph);
+        evaluator = edgeLoop == null ? null : new EdgeEvaluator(type, edgeLoop, graph);
         boolean cacheable = PayloadFormat.isCountOnly(type) && !type.perEdge();
         localCache = cacheable ? new TargetCache(graph, false, arena) : null;
         remoteCache = cacheable ? new TargetCache(graph, true, arena) : null;
@@ -109,7 +108,12 @@ final class SignalChannel {
         }
     }
 
-    /** Delivers {@code workspace.edges}, whose words are payloads. */
+    /** Delivers a broadcast of every vertex of an undirected graph along the local edges, before any other signal. */
+void pullLocalSignals(NativeArray[] payloads, Workspace workspace) {
+appliedCount += inbox.pullFromAllNeighbors(graph, payloads, workspace);
+}
+
+/** Delivers {@code workspace.edges}, whose words are payloads. */
     void deliverEdges(Workspace workspace) {
         appliedCount += workspace.edges.targetCount;
         if (evaluator == null) {

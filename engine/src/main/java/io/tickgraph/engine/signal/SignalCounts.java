@@ -56,11 +56,7 @@ final class SignalCounts {
         return UnsafeApi.getInt(address + (long) index * GraphShard.TARGET_BYTES) & (GraphShard.MAX_VERTEX_COUNT - 1);
     }
 
-    static void putPackedTarget(long address, int index, int target) {
-        long element = address + (long) index * GraphShard.TARGET_BYTES;
-        UnsafeApi.putShort(element, (short) target);
-        UnsafeApi.putByte(element + Short.BYTES, (byte) (target >>> Short.SIZE));
-    }
+    
 
     int getCount(int vertex) {
         byte count = counts[vertex];
@@ -104,7 +100,8 @@ final class SignalCounts {
     }
 
     void addCount(int vertex, int addend) {
-        int count = Math.addExact(getCount(vertex), addend);
+        allocateCounts();
+int count = Math.addExact(getCount(vertex), addend);
         counts[vertex] = (byte) Math.min(count, CARRY);
         if (count >= CARRY) {
             carries.put(vertex, count - CARRY);

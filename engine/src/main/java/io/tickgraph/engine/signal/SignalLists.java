@@ -1,5 +1,6 @@
 package io.tickgraph.engine.signal;
 
+import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
@@ -7,6 +8,7 @@ import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.engine.memory.NativeBuffer;
 import io.tickgraph.graph.GraphShard;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.Objects;
 import org.agrona.UnsafeApi;
 
@@ -16,36 +18,49 @@ import org.agrona.UnsafeApi;
  */
 final class SignalLists {
     private static final long SIGNAL_BYTES = 2L * Integer.BYTES;
+private static final long RETAINED_BYTES = 8 << 20;
 
-    private final GraphShard graph;
+    /** The memory of the lists. It is needed only within one tick, so it belongs to the thread's workspace. */
+record Buffers(NativeBuffer messages, NativeBuffer signals, NativeBuffer messagesByTarget) {
+Buffers(NativeArena arena) {
+this(new NativeBuffer(arena), new NativeBuffer(arena), new NativeBuffer(arena));
+}
+}
+
+private final GraphShard graph;
     private final int wordCount;
     private final long messageBytes;
-    private final NativeBuffer messages;
-    private final NativeBuffer signals;
-    private final NativeBuffer messagesByTarget;
+    private final IntComparator messageOrder = this::compareMessages;
+private final int typeIndex;
 
-    /** Each target's start position in {@link #messagesByTarget}. */
+    /** Each target's start position in {@link Buffers#messagesByTarget}. */
     private final NativeArray starts;
 
-    private int messageCount;
+    private Buffers buffers;
+private int messageCount;
     private int signalCount;
     private int sortedVertex = -1;
     private int[] sortedMessages = IntArrays.EMPTY_ARRAY;
     private int[] sortBuffer = IntArrays.EMPTY_ARRAY;
 
-    SignalLists(GraphShard graph, int wordCount, NativeArena arena) {
+    SignalLists(GraphShard graph, SignalType type, NativeArena arena) {
         this.graph = graph;
-        this.wordCount = wordCount;
+        typeIndex = type.index();
+wordCount = type.wordCount();
         messageBytes = (wordCount + 1L) * Long.BYTES;
-        messages = new NativeBuffer(arena);
-        signals = new NativeBuffer(arena);
-        messagesByTarget = new NativeBuffer(arena);
+        buffers = new Buffers(arena);
         starts = new NativeArray(graph.getVertexCount(), Integer.BYTES, arena);
     }
 
     void appendBatch(EdgeBatch batch) {
-        messages.reserveBytes(Math.addExact(messageCount, batch.rowCount) * messageBytes);
-        long signalsAddress = signals.reserveBytes(Math.addExact(signalCount, batch.targetCount) * SIGNAL_BYTES);
+if (batch.targetCount == 0) {
+return;
+}
+if (signalCount == 0) {
+buffers = Workspace.getCurrent().getListBuffers(typeIndex);
+}
+        buffers.messages.reserveBytes(Math.addExact(messageCount, batch.rowCount) * messageBytes);
+        long signalsAddress = buffers.signals.reserveBytes(Math.addExact(signalCount, batch.targetCount) * SIGNAL_BYTES);
         for (int row = 0; row < batch.rowCount; row++) {
             int message = messageCount++;
             UnsafeApi.putLong(getElementAddress(message, 0), ~(2L * batch.sources[row] + (batch.remote ? 1 : 0)));
@@ -70,9 +85,9 @@ final class SignalLists {
             end += counts.getCount(target);
             UnsafeApi.putInt(starts.getAddress(target), end);
         }
-        long outputAddress = messagesByTarget.reserveBytes((long) end * Integer.BYTES);
+        long outputAddress = buffers.messagesByTarget.reserveBytes((long) end * Integer.BYTES);
         for (int index = signalCount - 1; index >= 0; index--) {
-            long signal = signals.getAddress() + index * SIGNAL_BYTES;
+            long signal = buffers.signals.getAddress() + index * SIGNAL_BYTES;
             if (!recipients.contains(UnsafeApi.getInt(signal))) {
                 continue;
             }
@@ -83,7 +98,7 @@ final class SignalLists {
             UnsafeApi.putInt(startAddress, position);
             UnsafeApi.putInt(outputAddress + (long) position * Integer.BYTES, message);
         }
-        signals.trimCapacity();
+        buffers.signals.trimCapacity(RETAINED_BYTES);
     }
 
     /** Returns the source id ({@code elementIndex} 0) or a word of one of the {@code count} signals of a vertex. */
@@ -101,8 +116,8 @@ final class SignalLists {
         sortedVertex = -1;
         sortedMessages = IntArrays.EMPTY_ARRAY;
         sortBuffer = IntArrays.EMPTY_ARRAY;
-        messages.trimCapacity();
-        messagesByTarget.trimCapacity();
+        buffers.messages.trimCapacity(RETAINED_BYTES);
+        buffers.messagesByTarget.trimCapacity(RETAINED_BYTES);
     }
 
     /** Replaces a message's negative encoding of its source vertex or group, since most are never read. */
@@ -119,7 +134,7 @@ final class SignalLists {
         sortedMessages = IntArrays.grow(sortedMessages, count, 0);
         sortBuffer = IntArrays.grow(sortBuffer, count, 0);
         long address =
-                messagesByTarget.getAddress() + (long) UnsafeApi.getInt(starts.getAddress(vertex)) * Integer.BYTES;
+                buffers.messagesByTarget.getAddress() + (long) UnsafeApi.getInt(starts.getAddress(vertex)) * Integer.BYTES;
         for (int index = 0; index < count; index++) {
             sortedMessages[index] = UnsafeApi.getInt(address + (long) index * Integer.BYTES);
         }
@@ -140,6 +155,6 @@ final class SignalLists {
     }
 
     private long getElementAddress(int message, int elementIndex) {
-        return messages.getAddress() + message * messageBytes + (long) elementIndex * Long.BYTES;
+        return buffers.messages.getAddress() + message * messageBytes + (long) elementIndex * Long.BYTES;
     }
 }

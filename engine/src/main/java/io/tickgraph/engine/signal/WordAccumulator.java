@@ -6,6 +6,7 @@ import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.engine.memory.NativeMemory;
+import io.tickgraph.graph.GraphShard;
 import org.jspecify.annotations.Nullable;
 
 /** One combined word per vertex, in 32 bits if the bounds permit. The encoding maps the combiner's identity to zero. */
@@ -55,7 +56,26 @@ final class WordAccumulator {
         }
     }
 
-    /** Resets the words of {@code vertices}, or all words if it is null. */
+    /** Sets each vertex's word to the reduction of the {@code payloads} of its local neighbors. */
+void pullWords(GraphShard graph, NativeArray payloads, long[] operands) {
+values.allocate();
+for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
+operands[vertex] = encodeWord(payloads.get(vertex));
+}
+for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
+values.put(vertex, reduceRow(graph, graph.getRowOffset(vertex), graph.getBoundaryOffset(vertex), operands));
+}
+}
+
+private long reduceRow(GraphShard graph, long startOffset, long endOffset, long[] operands) {
+long result = 0;
+for (long offset = startOffset; offset != endOffset; offset += GraphShard.TARGET_BYTES) {
+result = combineEncoded(result, operands[graph.getLocalTarget(offset, 0)]);
+}
+return result;
+}
+
+/** Resets the words of {@code vertices}, or all words if it is null. */
     void clearWords(@Nullable IndexList vertices) {
         values.clear(vertices);
     }

@@ -2,6 +2,10 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.IndexList;
+import io.tickgraph.engine.memory.NativeArena;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Scratch buffers that all executors on a thread share, so that they stay in that core's cache. */
@@ -14,14 +18,30 @@ final class Workspace {
     final IndexList freeChunks = new IndexList();
     final IndexList wakeUnits = new IndexList();
     final IndexList selectedPositions = new IndexList();
-    final IndexList selectedRows = new IndexList();
+    
     final EdgeBatch edges = new EdgeBatch();
     final EdgeBatch evaluatedEdges = new EdgeBatch();
     final ByteWriter outbox = new ByteWriter();
 
-    private Workspace() {}
+    private final NativeArena arena = new NativeArena();
+private final List<SignalLists.Buffers> listBuffers = new ArrayList<>();
+private long[] operands = LongArrays.EMPTY_ARRAY;
+
+private Workspace() {}
 
     static Workspace getCurrent() {
         return CURRENT.get();
     }
+
+long[] reserveOperands(int count) {
+operands = LongArrays.grow(operands, count, 0);
+return operands;
+}
+
+SignalLists.Buffers getListBuffers(int typeIndex) {
+while (listBuffers.size() <= typeIndex) {
+listBuffers.add(new SignalLists.Buffers(arena));
+}
+return listBuffers.get(typeIndex);
+}
 }

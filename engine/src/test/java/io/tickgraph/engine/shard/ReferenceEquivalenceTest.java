@@ -85,7 +85,8 @@ final class ReferenceEquivalenceTest {
         int forkTick = random.nextInt(TICK_COUNT);
         try (TestGraph graph = createGraph(seed, SHARD_COUNTS[seed % SHARD_COUNTS.length])) {
             ModelDefinition model = graph.loadModel(seed, modelTable);
-            ShardProgram program = graph.createProgram(model);
+            // Restored executors use cloned loops, as on a large graph.
+ShardProgram program = new ModelProgram(model, graph.graph().getManifest(), true);
             try (var reference = new ReferenceEngine(graph.graph(), model, 1);
                     LocalRun run = graph.startRun(model);
                     LocalRun restored = graph.startRun(model)) {

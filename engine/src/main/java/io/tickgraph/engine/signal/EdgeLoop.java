@@ -1,0 +1,6 @@
+package io.tickgraph.engine.signal;
+
+/** Calls an edge function for a range of the edges that an {@link EdgeEvaluator} has selected. */
+interface EdgeLoop {
+    void evaluateEdges(EdgeEvaluator evaluator, int start, int end);
+}

@@ -1,0 +1,151 @@
+package io.tickgraph.engine.shard;
+
+import io.tickgraph.api.Field;
+import io.tickgraph.api.FieldType;
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.RandomStream;
+import io.tickgraph.engine.ShardExecutor;
+import io.tickgraph.engine.StateCapture;
+import io.tickgraph.engine.local.LocalRun;
+import io.tickgraph.engine.local.TickTotals;
+import io.tickgraph.engine.reference.ReferenceEngine;
+import io.tickgraph.engine.results.StateView;
+import io.tickgraph.engine.state.CaptureReader;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+/** Copy-on-write, digests and the stored form of captures. */
+final class CaptureTest {
+    @TempDir
+    Path directory;
+
+    /** The state exceeds the budget for page copies, so undo logs are used and later converted. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 12})
+    void captureIgnoresLaterTicks(int laterTickCount) throws IOException {
+        try (TestGraph graph = TestGraph.createStar(directory, 30_000, 1); LocalRun run = graph.startRun(defineScatteredWrites(graph))) {
+            long expectedDigest = run.executeNextTick().digest();
+            byte[] expected = writeCapture(run, false);
+            try (StateCapture capture = run.getExecutor(0).captureState(false)) {
+                for (int tick = 0; tick < laterTickCount; tick++) {
+                    assertNotEquals(expectedDigest, run.executeNextTick().digest());
+                }
+                CompletableFuture<TickTotals> concurrentTick = CompletableFuture.supplyAsync(run::executeNextTick);
+                var actual = new ByteArrayOutputStream();
+                long actualDigest = capture.writeTo(actual);
+                assertEquals(concurrentTick.join().digest(), run.getExecutor(0).computeFullDigest());
+                assertEquals(expectedDigest, actualDigest);
+                assertArrayEquals(expected, actual.toByteArray());
+            }
+        }
+    }
+
+    @Test
+    void readerReturnsRowsOfReferenceEngine() throws IOException {
+        try (TestGraph graph = TestGraph.createRandom(directory, 3, 1500, 1)) {
+            ModelDefinition model = loadEveryFeatureModel(graph);
+            try (LocalRun run = graph.startRun(model); var reference = new ReferenceEngine(graph.graph(), model, 1)) {
+                assertEquals(reference.executeTick().digest(), run.executeNextTick().digest());
+                var reader = new CaptureReader(new ByteArrayInputStream(writeCapture(run, true)));
+                for (StateView view : reference.listStateViews()) {
+                    for (int row = 0; row < view.getVertexCount(); row++) {
+                        assertTrue(reader.readNextRow());
+                        assertEquals(view.getVertexId(row), reader.getVertexId());
+                        for (Field field : model.fields()) {
+                            assertEquals(view.getFieldBits(row, field.index()), reader.getFieldBits(field.index()));
+                        }
+                    }
+                }
+                assertFalse(reader.readNextRow());
+            }
+        }
+    }
+
+    @Test
+    void flippedBitChangesRecomputedDigests() throws IOException {
+        try (TestGraph graph = TestGraph.createStar(directory, 10, 1); LocalRun run = graph.startRun(loadEveryFeatureModel(graph))) {
+            long digest = run.executeNextTick().digest();
+            ShardExecutor executor = run.getExecutor(0);
+            executor.flipStateBit(-123_456_789);
+            assertNotEquals(digest, executor.computeFullDigest());
+            try (StateCapture capture = executor.captureState(false)) {
+                assertEquals(executor.computeFullDigest(), capture.writeTo(OutputStream.nullOutputStream()));
+            }
+        }
+    }
+
+    @Test
+    void refusesTruncatedOrForeignCapture() throws IOException {
+        try (TestGraph graph = TestGraph.createStar(directory, 10, 2); LocalRun run = graph.startRun(loadEveryFeatureModel(graph))) {
+            run.executeNextTick();
+            byte[] capture = writeCapture(run, false);
+            ModelDefinition model = loadEveryFeatureModel(graph);
+            for (int sizeBytes = 0; sizeBytes < capture.length; sizeBytes += 7) {
+                assertRestoreFails(graph, model, 0, Arrays.copyOf(capture, sizeBytes));
+            }
+            assertRestoreFails(graph, model, 1, capture);
+            assertRestoreFails(graph, graph.loadModel(1, "name = 'signal-audit'"), 0, capture);
+        }
+    }
+
+    @Test
+    void closingExecutorAbortsOpenCapture() throws IOException {
+        try (TestGraph graph = TestGraph.createStar(directory, 10, 1); LocalRun run = graph.startRun(loadEveryFeatureModel(graph))) {
+            run.executeNextTick();
+            try (StateCapture capture = run.getExecutor(0).captureState(false); OutputStream output = OutputStream.nullOutputStream()) {
+                run.getExecutor(0).close();
+                assertThrows(IOException.class, () -> capture.writeTo(output));
+            }
+        }
+    }
+
+    private static void assertRestoreFails(TestGraph graph, ModelDefinition model, int shard, byte[] capture) {
+        try (ShardExecutor executor = graph.createProgram(model).createExecutor(shard, graph.shardFiles().get(shard))) {
+            var input = new ByteArrayInputStream(capture);
+            assertThrows(IOException.class, () -> executor.restoreState(input));
+        }
+    }
+
+    /** After tick 0, a tenth of the vertices rewrite 100 fields in every tick, one of which was still all zero. */
+    private static ModelDefinition defineScatteredWrites(TestGraph graph) {
+        return ScriptedModels.defineModel(graph, builder -> {
+            List<Field> fields = IntStream.range(0, 100).mapToObj(index -> builder.addField("field" + index, FieldType.INT64)).toList();
+            RandomStream stream = builder.addRandomStream("values");
+            return vertex -> {
+                fields.forEach(field -> vertex.setLong(field, vertex.drawLong(stream) * (field.index() + vertex.getTick())));
+                if (vertex.getId() % 10 == 0) {
+                    vertex.stayActive();
+                }
+            };
+        });
+    }
+
+    private static ModelDefinition loadEveryFeatureModel(TestGraph graph) {
+        return graph.loadModel(1, "name = '" + EveryFeatureModel.class.getName() + "'\nrarity = 1");
+    }
+
+    private static byte[] writeCapture(LocalRun run, boolean includeVertexIds) throws IOException {
+        var output = new ByteArrayOutputStream();
+        try (StateCapture capture = run.getExecutor(0).captureState(includeVertexIds)) {
+            capture.writeTo(output);
+        }
+        return output.toByteArray();
+    }
+}
