@@ -2,6 +2,8 @@ package io.tickgraph.api;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 
 /** A configured model, as an engine executes it. In each list, an element's {@code index()} is its position. */
@@ -48,6 +50,13 @@ public record ModelDefinition(
         checkPrefix("state fields", parent.fields, fields);
         checkPrefix("timers", parent.timers, timers);
         checkPrefix("signal types", parent.describeSignalFormats(), describeSignalFormats());
+        Map<String, Object> parentTables = parent.describeTables();
+        describeTables().forEach((name, columns) -> {
+            if (!columns.equals(parentTables.getOrDefault(name, columns))) {
+                throw new InvalidInputException(
+                        "A fork must keep the columns of the output table '" + name + "', or give it another name");
+            }
+        });
         List<String> parentGauges = parent.describeGauges();
         for (String gauge : describeGauges()) {
             if (!parentGauges.contains(gauge)) {
@@ -65,6 +74,17 @@ public record ModelDefinition(
                                 ? ", edge function)"
                                 : ", combined=" + type.combined() + ", combiners=" + type.combiners() + ")"))
                 .toList();
+    }
+
+    private Map<String, Object> describeTables() {
+        var columnsByName = new TreeMap<String, Object>();
+        rowTables.forEach(table -> columnsByName.put(table.name(), List.of(table.idColumnName(), table.columns())));
+        counterTables.forEach(table -> columnsByName.put(
+                table.name(),
+                List.of(
+                        table.groupBy(),
+                        table.counters().stream().map(Counter::name).toList())));
+        return columnsByName;
     }
 
     private List<String> describeGauges() {

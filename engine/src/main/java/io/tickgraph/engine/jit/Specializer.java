@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.constant.ConstantDescs;
 import java.lang.invoke.MethodHandles;
-import java.util.Objects;
 import java.lang.reflect.Constructor;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +27,12 @@ public final class Specializer {
     /** Instantiates a clone of {@code template}, a class in the package of {@code lookup} whose only constructor takes {@code constant}. */
     public static Object createClone(MethodHandles.Lookup lookup, Class<?> template, Object constant) {
         try (InputStream classFile = template.getResourceAsStream(template.getSimpleName() + ".class")) {
-            Class<?> clone = lookup
-                    .defineHiddenClassWithClassData(
+            Class<?> clone = lookup.defineHiddenClassWithClassData(
                             Objects.requireNonNull(classFile).readAllBytes(), constant, true)
                     .lookupClass();
             Constructor<?> constructor = clone.getDeclaredConstructors()[0];
-constructor.setAccessible(true);
-return constructor.newInstance(constant);
+            constructor.setAccessible(true);
+            return constructor.newInstance(constant);
         } catch (IOException | ReflectiveOperationException exception) {
             throw new LinkageError("Cannot clone " + template.getName(), exception);
         }

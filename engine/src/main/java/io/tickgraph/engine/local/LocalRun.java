@@ -44,8 +44,8 @@ public final class LocalRun implements AutoCloseable {
         nextWakeTicks = new int[executors.length];
         digests = new long[executors.length];
         // Like a coordinator, evaluate the stored form of the plan.
-plan = DeclaredPlan.decode(program.getGlobalPlan().encode());
-globals = plan.createInitialGlobals();
+        plan = DeclaredPlan.decode(program.getGlobalPlan().encode());
+        globals = plan.createInitialGlobals();
         pool.runTasks(
                 executors.length, shard -> executors[shard] = program.createExecutor(shard, shardFiles.get(shard)));
     }

@@ -2,7 +2,6 @@ package io.tickgraph.engine.memory;
 
 /** A growable off-heap block. */
 public final class NativeBuffer {
-    
 
     private final NativeArena arena;
     private long address;
@@ -28,7 +27,7 @@ public final class NativeBuffer {
     }
 
     /** Discards the content, and frees the memory if it exceeds {@code retainedBytes}. */
-public void trimCapacity(long retainedBytes) {
+    public void trimCapacity(long retainedBytes) {
         if (capacityBytes > retainedBytes) {
             arena.free(address);
             address = 0;

@@ -61,7 +61,8 @@ final class ColumnarExecutor implements ShardExecutor {
 
     ColumnarExecutor(
             ModelDefinition model,
-            UpdateLoop updateLoop, SignalProgram signalProgram,
+            UpdateLoop updateLoop,
+            SignalProgram signalProgram,
             DeclaredPlan plan,
             ShardTopology topology,
             MemorySegment shardFile) {

@@ -20,6 +20,9 @@ import java.lang.invoke.MethodHandles;
 final class ModelProgram implements ShardProgram {
     private static final long FIXED_MEMORY_BYTES = 32 << 10;
 
+    /** At most a third of the sources are cached, at about 4.5 bytes per edge. */
+    private static final double TARGET_CACHE_BYTES_PER_EDGE = 1.5;
+
     /** A cloned loop must be compiled again, which a run on a smaller graph does not repay. */
     private static final long MIN_SPECIALIZED_VERTEX_COUNT = 1_000_000;
 
@@ -28,20 +31,23 @@ final class ModelProgram implements ShardProgram {
 
     private final DeclaredPlan plan;
     private final UpdateLoop updateLoop;
-private final SignalProgram signalProgram;
+    private final SignalProgram signalProgram;
 
     ModelProgram(ModelDefinition model, GraphManifest manifest) {
-this(model, manifest, manifest.vertexCount() >= MIN_SPECIALIZED_VERTEX_COUNT);
-}
+        this(model, manifest, manifest.vertexCount() >= MIN_SPECIALIZED_VERTEX_COUNT);
+    }
 
-ModelProgram(ModelDefinition model, GraphManifest manifest, boolean specialized) {
+    ModelProgram(ModelDefinition model, GraphManifest manifest, boolean specialized) {
         this.model = model;
         this.manifest = manifest;
 
         plan = DeclaredPlan.createFor(model);
-        
-updateLoop = specialized ? (UpdateLoop) Specializer.createClone(MethodHandles.lookup(), UpdateLoopTemplate.class, model.program()) : new UpdateLoopTemplate(model.program());
-signalProgram = new SignalProgram(model.signalTypes(), specialized);
+
+        updateLoop = specialized
+                ? (UpdateLoop)
+                        Specializer.createClone(MethodHandles.lookup(), UpdateLoopTemplate.class, model.program())
+                : new UpdateLoopTemplate(model.program());
+        signalProgram = new SignalProgram(model.signalTypes(), specialized);
     }
 
     @Override
@@ -65,16 +71,18 @@ signalProgram = new SignalProgram(model.signalTypes(), specialized);
     public long estimateMemoryBytes(int shard) {
         ShardStatistics statistics = manifest.shards().get(shard);
         // A manifest counts an undirected cut edge in one of its two shards, so the graph's mean is more accurate.
-        double cutDegree = (manifest.schema().directed() ? 1 : 2)
-                * manifest.cutFraction()
-                * manifest.edgeCount()
-                / Math.max(1, manifest.vertexCount());
-        double vertexBytes = 1.0
-                + Integer.BYTES * (model.timers().size() + model.counterTables().size());
+        double meanDegree = (manifest.schema().directed() ? 1.0 : 2.0)
+                * (double) manifest.edgeCount()
+                / (double) Math.max(1, manifest.vertexCount());
+        double cutDegree = meanDegree * manifest.cutFraction();
+        double vertexBytes = 1.0 + Integer.BYTES * model.counterTables().size();
         for (SignalType type : model.signalTypes()) {
             vertexBytes += 2
                     + (type.combined() ? type.wordCount() * Long.BYTES : Integer.BYTES)
-                    + cutDegree * type.payloadBytes();
+                    + cutDegree * (type.payloadBytes() + 0.5);
+        }
+        if (model.signalTypes().stream().anyMatch(type -> type.wordCount() == 0)) {
+            vertexBytes += TARGET_CACHE_BYTES_PER_EDGE * meanDegree;
         }
         return FIXED_MEMORY_BYTES + estimateStateBytes(shard) + (long) (vertexBytes * statistics.vertexCount());
     }

@@ -23,7 +23,7 @@ public final class BroadcastSender implements Sender {
     private final StateColumn modes;
     private final StateColumn[] payloads;
     private final BoundaryOutbox outbox;
-private final boolean pullable;
+    private final boolean pullable;
 
     /** The vertices that broadcast in the last finished tick. */
     private final IndexSet senders;
@@ -46,7 +46,7 @@ private final boolean pullable;
         Arrays.setAll(
                 payloads, word -> state.addColumn("payload " + word + " " + type.name(), format.getWordBytes(word)));
         pullable = PayloadFormat.combinesPayloads(type) && !topology.isDirected();
-outbox = new BoundaryOutbox(type, topology, arena);
+        outbox = new BoundaryOutbox(type, topology, arena);
         senders = new IndexSet(graph.getVertexCount());
         repeatingSenders = new IndexSet(graph.getVertexCount());
         changed = new IndexSet(graph.getVertexCount());
@@ -72,10 +72,12 @@ outbox = new BoundaryOutbox(type, topology, arena);
 
     @Override
     public void deliverLocalSignals(SignalChannel channel, Workspace workspace) {
-        if (pullable && signalCount > 0 && signalCount == (long) graph.getLocalEdgeCount() + graph.getOutgoingEdgeCount()) {
-channel.pullLocalSignals(payloads, workspace);
-} else if (signalCount > 0) {
-channel.deliverSenders(false, senders, payloads, workspace);
+        if (pullable
+                && signalCount > 0
+                && signalCount == (long) graph.getLocalEdgeCount() + graph.getOutgoingEdgeCount()) {
+            channel.pullLocalSignals(payloads, workspace);
+        } else if (signalCount > 0) {
+            channel.deliverSenders(false, senders, payloads, workspace);
         }
     }
 

@@ -2,7 +2,6 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.api.Aggregate;
 import io.tickgraph.api.Combiner;
-import io.tickgraph.api.EdgeFunction;
 import io.tickgraph.api.EdgeSignal;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RandomWake;
@@ -31,8 +30,8 @@ final class EdgeEvaluator extends ShardEdge implements EdgeSignal {
     private int currentWakeUnits;
     private EdgeBatch input = new EdgeBatch();
     private EdgeBatch output = input;
-private int[] positions = IntArrays.EMPTY_ARRAY;
-private long[] outputWords = new long[0];
+    private int[] positions = IntArrays.EMPTY_ARRAY;
+    private long[] outputWords = new long[0];
     private @Nullable TickView view;
     private int tick;
     private int row;
@@ -61,16 +60,16 @@ private long[] outputWords = new long[0];
     void deliverBatch(Workspace workspace, @Nullable IndexSet skippedTargets, Inbox inbox) {
         input = workspace.edges;
         touchAttributes(input);
-positions = workspace.selectedPositions.resize(input.targetCount);
-int selectedCount = selectEdges(input.targets, input.targetCount, skippedTargets, positions);
-row = 0;
+        positions = workspace.selectedPositions.resize(input.targetCount);
+        int selectedCount = selectEdges(input.targets, input.targetCount, skippedTargets, positions);
+        row = 0;
         wakeUnits = workspace.wakeUnits.resize(OUTPUT_ROW_COUNT);
         output = workspace.evaluatedEdges;
         for (int first = 0; first < selectedCount; first += OUTPUT_ROW_COUNT) {
             output.reset(input.remote, OUTPUT_ROW_COUNT, unsetWords.length);
             outputWords = output.words;
-try {
-loop.evaluateEdges(this, first, Math.min(selectedCount, first + OUTPUT_ROW_COUNT));
+            try {
+                loop.evaluateEdges(this, first, Math.min(selectedCount, first + OUTPUT_ROW_COUNT));
             } catch (Throwable failure) {
                 throw ModelException.wrapFailure(
                         "The edge function failed for the signal from vertex id=" + getSourceId() + " to id="
@@ -82,34 +81,34 @@ loop.evaluateEdges(this, first, Math.min(selectedCount, first + OUTPUT_ROW_COUNT
     }
 
     /** Moves to selected edge {@code index}, which must not decrease within a batch, and resets its words. */
-void moveTo(int index) {
-position = positions[index];
-while (input.rowStarts[row + 1] <= position) {
-row++;
-}
-outputOffset = output.rowCount * unsetWords.length;
-if (unsetWords.length == 1) {
-outputWords[outputOffset] = unsetWords[0];
-} else {
-System.arraycopy(unsetWords, 0, outputWords, outputOffset, unsetWords.length);
-}
-currentWakeUnits = defaultWakeUnits;
-}
+    void moveTo(int index) {
+        position = positions[index];
+        while (input.rowStarts[row + 1] <= position) {
+            row++;
+        }
+        outputOffset = output.rowCount * unsetWords.length;
+        if (unsetWords.length == 1) {
+            outputWords[outputOffset] = unsetWords[0];
+        } else {
+            System.arraycopy(unsetWords, 0, outputWords, outputOffset, unsetWords.length);
+        }
+        currentWakeUnits = defaultWakeUnits;
+    }
 
-/** Appends the current signal to the output. */
-void acceptSignal() {
-wakeUnits[output.rowCount] = currentWakeUnits;
-output.appendEdge(input.sources[row], input.targets[position]);
-}
+    /** Appends the current signal to the output. */
+    void acceptSignal() {
+        wakeUnits[output.rowCount] = currentWakeUnits;
+        output.appendEdge(input.sources[row], input.targets[position]);
+    }
 
-private static int selectEdges(int[] targets, int targetCount, @Nullable IndexSet skippedTargets, int[] positions) {
-int count = 0;
-for (int index = 0; index < targetCount; index++) {
-positions[count] = index;
-count += skippedTargets == null ? 1 : 1 - skippedTargets.getBit(targets[index]);
-}
-return count;
-}
+    private static int selectEdges(int[] targets, int targetCount, @Nullable IndexSet skippedTargets, int[] positions) {
+        int count = 0;
+        for (int index = 0; index < targetCount; index++) {
+            positions[count] = index;
+            count += skippedTargets == null ? 1 : 1 - skippedTargets.getBit(targets[index]);
+        }
+        return count;
+    }
 
     @Override
     int getEdge() {

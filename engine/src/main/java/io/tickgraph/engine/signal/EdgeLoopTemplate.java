@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The edge loop, which {@link Specializer} may clone for one function. */
 final class EdgeLoopTemplate implements EdgeLoop {
-    private static final @Nullable EdgeFunction CONSTANT = Specializer.getConstant(MethodHandles.lookup(), EdgeFunction.class);
+    private static final @Nullable EdgeFunction CONSTANT =
+            Specializer.getConstant(MethodHandles.lookup(), EdgeFunction.class);
 
     private final EdgeFunction function;
 

@@ -113,25 +113,25 @@ public final class Inbox {
     }
 
     /**
- * Gives each vertex of an empty inbox the payloads of its local neighbors, and returns the number of signals. Unlike
- * a push, this only reads at random, and writes sequentially.
- */
-long pullFromAllNeighbors(GraphShard graph, NativeArray[] payloads, Workspace workspace) {
-for (int vertex = 0; vertex < vertexCount; vertex++) {
-int degree = graph.getLocalDegree(vertex);
-if (degree > 0) {
-counts.addCount(vertex, degree);
-targets.add(vertex);
-signalCount += degree;
-}
-}
-for (int word = 0; word < accumulators.length; word++) {
-accumulators[word].pullWords(graph, payloads[word], workspace.reserveOperands(vertexCount));
-}
-return signalCount;
-}
+     * Gives each vertex of an empty inbox the payloads of its local neighbors, and returns the number of signals. Unlike
+     * a push, this only reads at random, and writes sequentially.
+     */
+    long pullFromAllNeighbors(GraphShard graph, NativeArray[] payloads, Workspace workspace) {
+        for (int vertex = 0; vertex < vertexCount; vertex++) {
+            int degree = graph.getLocalDegree(vertex);
+            if (degree > 0) {
+                counts.addCount(vertex, degree);
+                targets.add(vertex);
+                signalCount += degree;
+            }
+        }
+        for (int word = 0; word < accumulators.length; word++) {
+            accumulators[word].pullWords(graph, payloads[word], workspace.reserveOperands(vertexCount));
+        }
+        return signalCount;
+    }
 
-/** Delivers count-only signals to a packed list of targets and returns their number, which excludes the padding. */
+    /** Delivers count-only signals to a packed list of targets and returns their number, which excludes the padding. */
     int deliverPackedTargets(long address, int length) {
         int deliveredCount = counts.incrementPacked(address, length);
         signalCount += deliveredCount;
@@ -202,6 +202,9 @@ return signalCount;
             modified = scratch;
         }
         counts.clearCounts(modified);
+        if (wakeFilter != null) {
+            wakeFilter.clearUnits(modified);
+        }
         for (WordAccumulator accumulator : accumulators) {
             accumulator.clearWords(modified);
         }

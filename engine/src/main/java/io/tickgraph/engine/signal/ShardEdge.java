@@ -12,9 +12,9 @@ abstract class ShardEdge implements Edge {
     final GraphShard graph;
 
     /** The columns that the model has read, by attribute index. */
-private @Nullable Column[] usedColumns = new Column[0];
+    private @Nullable Column[] usedColumns = new Column[0];
 
-ShardEdge(GraphShard graph) {
+    ShardEdge(GraphShard graph) {
         this.graph = graph;
     }
 
@@ -33,24 +33,24 @@ ShardEdge(GraphShard graph) {
                 attribute, getColumn(attribute.index()).getLong(getEdge()));
     }
 
-/** Prefetches the attributes of the edges of {@code batch} that the model has read before. */
-final void touchAttributes(EdgeBatch batch) {
-for (Column column : usedColumns) {
-if (column != null) {
-batch.touchEdgeValues(column);
-}
-}
-}
+    /** Prefetches the attributes of the edges of {@code batch} that the model has read before. */
+    final void touchAttributes(EdgeBatch batch) {
+        for (Column column : usedColumns) {
+            if (column != null) {
+                batch.touchEdgeValues(column);
+            }
+        }
+    }
 
-private Column getColumn(int attributeIndex) {
-Column column = attributeIndex < usedColumns.length ? usedColumns[attributeIndex] : null;
-return column != null ? column : addColumn(attributeIndex);
-}
+    private Column getColumn(int attributeIndex) {
+        Column column = attributeIndex < usedColumns.length ? usedColumns[attributeIndex] : null;
+        return column != null ? column : addColumn(attributeIndex);
+    }
 
-private Column addColumn(int attributeIndex) {
-Column column = graph.getEdgeAttribute(attributeIndex);
-usedColumns = Arrays.copyOf(usedColumns, Math.max(usedColumns.length, attributeIndex + 1));
-usedColumns[attributeIndex] = column;
-return column;
-}
+    private Column addColumn(int attributeIndex) {
+        Column column = graph.getEdgeAttribute(attributeIndex);
+        usedColumns = Arrays.copyOf(usedColumns, Math.max(usedColumns.length, attributeIndex + 1));
+        usedColumns[attributeIndex] = column;
+        return column;
+    }
 }

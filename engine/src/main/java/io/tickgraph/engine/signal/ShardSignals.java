@@ -28,7 +28,7 @@ public final class ShardSignals {
 
     public ShardSignals(SignalProgram program, ShardTopology topology, ShardState state, NativeArena arena) {
         List<SignalType> types = program.getTypes();
-graph = topology.getGraph();
+        graph = topology.getGraph();
         outEdges = new OutEdgeList(graph);
         senders = new Sender[types.size()];
         inboxes = new Inbox[types.size()];
@@ -39,7 +39,8 @@ graph = topology.getGraph();
                     ? new EdgeSender(type, graph, outEdges)
                     : new BroadcastSender(type, topology, state, arena);
             inboxes[index] = new Inbox(type, graph, topology.getMaxDegree(), arena);
-            channels[index] = new SignalChannel(type, program.getEdgeLoop(type), graph, senders[index], inboxes[index], arena);
+            channels[index] =
+                    new SignalChannel(type, program.getEdgeLoop(type), graph, senders[index], inboxes[index], arena);
         }
     }
 

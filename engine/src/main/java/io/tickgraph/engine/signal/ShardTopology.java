@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardTopology {
     private final GraphShard graph;
     private final long maxDegree;
-private final boolean directed;
+    private final boolean directed;
     private final int[] firstSlots;
     private final int slotCount;
     private @Nullable FanInClasses fanInClasses;
@@ -21,7 +21,7 @@ private final boolean directed;
     public ShardTopology(GraphShard graph, GraphManifest manifest) {
         this.graph = graph;
         maxDegree = manifest.maxDegree();
-directed = manifest.schema().directed();
+        directed = manifest.schema().directed();
         firstSlots = new int[graph.getShardCount() + 1];
         for (int shard = 0; shard < graph.getShardCount(); shard++) {
             int listSize = Objects.checkIndex(graph.getBoundaryListSize(shard), graph.getVertexCount() + 1);
@@ -35,11 +35,11 @@ directed = manifest.schema().directed();
     }
 
     boolean isDirected() {
-return directed;
-}
+        return directed;
+    }
 
-/** Returns a bound on the number of edges into any vertex of the whole graph. */
-long getMaxDegree() {
+    /** Returns a bound on the number of edges into any vertex of the whole graph. */
+    long getMaxDegree() {
         return maxDegree;
     }
 

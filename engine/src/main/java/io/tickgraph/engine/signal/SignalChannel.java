@@ -1,6 +1,5 @@
 package io.tickgraph.engine.signal;
 
-import io.tickgraph.api.EdgeFunction;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
 import io.tickgraph.engine.memory.ByteReader;
@@ -28,7 +27,13 @@ final class SignalChannel {
     private boolean hasQueuedGroups;
     private long appliedCount;
 
-    SignalChannel(SignalType type, @Nullable EdgeLoop edgeLoop, GraphShard graph, Sender sender, Inbox inbox, NativeArena arena) {
+    SignalChannel(
+            SignalType type,
+            @Nullable EdgeLoop edgeLoop,
+            GraphShard graph,
+            Sender sender,
+            Inbox inbox,
+            NativeArena arena) {
         this.type = type;
         this.graph = graph;
         this.sender = sender;
@@ -109,11 +114,11 @@ final class SignalChannel {
     }
 
     /** Delivers a broadcast of every vertex of an undirected graph along the local edges, before any other signal. */
-void pullLocalSignals(NativeArray[] payloads, Workspace workspace) {
-appliedCount += inbox.pullFromAllNeighbors(graph, payloads, workspace);
-}
+    void pullLocalSignals(NativeArray[] payloads, Workspace workspace) {
+        appliedCount += inbox.pullFromAllNeighbors(graph, payloads, workspace);
+    }
 
-/** Delivers {@code workspace.edges}, whose words are payloads. */
+    /** Delivers {@code workspace.edges}, whose words are payloads. */
     void deliverEdges(Workspace workspace) {
         appliedCount += workspace.edges.targetCount;
         if (evaluator == null) {

@@ -56,8 +56,6 @@ final class SignalCounts {
         return UnsafeApi.getInt(address + (long) index * GraphShard.TARGET_BYTES) & (GraphShard.MAX_VERTEX_COUNT - 1);
     }
 
-    
-
     int getCount(int vertex) {
         byte count = counts[vertex];
         return count >= 0 ? count : Byte.toUnsignedInt(count) + carries.get(vertex);
@@ -101,7 +99,7 @@ final class SignalCounts {
 
     void addCount(int vertex, int addend) {
         allocateCounts();
-int count = Math.addExact(getCount(vertex), addend);
+        int count = Math.addExact(getCount(vertex), addend);
         counts[vertex] = (byte) Math.min(count, CARRY);
         if (count >= CARRY) {
             carries.put(vertex, count - CARRY);

@@ -18,26 +18,26 @@ import org.agrona.UnsafeApi;
  */
 final class SignalLists {
     private static final long SIGNAL_BYTES = 2L * Integer.BYTES;
-private static final long RETAINED_BYTES = 8 << 20;
+    private static final long RETAINED_BYTES = 8 << 20;
 
     /** The memory of the lists. It is needed only within one tick, so it belongs to the thread's workspace. */
-record Buffers(NativeBuffer messages, NativeBuffer signals, NativeBuffer messagesByTarget) {
-Buffers(NativeArena arena) {
-this(new NativeBuffer(arena), new NativeBuffer(arena), new NativeBuffer(arena));
-}
-}
+    record Buffers(NativeBuffer messages, NativeBuffer signals, NativeBuffer messagesByTarget) {
+        Buffers(NativeArena arena) {
+            this(new NativeBuffer(arena), new NativeBuffer(arena), new NativeBuffer(arena));
+        }
+    }
 
-private final GraphShard graph;
+    private final GraphShard graph;
     private final int wordCount;
     private final long messageBytes;
     private final IntComparator messageOrder = this::compareMessages;
-private final int typeIndex;
+    private final int typeIndex;
 
     /** Each target's start position in {@link Buffers#messagesByTarget}. */
     private final NativeArray starts;
 
     private Buffers buffers;
-private int messageCount;
+    private int messageCount;
     private int signalCount;
     private int sortedVertex = -1;
     private int[] sortedMessages = IntArrays.EMPTY_ARRAY;
@@ -46,21 +46,22 @@ private int messageCount;
     SignalLists(GraphShard graph, SignalType type, NativeArena arena) {
         this.graph = graph;
         typeIndex = type.index();
-wordCount = type.wordCount();
+        wordCount = type.wordCount();
         messageBytes = (wordCount + 1L) * Long.BYTES;
         buffers = new Buffers(arena);
         starts = new NativeArray(graph.getVertexCount(), Integer.BYTES, arena);
     }
 
     void appendBatch(EdgeBatch batch) {
-if (batch.targetCount == 0) {
-return;
-}
-if (signalCount == 0) {
-buffers = Workspace.getCurrent().getListBuffers(typeIndex);
-}
+        if (batch.targetCount == 0) {
+            return;
+        }
+        if (signalCount == 0) {
+            buffers = Workspace.getCurrent().getListBuffers(typeIndex);
+        }
         buffers.messages.reserveBytes(Math.addExact(messageCount, batch.rowCount) * messageBytes);
-        long signalsAddress = buffers.signals.reserveBytes(Math.addExact(signalCount, batch.targetCount) * SIGNAL_BYTES);
+        long signalsAddress =
+                buffers.signals.reserveBytes(Math.addExact(signalCount, batch.targetCount) * SIGNAL_BYTES);
         for (int row = 0; row < batch.rowCount; row++) {
             int message = messageCount++;
             UnsafeApi.putLong(getElementAddress(message, 0), ~(2L * batch.sources[row] + (batch.remote ? 1 : 0)));
@@ -133,14 +134,14 @@ buffers = Workspace.getCurrent().getListBuffers(typeIndex);
     private void sortSignals(int vertex, int count) {
         sortedMessages = IntArrays.grow(sortedMessages, count, 0);
         sortBuffer = IntArrays.grow(sortBuffer, count, 0);
-        long address =
-                buffers.messagesByTarget.getAddress() + (long) UnsafeApi.getInt(starts.getAddress(vertex)) * Integer.BYTES;
+        long address = buffers.messagesByTarget.getAddress()
+                + (long) UnsafeApi.getInt(starts.getAddress(vertex)) * Integer.BYTES;
         for (int index = 0; index < count; index++) {
             sortedMessages[index] = UnsafeApi.getInt(address + (long) index * Integer.BYTES);
         }
         System.arraycopy(sortedMessages, 0, sortBuffer, 0, count);
         // Each source shard contributes an ascending run, which a merge sort exploits.
-        IntArrays.mergeSort(sortedMessages, 0, count, this::compareMessages, sortBuffer);
+        IntArrays.mergeSort(sortedMessages, 0, count, messageOrder, sortBuffer);
         sortedVertex = vertex;
     }
 

@@ -18,7 +18,9 @@ public final class SignalProgram {
         for (SignalType type : types) {
             EdgeFunction function = type.edgeFunction();
             if (function != null) {
-                edgeLoops[type.index()] = specialized ? (EdgeLoop) Specializer.createClone(MethodHandles.lookup(), EdgeLoopTemplate.class, function) : new EdgeLoopTemplate(function);
+                edgeLoops[type.index()] = specialized
+                        ? (EdgeLoop) Specializer.createClone(MethodHandles.lookup(), EdgeLoopTemplate.class, function)
+                        : new EdgeLoopTemplate(function);
             }
         }
     }
@@ -27,7 +29,8 @@ public final class SignalProgram {
         return types;
     }
 
-    @Nullable EdgeLoop getEdgeLoop(SignalType type) {
+    @Nullable
+    EdgeLoop getEdgeLoop(SignalType type) {
         return edgeLoops[type.index()];
     }
 }

@@ -138,11 +138,11 @@ final class TargetCache {
         touchChecksum += NativeMemory.touchElements(
                 chunks.getAddress() + chunkBytes / 2, chunkBytes, free, firstReused, freeCount);
         // In descending order, so that a row can be padded over the start of the next one.
-for (int row = batch.rowCount - 1; row >= 0; row--) {
-int end = batch.rowStarts[row + 1];
-if (chunkLength > 1) {
-padRow(batch.targets, end, row);
-}
+        for (int row = batch.rowCount - 1; row >= 0; row--) {
+            int end = batch.rowStarts[row + 1];
+            if (chunkLength > 1) {
+                padRow(batch.targets, end, row);
+            }
             for (int position = batch.rowStarts[row]; position < end; position += chunkLength) {
                 int chunk = freeCount > 0 ? free[--freeCount] : chunkCount++;
                 UnsafeApi.putInt(getOwnerAddress(chunk), batch.sources[row]);
@@ -153,25 +153,32 @@ padRow(batch.targets, end, row);
     }
 
     private void padRow(int[] targets, int end, int row) {
-int padding = firstPaddingTarget + ((row * LONG_CHUNK_LENGTH) & (SignalCounts.PADDING_COUNT - 1));
-for (int lane = 0; lane < LONG_CHUNK_LENGTH; lane++) {
-targets[end + lane] = padding + lane;
-}
-}
+        int padding = firstPaddingTarget + ((row * LONG_CHUNK_LENGTH) & (SignalCounts.PADDING_COUNT - 1));
+        for (int lane = 0; lane < LONG_CHUNK_LENGTH; lane++) {
+            targets[end + lane] = padding + lane;
+        }
+    }
 
-/** Packs 1 or 8 targets of 24 bits. */
-private void storeChunk(long address, int[] targets, int position) {
-if (chunkLength == 1) {
-UnsafeApi.putShort(address, (short) targets[position]);
-UnsafeApi.putByte(address + Short.BYTES, (byte) (targets[position] >>> Short.SIZE));
-return;
-}
-long third = targets[position + 2];
-long sixth = targets[position + 5];
-UnsafeApi.putLong(address, targets[position] | ((long) targets[position + 1] << 24) | (third << 48));
-UnsafeApi.putLong(address + Long.BYTES, (third >>> 16) | ((long) targets[position + 3] << 8) | ((long) targets[position + 4] << 32) | (sixth << 56));
-UnsafeApi.putLong(address + 2 * Long.BYTES, (sixth >>> 8) | ((long) targets[position + 6] << 16) | ((long) targets[position + 7] << 40));
-}
+    /** Packs 1 or 8 targets of 24 bits. */
+    private void storeChunk(long address, int[] targets, int position) {
+        if (chunkLength == 1) {
+            UnsafeApi.putShort(address, (short) targets[position]);
+            UnsafeApi.putByte(address + Short.BYTES, (byte) (targets[position] >>> Short.SIZE));
+            return;
+        }
+        long third = targets[position + 2];
+        long sixth = targets[position + 5];
+        UnsafeApi.putLong(address, targets[position] | ((long) targets[position + 1] << 24) | (third << 48));
+        UnsafeApi.putLong(
+                address + Long.BYTES,
+                (third >>> 16)
+                        | ((long) targets[position + 3] << 8)
+                        | ((long) targets[position + 4] << 32)
+                        | (sixth << 56));
+        UnsafeApi.putLong(
+                address + 2 * Long.BYTES,
+                (sixth >>> 8) | ((long) targets[position + 6] << 16) | ((long) targets[position + 7] << 40));
+    }
 
     /** Fills each free chunk with the last one. In descending order, the last chunk is in use or is that chunk itself. */
     private void removeChunks(IndexList freeChunks) {

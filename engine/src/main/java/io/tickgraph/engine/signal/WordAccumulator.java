@@ -20,6 +20,9 @@ final class WordAccumulator {
 
     private final NativeArray values;
 
+    /** The sum of the touched bytes. Storing it keeps the compiler from removing the loads. */
+    int touchChecksum;
+
     WordAccumulator(Combiner combiner, long maxDegree, int vertexCount, NativeArena arena) {
         reduction = combiner.reduction();
         long operandCount = reduction == Reduction.SUM ? Math.max(1, maxDegree) : 1;
@@ -43,39 +46,50 @@ final class WordAccumulator {
     /** Combines word {@code wordIndex} of each row into the row's targets, which must be valid vertices. */
     void combineBatch(EdgeBatch batch, int wordIndex, int wordCount) {
         values.allocate();
-        int sizeShift = values.getSizeShift();
         int[] targets = batch.targets;
+        touchChecksum += values.touchElements(targets, 0, batch.targetCount);
+        if (batch.singleEdgeRows || batch.remote) {
+            // A loop per row would cost more than its few edges.
+            int[] rows = batch.computeRowsByPosition();
+            for (int position = 0; position < batch.targetCount; position++) {
+                combineOperand(targets[position], encodeWord(batch.words[rows[position] * wordCount + wordIndex]));
+            }
+            return;
+        }
         for (int row = 0; row < batch.rowCount; row++) {
             long operand = encodeWord(batch.words[row * wordCount + wordIndex]);
-            int end = batch.getRowStart(row + 1);
-            for (int position = batch.getRowStart(row); position < end; position++) {
-                long target = values.getAddress(targets[position]);
-                NativeMemory.putTruncated(
-                        target, sizeShift, combineEncoded(NativeMemory.getUnsigned(target, sizeShift), operand));
+            for (int position = batch.rowStarts[row]; position < batch.rowStarts[row + 1]; position++) {
+                combineOperand(targets[position], operand);
             }
         }
     }
 
+    private void combineOperand(int vertex, long operand) {
+        values.put(
+                vertex,
+                combineEncoded(NativeMemory.getUnsigned(values.getAddress(vertex), values.getSizeShift()), operand));
+    }
+
     /** Sets each vertex's word to the reduction of the {@code payloads} of its local neighbors. */
-void pullWords(GraphShard graph, NativeArray payloads, long[] operands) {
-values.allocate();
-for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
-operands[vertex] = encodeWord(payloads.get(vertex));
-}
-for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
-values.put(vertex, reduceRow(graph, graph.getRowOffset(vertex), graph.getBoundaryOffset(vertex), operands));
-}
-}
+    void pullWords(GraphShard graph, NativeArray payloads, long[] operands) {
+        values.allocate();
+        for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
+            operands[vertex] = encodeWord(payloads.get(vertex));
+        }
+        for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
+            values.put(vertex, reduceRow(graph, graph.getRowOffset(vertex), graph.getBoundaryOffset(vertex), operands));
+        }
+    }
 
-private long reduceRow(GraphShard graph, long startOffset, long endOffset, long[] operands) {
-long result = 0;
-for (long offset = startOffset; offset != endOffset; offset += GraphShard.TARGET_BYTES) {
-result = combineEncoded(result, operands[graph.getLocalTarget(offset, 0)]);
-}
-return result;
-}
+    private long reduceRow(GraphShard graph, long startOffset, long endOffset, long[] operands) {
+        long result = 0;
+        for (long offset = startOffset; offset != endOffset; offset += GraphShard.TARGET_BYTES) {
+            result = combineEncoded(result, operands[graph.getLocalTarget(offset, 0)]);
+        }
+        return result;
+    }
 
-/** Resets the words of {@code vertices}, or all words if it is null. */
+    /** Resets the words of {@code vertices}, or all words if it is null. */
     void clearWords(@Nullable IndexList vertices) {
         values.clear(vertices);
     }

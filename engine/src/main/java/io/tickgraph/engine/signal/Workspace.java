@@ -18,30 +18,30 @@ final class Workspace {
     final IndexList freeChunks = new IndexList();
     final IndexList wakeUnits = new IndexList();
     final IndexList selectedPositions = new IndexList();
-    
+
     final EdgeBatch edges = new EdgeBatch();
     final EdgeBatch evaluatedEdges = new EdgeBatch();
     final ByteWriter outbox = new ByteWriter();
 
     private final NativeArena arena = new NativeArena();
-private final List<SignalLists.Buffers> listBuffers = new ArrayList<>();
-private long[] operands = LongArrays.EMPTY_ARRAY;
+    private final List<SignalLists.Buffers> listBuffers = new ArrayList<>();
+    private long[] operands = LongArrays.EMPTY_ARRAY;
 
-private Workspace() {}
+    private Workspace() {}
 
     static Workspace getCurrent() {
         return CURRENT.get();
     }
 
-long[] reserveOperands(int count) {
-operands = LongArrays.grow(operands, count, 0);
-return operands;
-}
+    long[] reserveOperands(int count) {
+        operands = LongArrays.grow(operands, count, 0);
+        return operands;
+    }
 
-SignalLists.Buffers getListBuffers(int typeIndex) {
-while (listBuffers.size() <= typeIndex) {
-listBuffers.add(new SignalLists.Buffers(arena));
-}
-return listBuffers.get(typeIndex);
-}
+    SignalLists.Buffers getListBuffers(int typeIndex) {
+        while (listBuffers.size() <= typeIndex) {
+            listBuffers.add(new SignalLists.Buffers(arena));
+        }
+        return listBuffers.get(typeIndex);
+    }
 }

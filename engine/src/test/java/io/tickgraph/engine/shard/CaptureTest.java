@@ -1,5 +1,12 @@
 package io.tickgraph.engine.shard;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
 import io.tickgraph.api.ModelDefinition;
@@ -24,12 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 /** Copy-on-write, digests and the stored form of captures. */
 final class CaptureTest {
@@ -40,7 +41,8 @@ final class CaptureTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 12})
     void captureIgnoresLaterTicks(int laterTickCount) throws IOException {
-        try (TestGraph graph = TestGraph.createStar(directory, 30_000, 1); LocalRun run = graph.startRun(defineScatteredWrites(graph))) {
+        try (TestGraph graph = TestGraph.createStar(directory, 30_000, 1);
+                LocalRun run = graph.startRun(defineScatteredWrites(graph))) {
             long expectedDigest = run.executeNextTick().digest();
             byte[] expected = writeCapture(run, false);
             try (StateCapture capture = run.getExecutor(0).captureState(false)) {
@@ -61,8 +63,10 @@ final class CaptureTest {
     void readerReturnsRowsOfReferenceEngine() throws IOException {
         try (TestGraph graph = TestGraph.createRandom(directory, 3, 1500, 1)) {
             ModelDefinition model = loadEveryFeatureModel(graph);
-            try (LocalRun run = graph.startRun(model); var reference = new ReferenceEngine(graph.graph(), model, 1)) {
-                assertEquals(reference.executeTick().digest(), run.executeNextTick().digest());
+            try (LocalRun run = graph.startRun(model);
+                    var reference = new ReferenceEngine(graph.graph(), model, 1)) {
+                assertEquals(
+                        reference.executeTick().digest(), run.executeNextTick().digest());
                 var reader = new CaptureReader(new ByteArrayInputStream(writeCapture(run, true)));
                 for (StateView view : reference.listStateViews()) {
                     for (int row = 0; row < view.getVertexCount(); row++) {
@@ -80,7 +84,8 @@ final class CaptureTest {
 
     @Test
     void flippedBitChangesRecomputedDigests() throws IOException {
-        try (TestGraph graph = TestGraph.createStar(directory, 10, 1); LocalRun run = graph.startRun(loadEveryFeatureModel(graph))) {
+        try (TestGraph graph = TestGraph.createStar(directory, 10, 1);
+                LocalRun run = graph.startRun(loadEveryFeatureModel(graph))) {
             long digest = run.executeNextTick().digest();
             ShardExecutor executor = run.getExecutor(0);
             executor.flipStateBit(-123_456_789);
@@ -93,7 +98,8 @@ final class CaptureTest {
 
     @Test
     void refusesTruncatedOrForeignCapture() throws IOException {
-        try (TestGraph graph = TestGraph.createStar(directory, 10, 2); LocalRun run = graph.startRun(loadEveryFeatureModel(graph))) {
+        try (TestGraph graph = TestGraph.createStar(directory, 10, 2);
+                LocalRun run = graph.startRun(loadEveryFeatureModel(graph))) {
             run.executeNextTick();
             byte[] capture = writeCapture(run, false);
             ModelDefinition model = loadEveryFeatureModel(graph);
@@ -107,9 +113,11 @@ final class CaptureTest {
 
     @Test
     void closingExecutorAbortsOpenCapture() throws IOException {
-        try (TestGraph graph = TestGraph.createStar(directory, 10, 1); LocalRun run = graph.startRun(loadEveryFeatureModel(graph))) {
+        try (TestGraph graph = TestGraph.createStar(directory, 10, 1);
+                LocalRun run = graph.startRun(loadEveryFeatureModel(graph))) {
             run.executeNextTick();
-            try (StateCapture capture = run.getExecutor(0).captureState(false); OutputStream output = OutputStream.nullOutputStream()) {
+            try (StateCapture capture = run.getExecutor(0).captureState(false);
+                    OutputStream output = OutputStream.nullOutputStream()) {
                 run.getExecutor(0).close();
                 assertThrows(IOException.class, () -> capture.writeTo(output));
             }
@@ -117,7 +125,8 @@ final class CaptureTest {
     }
 
     private static void assertRestoreFails(TestGraph graph, ModelDefinition model, int shard, byte[] capture) {
-        try (ShardExecutor executor = graph.createProgram(model).createExecutor(shard, graph.shardFiles().get(shard))) {
+        try (ShardExecutor executor = graph.createProgram(model)
+                .createExecutor(shard, graph.shardFiles().get(shard))) {
             var input = new ByteArrayInputStream(capture);
             assertThrows(IOException.class, () -> executor.restoreState(input));
         }
@@ -126,10 +135,13 @@ final class CaptureTest {
     /** After tick 0, a tenth of the vertices rewrite 100 fields in every tick, one of which was still all zero. */
     private static ModelDefinition defineScatteredWrites(TestGraph graph) {
         return ScriptedModels.defineModel(graph, builder -> {
-            List<Field> fields = IntStream.range(0, 100).mapToObj(index -> builder.addField("field" + index, FieldType.INT64)).toList();
+            List<Field> fields = IntStream.range(0, 100)
+                    .mapToObj(index -> builder.addField("field" + index, FieldType.INT64))
+                    .toList();
             RandomStream stream = builder.addRandomStream("values");
             return vertex -> {
-                fields.forEach(field -> vertex.setLong(field, vertex.drawLong(stream) * (field.index() + vertex.getTick())));
+                fields.forEach(
+                        field -> vertex.setLong(field, vertex.drawLong(stream) * (field.index() + vertex.getTick())));
                 if (vertex.getId() % 10 == 0) {
                     vertex.stayActive();
                 }

@@ -115,15 +115,20 @@ public final class EveryFeatureModel implements Model {
                             Combiner.ofBounded(reduction, 3)))
                     .toArray(Combiner[]::new);
             types.addAll(List.of(
-                    builder.addSignalType("count", 0).buildCombined(),
+                    builder.addSignalType("count", 0)
+                            .wakeWithProbability(stream, 0.4)
+                            .buildCombined(),
                     builder.addSignalType("words", combiners.length * Long.BYTES - 5)
                             .deliverToWakingOnly()
                             .buildCombined(combiners),
-                    builder.addSignalType("list", 9).buildUncombined(2),
+                    builder.addSignalType("list", 9)
+                            .wakeWithProbability(stream, 0.7)
+                            .buildUncombined(2),
                     builder.addSignalType("function", 3)
                             .withEdgeFunction(signal -> fillWords(signal, combiners))
                             .buildCombined(combiners),
                     builder.addSignalType("function_list", 2)
+                            .wakeWithProbability(stream, 0.2)
                             .withEdgeFunction(signal -> fillWords(signal, combiners[2], combiners[0]))
                             .deliverToWakingOnly()
                             .buildUncombined(2),
@@ -142,6 +147,9 @@ public final class EveryFeatureModel implements Model {
                 if (hash % 3 != 0) {
                     signal.setWord(word, limitValue(hash, combiners[word].maxValue()));
                 }
+            }
+            if (hash % 2 == 0) {
+                signal.setWakeProbability(1.2 * RandomStream.toUnitInterval(hash));
             }
             return hash % 5 != 0;
         }

@@ -1,5 +1,11 @@
 package io.tickgraph.engine.shard;
 
+import static io.tickgraph.engine.shard.ScriptedModels.defineModel;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import io.tickgraph.api.Combiner;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.Field;
@@ -27,11 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static io.tickgraph.engine.shard.ScriptedModels.defineModel;
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 /** Sleeping, the cost of batches, and failures. */
 final class ExecutorTest {
@@ -53,7 +54,11 @@ final class ExecutorTest {
                     }
                 };
             });
-            assertEquals(List.of(4, 0, 0, 0, 1, 1, 0), executeTicks(graph, model, 7).stream().map(TickTotals::executedShardCount).toList());
+            assertEquals(
+                    List.of(4, 0, 0, 0, 1, 1, 0),
+                    executeTicks(graph, model, 7).stream()
+                            .map(TickTotals::executedShardCount)
+                            .toList());
         }
     }
 
@@ -81,8 +86,10 @@ final class ExecutorTest {
     @Test
     void fanInIsCombinedAtSender() throws IOException {
         try (TestGraph graph = TestGraph.createStar(directory, 8000, 8)) {
-            TickTotals combined = executeTicks(graph, graph.loadModel(1, "name = 'signal-audit'"), 3).getLast();
-            TickTotals uncombined = executeTicks(graph, graph.loadModel(1, "name = 'signal-audit'\ncombine = false"), 3).getLast();
+            TickTotals combined = executeTicks(graph, graph.loadModel(1, "name = 'signal-audit'"), 3)
+                    .getLast();
+            TickTotals uncombined = executeTicks(graph, graph.loadModel(1, "name = 'signal-audit'\ncombine = false"), 3)
+                    .getLast();
             assertEquals(uncombined.digest(), combined.digest());
             assertEquals(2 * 7999, combined.signalsApplied());
             assertTrue(combined.batchBytes() < 200, "batchBytes=" + combined.batchBytes());
@@ -90,18 +97,34 @@ final class ExecutorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, outside the range 0..255", "1, use getLong", "2, must be 0 or later", "3, range 0..9", "4, requires 1 payload words", "5, is not per-edge", "6, is combined"})
+    @CsvSource({
+        "0, outside the range 0..255",
+        "1, use getLong",
+        "2, must be 0 or later",
+        "3, range 0..9",
+        "4, requires 1 payload words",
+        "5, is not per-edge",
+        "6, is combined"
+    })
     void violatedPreconditionNamesCauseShardAndTick(int violation, String expectedCause) throws IOException {
         try (TestGraph graph = TestGraph.createStar(directory, 2, 1)) {
             ModelDefinition model = defineModel(graph, builder -> {
                 Field field = builder.addField("small", FieldType.UINT8);
                 Timer timer = builder.addTimer("due");
-                SignalType type = builder.addSignalType("signal", 1).buildCombined(Combiner.ofBounded(Reduction.SUM, 9));
-                return List.<Consumer<Vertex>>of(vertex -> vertex.setLong(field, 256), vertex -> vertex.setDouble(field, 1), vertex -> vertex.setTimer(timer, -1),
-                        vertex -> vertex.broadcast(type, 10), vertex -> vertex.broadcast(type), vertex -> vertex.send(type, 0, 1),
-                        vertex -> vertex.setLong(field, vertex.getSignalWord(type, 0, 0))).get(violation);
+                SignalType type =
+                        builder.addSignalType("signal", 1).buildCombined(Combiner.ofBounded(Reduction.SUM, 9));
+                return List.<Consumer<Vertex>>of(
+                                vertex -> vertex.setLong(field, 256),
+                                vertex -> vertex.setDouble(field, 1),
+                                vertex -> vertex.setTimer(timer, -1),
+                                vertex -> vertex.broadcast(type, 10),
+                                vertex -> vertex.broadcast(type),
+                                vertex -> vertex.send(type, 0, 1),
+                                vertex -> vertex.setLong(field, vertex.getSignalWord(type, 0, 0)))
+                        .get(violation);
             });
-            String message = assertThrows(ModelException.class, () -> executeTicks(graph, model, 1)).toString();
+            String message = assertThrows(ModelException.class, () -> executeTicks(graph, model, 1))
+                    .toString();
             assertTrue(message.contains(expectedCause) && message.contains("shard=0 at tick=0"), message);
         }
     }
@@ -110,7 +133,9 @@ final class ExecutorTest {
     void edgeFunctionFailsInTickOfDeliveryEvenIfPreparedEarlier() throws IOException {
         try (TestGraph graph = TestGraph.createStar(directory, 2, 1)) {
             ModelDefinition model = defineModel(graph, builder -> {
-                SignalType type = builder.addSignalType("signal", 0).withEdgeFunction(signal -> signal.getPayload(0) > 0).buildCombined();
+                SignalType type = builder.addSignalType("signal", 0)
+                        .withEdgeFunction(signal -> signal.getPayload(0) > 0)
+                        .buildCombined();
                 return vertex -> vertex.broadcast(type);
             });
             try (LocalRun run = graph.startRun(model)) {
@@ -127,7 +152,8 @@ final class ExecutorTest {
             ShardProgram program = graph.createProgram(graph.loadModel(1, "name = 'signal-audit'"));
             long[] globals = program.getGlobalPlan().createInitialGlobals();
             BatchSet inbox = BatchSet.createEmpty(1);
-            ShardExecutor executor = program.createExecutor(0, graph.shardFiles().getFirst());
+            ShardExecutor executor =
+                    program.createExecutor(0, graph.shardFiles().getFirst());
             executor.executeTick(0, globals, inbox);
             assertThrows(IllegalArgumentException.class, () -> executor.executeTick(2, globals, inbox));
             executor.close();
@@ -141,12 +167,21 @@ final class ExecutorTest {
         var random = new SplittableRandom(1);
         int failureCount = 0;
         try (TestGraph graph = TestGraph.createRandom(directory, 1, 30, 2)) {
-            ModelDefinition model = graph.loadModel(1, "name = '" + EveryFeatureModel.class.getName() + "'\nrarity = 1");
+            ModelDefinition model =
+                    graph.loadModel(1, "name = '" + EveryFeatureModel.class.getName() + "'\nrarity = 1");
             for (int trial = 0; trial < 300; trial++) {
                 byte[] file = graph.shardFiles().getFirst().toArray(ValueLayout.JAVA_BYTE);
                 file[random.nextInt(file.length)] = (byte) random.nextInt();
                 try {
-                    executeTicks(new TestGraph(graph.graph(), List.of(MemorySegment.ofArray(file), graph.shardFiles().getLast()), graph.arena()), model, 3);
+                    executeTicks(
+                            new TestGraph(
+                                    graph.graph(),
+                                    List.of(
+                                            MemorySegment.ofArray(file),
+                                            graph.shardFiles().getLast()),
+                                    graph.arena()),
+                            model,
+                            3);
                 } catch (RuntimeException expected) {
                     failureCount++;
                 }

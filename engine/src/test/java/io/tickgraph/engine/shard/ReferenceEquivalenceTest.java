@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.local.LocalRun;
 import io.tickgraph.engine.local.TickTotals;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,7 +43,7 @@ final class ReferenceEquivalenceTest {
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
     void matchesReferenceWithEveryFeature(int seed) throws IOException {
-        assertMatchesReference(seed, formatModelTable(seed));
+        assertMatchesReference(seed, Function.identity(), formatModelTable(seed));
     }
 
     @ParameterizedTest(name = "seed={0}")
@@ -50,6 +52,7 @@ final class ReferenceEquivalenceTest {
         var random = new SplittableRandom(seed);
         assertMatchesReference(
                 seed,
+                Function.identity(),
                 "name = 'signal-audit'\nperiod = %s\nstride = %s\nrelay_permille = 90\ncombine = %s\nhistory_words = %s"
                         .formatted(
                                 random.nextBoolean() ? 1 : 13,
@@ -67,10 +70,11 @@ final class ReferenceEquivalenceTest {
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
     void matchesReferenceWithEpidemic(int seed) throws IOException {
-        assertMatchesReference(seed, """
+        assertMatchesReference(seed, ReferenceEquivalenceTest::removeRandomWakes, """
         name = 'epidemic'
         states = ['S', 'I', 'R']
         weight_attribute = %s
+        susceptibility = { by = 'age', breaks = [2], values = [0.5, 3] }
         transmissions = [{ from = 'S', to = 'I', contact = 'I', probability = 0.04 }]
         transitions = [
           { from = 'I', to = 'R', dwell = { distribution = 'geometric', mean = 6 } },
@@ -80,14 +84,15 @@ final class ReferenceEquivalenceTest {
         """.formatted(seed % 3 == 0));
     }
 
-    private void assertMatchesReference(int seed, String modelTable) throws IOException {
+    private void assertMatchesReference(
+            int seed, Function<ModelDefinition, ModelDefinition> referenceModel, String modelTable) throws IOException {
         var random = new SplittableRandom(seed);
         int forkTick = random.nextInt(TICK_COUNT);
         try (TestGraph graph = createGraph(seed, SHARD_COUNTS[seed % SHARD_COUNTS.length])) {
             ModelDefinition model = graph.loadModel(seed, modelTable);
             // Restored executors use cloned loops, as on a large graph.
-ShardProgram program = new ModelProgram(model, graph.graph().getManifest(), true);
-            try (var reference = new ReferenceEngine(graph.graph(), model, 1);
+            ShardProgram program = new ModelProgram(model, graph.graph().getManifest(), true);
+            try (var reference = new ReferenceEngine(graph.graph(), referenceModel.apply(model), 1);
                     LocalRun run = graph.startRun(model);
                     LocalRun restored = graph.startRun(model)) {
                 long previousSentCount = 0;
@@ -178,5 +183,35 @@ ShardProgram program = new ModelProgram(model, graph.graph().getManifest(), true
 
     private static String formatModelTable(int seed) {
         return "name = '" + EveryFeatureModel.class.getName() + "'\nrarity = " + RARITIES[seed % RARITIES.length];
+    }
+
+    /** Lets every signal wake its recipient, which exposes a wake probability that is not an upper bound. */
+    private static ModelDefinition removeRandomWakes(ModelDefinition model) {
+        List<SignalType> types = model.signalTypes().stream()
+                .map(type -> new SignalType(
+                        type.index(),
+                        type.name(),
+                        type.payloadBytes(),
+                        type.wordCount(),
+                        type.combined(),
+                        type.combiners(),
+                        type.edgeFunction(),
+                        type.perEdge(),
+                        type.wakingOnly(),
+                        null))
+                .toList();
+        return new ModelDefinition(
+                model.program(),
+                model.fields(),
+                model.timers(),
+                types,
+                model.counters(),
+                model.aggregates(),
+                model.triggers(),
+                model.samples(),
+                model.randomStreams(),
+                model.rowTables(),
+                model.counterTables(),
+                model.requiredVertexIds());
     }
 }

@@ -31,7 +31,8 @@ final class ScriptedModels {
 
     /** The class that the scenario names. */
     public static final class Loader implements Model {
-        private static final ScopedValue<Function<ModelBuilder, VertexProgram>> PROGRAM_FACTORY = ScopedValue.newInstance();
+        private static final ScopedValue<Function<ModelBuilder, VertexProgram>> PROGRAM_FACTORY =
+                ScopedValue.newInstance();
 
         @Override
         public String getName() {
