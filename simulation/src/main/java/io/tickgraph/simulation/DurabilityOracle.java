@@ -1,12 +1,12 @@
 package io.tickgraph.simulation;
 
 import io.tickgraph.protocol.message.Report;
-import io.tickgraph.storage.CheckpointFile;
 import io.tickgraph.storage.DiskFile;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
 import io.tickgraph.storage.LogSegments;
 import io.tickgraph.storage.RunFiles;
+import io.tickgraph.storage.StoredCheckpoint;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,12 +24,14 @@ final class DurabilityOracle {
     private final Map<Key, Set<String>> machinesByPosition = new HashMap<>();
     private final Map<Inode, Parsed> parsedFiles = new WeakHashMap<>();
 
+    private final Map<Inode, Verified> verifiedCheckpoints = new WeakHashMap<>();
+
     private record Key(long runId, int shard, LogPosition position) {}
 
-    private record Parsed(
-            int syncedBytes,
-            Map<Integer, Map<LogPosition, List<LogPosition>>> successors,
-            Optional<LogPosition> checkpoint) {}
+    private record Parsed(int syncedBytes, Map<Integer, Map<LogPosition, List<LogPosition>>> successors) {}
+
+    /** The position of a checkpoint file together with the delta file that it had. */
+    private record Verified(int syncedBytes, Optional<Inode> delta, LogPosition position) {}
 
     DurabilityOracle(World world) {
         this.world = world;
@@ -72,9 +74,10 @@ final class DurabilityOracle {
         var segments = new ArrayList<Map<LogPosition, List<LogPosition>>>();
         files.forEach((path, inode) -> {
             if (path.equals(checkpointPath)) {
-                parseFile(host, inode, runKey, shard).checkpoint().ifPresent(position -> positions.set(0, position));
+                Optional<Inode> delta = Optional.ofNullable(files.get(StoredCheckpoint.getDeltaPath(path)));
+                positions.set(0, verifyCheckpoint(host, inode, delta, runKey, shard));
             } else if (path.contains(RunFiles.SEGMENT_PREFIX)) {
-                segments.add(parseFile(host, inode, runKey, -1).successors().getOrDefault(shard, Map.of()));
+                segments.add(parseSegment(host, inode, runKey).successors().getOrDefault(shard, Map.of()));
             }
         });
         var reachable = new LinkedHashSet<>(positions);
@@ -90,28 +93,55 @@ final class DurabilityOracle {
         return reachable;
     }
 
-    /** Parses the checkpoint of {@code checkpointShard}, or a log segment if that is -1. */
-    private Parsed parseFile(Host host, Inode inode, long runKey, int checkpointShard) {
+    /** Returns {@link LogPosition#INITIAL} for an unreadable checkpoint. */
+    private LogPosition verifyCheckpoint(Host host, Inode inode, Optional<Inode> delta, long runKey, int shard) {
+        int syncedBytes =
+                inode.syncedBytes + delta.map(file -> file.syncedBytes).orElse(0);
+        Verified verified = verifiedCheckpoints.get(inode);
+        if (verified != null
+                && verified.syncedBytes() == syncedBytes
+                && verified.delta().equals(delta)) {
+            return verified.position();
+        }
+        LogPosition position = LogPosition.INITIAL;
+        try (var checkpoint = new StoredCheckpoint(
+                openSynced(host, inode),
+                delta.map(file -> openSynced(host, file)).orElse(null))) {
+            position = checkpoint.verify(runKey, shard);
+            if (checkpoint.getLayout().hasDelta()) {
+                world.recordPath(
+                        delta.isPresent() ? "observed: delta file" : "observed: delta downloaded with its base",
+                        host.name);
+            } else if (delta.isPresent()) {
+                world.recordPath("observed: obsolete delta file", host.name);
+            }
+        } catch (IOException exception) {
+            world.recordPath("observed: unreadable checkpoint file", exception);
+        }
+        verifiedCheckpoints.put(inode, new Verified(syncedBytes, delta, position));
+        return position;
+    }
+
+    private static DiskFile openSynced(Host host, Inode inode) {
+        return host.disk.openInode(inode.copyPrefix(inode.syncedBytes));
+    }
+
+    private Parsed parseSegment(Host host, Inode inode, long runKey) {
         Parsed parsed = parsedFiles.get(inode);
         if (parsed != null && parsed.syncedBytes() == inode.syncedBytes) {
             return parsed;
         }
-        parsed = new Parsed(inode.syncedBytes, new HashMap<>(), Optional.empty());
-        try (DiskFile file = host.disk.openInode(inode.copyPrefix(inode.syncedBytes))) {
-            if (checkpointShard >= 0) {
-                parsed = new Parsed(
-                        inode.syncedBytes, Map.of(), Optional.of(CheckpointFile.verify(file, runKey, checkpointShard)));
-            } else {
-                for (LogSegments.ScannedRecord record : LogSegments.scanRecords(file, runKey)) {
-                    LogRecord.Header header = record.header();
-                    parsed.successors()
-                            .computeIfAbsent(header.shard(), _ -> new HashMap<>())
-                            .computeIfAbsent(header.previous(), _ -> new ArrayList<>())
-                            .add(header.position());
-                }
+        parsed = new Parsed(inode.syncedBytes, new HashMap<>());
+        try (DiskFile file = openSynced(host, inode)) {
+            for (LogSegments.ScannedRecord record : LogSegments.scanRecords(file, runKey)) {
+                LogRecord.Header header = record.header();
+                parsed.successors()
+                        .computeIfAbsent(header.shard(), _ -> new HashMap<>())
+                        .computeIfAbsent(header.previous(), _ -> new ArrayList<>())
+                        .add(header.position());
             }
         } catch (IOException exception) {
-            world.recordPath("observed: unreadable checkpoint file", exception);
+            world.recordPath("observed: unreadable log segment", exception);
         }
         parsedFiles.put(inode, parsed);
         return parsed;

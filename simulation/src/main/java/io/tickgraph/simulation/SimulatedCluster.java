@@ -78,6 +78,7 @@ final class SimulatedCluster implements AutoCloseable {
                                 memoryBytes,
                                 memoryBytes,
                                 WorkerSettings.DEFAULT_CHECKPOINT_BYTES_PER_SECOND,
+                                world.drawChance(0.7) ? 0 : WorkerSettings.DEFAULT_MIN_DELTA_STATE_BYTES,
                                 true)));
     }
 

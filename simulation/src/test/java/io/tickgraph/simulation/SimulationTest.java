@@ -23,6 +23,8 @@ class SimulationTest {
                 "event: CORRUPTION",
                 "event: REPLAY by a standby",
                 "event: REPLAY from a checkpoint",
+                "observed: delta file",
+                "observed: delta downloaded with its base",
                 "recovery: new run epoch",
                 "recovery: stale coordinator fenced",
                 "recovery: pause for MEMORY",

@@ -47,10 +47,14 @@ public final class CheckpointFile {
     }
 
     public static void write(OutputStream target, Header header, StateWriter state) throws IOException {
+        write(target, MAGIC, header, state);
+    }
+
+    static void write(OutputStream target, int magic, Header header, StateWriter state) throws IOException {
         var blocks = new BlockOutputStream(target);
         byte[] encodedHeader = CODEC.encode(header);
         var output = new DataOutputStream(blocks);
-        output.writeInt(MAGIC);
+        output.writeInt(magic);
         output.writeInt(FORMAT_VERSION);
         output.writeInt(encodedHeader.length);
         output.write(encodedHeader);
@@ -60,8 +64,12 @@ public final class CheckpointFile {
 
     /** Reads the header, and checks that the file belongs to {@code shard} of the run with {@code runKey}. */
     public static Reader open(InputStream source, long runKey, int shard) throws IOException {
+        return open(source, MAGIC, runKey, shard);
+    }
+
+    static Reader open(InputStream source, int magic, long runKey, int shard) throws IOException {
         var input = new DataInputStream(new BlockInputStream(source));
-        if (input.readInt() != MAGIC || input.readInt() != FORMAT_VERSION) {
+        if (input.readInt() != magic || input.readInt() != FORMAT_VERSION) {
             throw new IOException(
                     "The file for shard=" + shard + " is not a checkpoint of format version " + FORMAT_VERSION);
         }
@@ -72,11 +80,26 @@ public final class CheckpointFile {
         return new Reader(header, input);
     }
 
-    /** Appends the marker without which a file is no checkpoint, once its tick is committed. Returns the synced size. */
-    public static long seal(DiskFile file) throws IOException {
+    /** Appends the marker without which a file is no checkpoint, once its tick is committed, and syncs the file. */
+    public static CheckpointLayout seal(DiskFile file) throws IOException {
         file.append(ByteBuffer.wrap(new byte[] {COMMIT_MARKER}));
         file.sync();
-        return file.getSizeBytes();
+        return readLayout(file, file.getSizeBytes());
+    }
+
+    static boolean isSealed(DiskFile file) throws IOException {
+        return DiskStreams.openInput(file, Math.max(0, file.getSizeBytes() - 1)).read() == COMMIT_MARKER;
+    }
+
+    /** Identifies the sealed checkpoint in the first {@code sizeBytes} of {@code file}, without verifying it. */
+    static CheckpointLayout readLayout(DiskFile file, long sizeBytes) throws IOException {
+        if (sizeBytes <= 2 * BlockOutputStream.HEADER_BYTES) {
+            throw new IOException("A checkpoint has the invalid sizeBytes=" + sizeBytes);
+        }
+        ByteBuffer checksums = ByteBuffer.allocate(Long.BYTES);
+        file.read(Integer.BYTES, checksums.slice(0, Integer.BYTES));
+        file.read(sizeBytes - 1 - Integer.BYTES, checksums.slice(Integer.BYTES, Integer.BYTES));
+        return new CheckpointLayout(new CheckpointLayout.Base(sizeBytes, checksums.getLong()), sizeBytes);
     }
 
     /** Verifies every block of a sealed file, and returns its position. */
@@ -88,15 +111,5 @@ public final class CheckpointFile {
             throw new IOException("The checkpoint for shard=" + shard + " has no commit marker");
         }
         return reader.header().position();
-    }
-
-    /** Verifies every block of a file, and that it has the {@code expected} position, which is returned. */
-    public static LogPosition verify(DiskFile file, long runKey, int shard, LogPosition expected) throws IOException {
-        LogPosition actual = verify(file, runKey, shard);
-        if (!actual.equals(expected)) {
-            throw new IOException(
-                    "The checkpoint for shard=" + shard + " has position " + actual + ", expected " + expected);
-        }
-        return actual;
     }
 }

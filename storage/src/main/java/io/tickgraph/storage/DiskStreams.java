@@ -29,7 +29,12 @@ public final class DiskStreams {
     }
 
     public static InputStream openInput(DiskFile file) throws IOException {
-        return createInput(file::read, file.getSizeBytes());
+        return openInput(file, 0);
+    }
+
+    static InputStream openInput(DiskFile file, long startOffset) throws IOException {
+        return createInput(
+                (offset, target) -> file.read(startOffset + offset, target), file.getSizeBytes() - startOffset);
     }
 
     public static InputStream openInput(MappedFile file) {

@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.message;
 
 import io.tickgraph.protocol.Message;
+import io.tickgraph.storage.CheckpointLayout;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
 import java.util.List;
@@ -44,7 +45,8 @@ public sealed interface PeerMessage extends Message {
     record RejectCursor(RunGeneration run, int shard, LogPosition position) implements PeerMessage {}
 
     /** Announces the source's checkpoint, whose tick is committed. */
-    record CheckpointOffer(RunGeneration run, int shard, LogPosition position, long sizeBytes) implements PeerMessage {
+    record CheckpointOffer(RunGeneration run, int shard, LogPosition position, CheckpointLayout layout)
+            implements PeerMessage {
         @Override
         public Priority getPriority() {
             return Priority.LOG;

@@ -10,7 +10,7 @@ final class CheckpointBudget {
     private final long machineBytesPerSecond;
     private int sharingWorkerCount = 1;
     private long nextStartNanos;
-    private long reservedBytes;
+    private long writtenBytes;
 
     CheckpointBudget(long machineBytesPerSecond, long nowNanos) {
         this.machineBytesPerSecond = machineBytesPerSecond;
@@ -26,11 +26,15 @@ final class CheckpointBudget {
         long delayNanos = Math.max(0, nextStartNanos - nowNanos);
         double seconds = sizeBytes * sharingWorkerCount / (UTILIZATION * machineBytesPerSecond);
         nextStartNanos = nowNanos + delayNanos + (long) (seconds * SECOND_NANOS);
-        reservedBytes += sizeBytes;
+
         return delayNanos;
     }
 
-    synchronized long getReservedBytes() {
-        return reservedBytes;
+    synchronized void recordWrite(long sizeBytes) {
+        writtenBytes += sizeBytes;
+    }
+
+    synchronized long getWrittenBytes() {
+        return writtenBytes;
     }
 }

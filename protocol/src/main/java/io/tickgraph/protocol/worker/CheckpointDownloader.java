@@ -5,8 +5,10 @@ import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.message.Role;
-import io.tickgraph.storage.CheckpointFile;
+import io.tickgraph.storage.CheckpointLayout;
+import io.tickgraph.storage.DeltaFile;
 import io.tickgraph.storage.DiskFile;
+import io.tickgraph.storage.StoredCheckpoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;
@@ -23,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointDownloader {
     private static final int CHUNK_BYTES = 512 << 10;
     private static final int MAX_CONCURRENT_DOWNLOADS = 4;
+
+    /** Larger downloads run one at a time: they share the budget anyway, and each needs disk for a second copy. */
+    private static final long MAX_CONCURRENT_BYTES = 512L << 20;
+
     private static final long REQUEST_TIMEOUT_NANOS = 700 * MILLISECOND_NANOS;
     private static final int MAX_ATTEMPTS = 5;
 
@@ -40,7 +46,11 @@ final class CheckpointDownloader {
         @Nullable
         DiskFile file;
 
+        /** Whether the replica has the base, so that the download starts after it. */
+        boolean isDelta;
+
         long offset;
+        long unsyncedBytes;
         boolean isInTask;
         boolean isCancelled;
 
@@ -100,20 +110,29 @@ final class CheckpointDownloader {
 
     private void startDownloads() {
         waiting.values().removeIf(download -> !isUseful(download));
-        while (running.size() < MAX_CONCURRENT_DOWNLOADS && !waiting.isEmpty()) {
+        while (running.size() < MAX_CONCURRENT_DOWNLOADS
+                && !waiting.isEmpty()
+                && running.values().stream()
+                                .mapToLong(download -> download.offer.layout().sizeBytes())
+                                .sum()
+                        < MAX_CONCURRENT_BYTES) {
             Download next = Collections.min(
                     waiting.values(),
                     Comparator.comparing(
                             download -> store.getReplica(download.offer.shard()).contains(download.offer.position())));
             waiting.remove(next.offer.shard());
             running.put(next.offer.shard(), next);
+            CheckpointLayout.Base base = next.offer.layout().base();
+            next.isDelta = next.offer.layout().hasDelta()
+                    && store.getReplica(next.offer.shard()).hasBase(base);
+            next.offset = next.isDelta ? base.sizeBytes() : 0;
             reserveNextChunk(next);
         }
     }
 
     private void reserveNextChunk(Download download) {
         PeerMessage.CheckpointOffer offer = download.offer;
-        int sizeBytes = (int) Math.min(CHUNK_BYTES, offer.sizeBytes() - download.offset);
+        int sizeBytes = (int) Math.min(CHUNK_BYTES, offer.layout().sizeBytes() - download.offset);
         var request = new PeerMessage.ChunkRequest(
                 context.generation, offer.shard(), offer.position(), download.offset, sizeBytes);
         long delayNanos = context.worker.checkpointBudget.reserve(sizeBytes, context.scope.getNanos());
@@ -144,7 +163,7 @@ final class CheckpointDownloader {
         }
         download.offset += chunk.data().length;
         download.isInTask = true;
-        boolean isLast = download.offset >= download.offer.sizeBytes();
+        boolean isLast = download.offset >= download.offer.layout().sizeBytes();
         context.scope.submit(
                 Environment.Lane.DISK,
                 () -> storeChunk(download, chunk, isLast),
@@ -155,7 +174,12 @@ final class CheckpointDownloader {
                     } else if (isLast) {
                         running.remove(chunk.shard());
                         context.worker.closeResources(List.of(Objects.requireNonNull(download.file)), () -> {});
-                        store.installCheckpoint(chunk.shard(), download.path, chunk.position(), download.offset);
+                        store.installCheckpoint(
+                                chunk.shard(),
+                                download.path,
+                                chunk.position(),
+                                download.offer.layout(),
+                                download.isDelta);
                     } else {
                         reserveNextChunk(download);
                     }
@@ -177,17 +201,28 @@ final class CheckpointDownloader {
             download.file = file;
         }
         file.append(ByteBuffer.wrap(chunk.data()));
-        if (isLast || (chunk.offset() + CHUNK_BYTES) % CheckpointWriter.SYNC_INTERVAL_BYTES == 0) {
+        context.worker.checkpointBudget.recordWrite(chunk.data().length);
+        download.unsyncedBytes += chunk.data().length;
+        if (isLast || download.unsyncedBytes >= CheckpointOutput.SYNC_INTERVAL_BYTES) {
             file.sync();
+            download.unsyncedBytes = 0;
         }
-        if (isLast) {
-            try {
-                CheckpointFile.verify(file, context.runKey, chunk.shard(), chunk.position());
-            } catch (IOException _) {
-                return false;
+        return !isLast || matchesOffer(file, download.offer, download.isDelta);
+    }
+
+    private boolean matchesOffer(DiskFile file, PeerMessage.CheckpointOffer offer, boolean isDelta) {
+        try {
+            if (isDelta) {
+                DeltaFile delta = DeltaFile.openSeparate(file);
+                return delta.layout().equals(offer.layout())
+                        && delta.verify(context.runKey, offer.shard()).equals(offer.position());
             }
+            var checkpoint = new StoredCheckpoint(file, null);
+            return checkpoint.getLayout().equals(offer.layout())
+                    && checkpoint.verify(context.runKey, offer.shard()).equals(offer.position());
+        } catch (IOException _) {
+            return false;
         }
-        return true;
     }
 
     private void cancel(Download download) {

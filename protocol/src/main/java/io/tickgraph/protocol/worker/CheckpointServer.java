@@ -5,11 +5,10 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.PeerMessage;
-import io.tickgraph.storage.CheckpointFile;
-import io.tickgraph.storage.DiskFile;
+import io.tickgraph.storage.CheckpointLayout;
 import io.tickgraph.storage.LogPosition;
+import io.tickgraph.storage.StoredCheckpoint;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -43,16 +42,17 @@ final class CheckpointServer {
         int shard = request.shard();
         Replica replica = store.getReplica(shard);
         long endOffset = request.offset() + request.sizeBytes();
-        if (!isInstalled(replica, request.position()) || endOffset > replica.checkpointBytes) {
+        if (!isInstalled(replica, request.position()) || endOffset > replica.layout.sizeBytes()) {
             return;
         }
-        boolean isLast = endOffset == replica.checkpointBytes;
+        boolean isLast = endOffset == replica.layout.sizeBytes();
         Map<String, LogPosition> completed = completedDownloads.computeIfAbsent(shard, _ -> new HashMap<>());
         if (!request.position().equals(completed.get(address))) {
             leaseExpiryNanos
                     .computeIfAbsent(shard, _ -> new HashMap<>())
                     .put(address, context.scope.getNanos() + (isLast ? FINAL_LEASE_NANOS : LEASE_NANOS));
-        } else if (request.offset() == 0) {
+        } else if (request.offset() == 0
+                || request.offset() == replica.layout.base().sizeBytes()) {
             // The follower starts again after a complete download, so it may have found the file corrupt.
             verifyCheckpoint(replica);
         }
@@ -61,10 +61,10 @@ final class CheckpointServer {
         }
         readCheckpoint(
                 replica,
-                file -> {
-                    ByteBuffer data = ByteBuffer.allocate(request.sizeBytes());
-                    file.read(request.offset(), data);
-                    return data.array();
+                checkpoint -> {
+                    var data = new byte[request.sizeBytes()];
+                    checkpoint.read(request.offset(), data);
+                    return data;
                 },
                 data -> context.scope.send(
                         address,
@@ -76,16 +76,24 @@ final class CheckpointServer {
         if (!verifyingShards.get(replica.shard)) {
             verifyingShards.set(replica.shard);
             LogPosition expected = replica.checkpoint;
+            CheckpointLayout expectedLayout = replica.layout;
             readCheckpoint(
                     replica,
-                    file -> CheckpointFile.verify(file, context.runKey, replica.shard, expected),
+                    checkpoint -> {
+                        LogPosition actual = checkpoint.verify(context.runKey, replica.shard);
+                        if (!actual.equals(expected) || !checkpoint.getLayout().equals(expectedLayout)) {
+                            throw new IOException(
+                                    "The checkpoint at " + actual + " is not the one installed at " + expected);
+                        }
+                        return actual;
+                    },
                     _ -> {},
                     () -> verifyingShards.clear(replica.shard));
         }
     }
 
     private interface FileReader<T> {
-        T read(DiskFile file) throws IOException;
+        T read(StoredCheckpoint checkpoint) throws IOException;
     }
 
     /** Ignores the outcome if the checkpoint is replaced meanwhile; {@code onEnd} runs in every case. */
@@ -94,8 +102,9 @@ final class CheckpointServer {
         context.scope.submit(
                 Environment.Lane.DISK,
                 () -> {
-                    try (DiskFile file = context.worker.disk.open(context.getCheckpointPath(replica.shard))) {
-                        return reader.read(file);
+                    try (StoredCheckpoint checkpoint =
+                            StoredCheckpoint.open(context.worker.disk, context.getCheckpointPath(replica.shard))) {
+                        return reader.read(checkpoint);
                     }
                 },
                 result -> {

@@ -6,10 +6,10 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.Role;
 import io.tickgraph.storage.CheckpointFile;
+import io.tickgraph.storage.CheckpointLayout;
+import io.tickgraph.storage.DeltaFile;
 import io.tickgraph.storage.DiskFile;
-import io.tickgraph.storage.DiskStreams;
 import io.tickgraph.storage.LogPosition;
-import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -22,11 +22,10 @@ import java.util.function.IntPredicate;
 
 /**
  * Checkpoints this worker's executors, one at a time and within the byte budget, most overdue first. A checkpoint is
- * installed only once its tick is committed, since it replaces the log before it.
+ * installed only once its tick is committed, since it replaces the log before it. A large state is first tried as a
+ * delta, and captured again for a whole checkpoint if too much of it has changed.
  */
 final class CheckpointWriter {
-    /** Data is synced in steps of this size, so that the log's fsync never queues behind a whole checkpoint. */
-    static final long SYNC_INTERVAL_BYTES = 8L << 20;
 
     private static final long TARGET_REPLAY_NANOS = 300 * MILLISECOND_NANOS;
 
@@ -45,9 +44,19 @@ final class CheckpointWriter {
     private final Map<Integer, Written> uncommitted = new TreeMap<>();
     private final Map<Integer, Long> dirtySinceNanos = new HashMap<>();
     private final BitSet sealingShards = new BitSet();
+    private final BitSet shardsWithUnusableBase = new BitSet();
     private boolean isWriting;
 
-    private record Written(int shard, String path, LogPosition position, DiskFile file) {}
+    private record Written(
+            int shard, String path, LogPosition position, DiskFile file, Optional<CheckpointLayout.Base> deltaBase) {
+        CheckpointLayout sealAndClose() throws IOException {
+            try (file) {
+                return deltaBase.isPresent()
+                        ? DeltaFile.seal(file, position.tick(), deltaBase.get())
+                        : CheckpointFile.seal(file);
+            }
+        }
+    }
 
     CheckpointWriter(
             RunContext context, ReplicaStore store, IntFunction<ShardRunner> runners, IntPredicate isBeingDownloaded) {
@@ -100,6 +109,9 @@ final class CheckpointWriter {
                 || loaded.position.tick() <= replica.checkpoint.tick()) {
             return 0;
         }
+        if (shardsWithUnusableBase.get(shard)) {
+            return Double.MAX_VALUE;
+        }
         long nowNanos = context.scope.getNanos();
         double targetNanos =
                 Math.max(TARGET_REPLAY_NANOS, context.spec.stateBytes()[shard] * MIN_REPLAY_NANOS_PER_STATE_BYTE);
@@ -115,29 +127,65 @@ final class CheckpointWriter {
     private void writeCapture(Capture capture) {
         String path = store.createTemporaryPath();
         int shard = capture.header().shard();
+        Replica replica = store.getReplica(shard);
+        int dropCount = replica.dropCount;
+        boolean isDelta = shouldWriteDelta(shard);
+        shardsWithUnusableBase.clear(shard);
         context.scope.submit(
-                selectLane(shard),
-                () -> writeFile(capture, path),
-                file -> {
+selectLane(shard),
+                () -> writeFile(capture, path, isDelta),
+                written -> {
+
                     capture.release().accept(Optional.empty());
-                    uncommitted.put(
-                            shard, new Written(shard, path, capture.header().position(), file));
+                    uncommitted.put(shard, written);
                     isWriting = false;
                     advance();
                 },
                 failure -> {
                     capture.release().accept(Optional.of(failure));
-                    context.reportStorageError(failure);
                     context.discardFile(path, null);
-                    context.scope.schedule(RETRY_DELAY_NANOS, () -> isWriting = false);
+                    if (failure instanceof DeltaFile.UnusableBaseException) {
+                        if (failure.getCause() != null && replica.dropCount == dropCount) {
+                            context.reportCorruption(
+                                    shard,
+                                    replica.checkpoint.tick(),
+                                    failure.getCause().toString());
+                        }
+                        shardsWithUnusableBase.set(shard);
+                        isWriting = false;
+                        advance();
+                    } else {
+                        context.reportStorageError(failure);
+                        context.scope.schedule(RETRY_DELAY_NANOS, () -> isWriting = false);
+                    }
                 });
     }
 
-    private DiskFile writeFile(Capture capture, String path) throws IOException {
+    private boolean shouldWriteDelta(int shard) {
+        Replica replica = store.getReplica(shard);
+        long stateBytes = context.spec.stateBytes()[shard];
+        // Admission reserves no disk for deltas, which add up to a quarter to each replica.
+        long requiredDiskBytes = 2 * stateBytes + stateBytes / 4 * context.placement.memberShards.size();
+        return stateBytes >= context.worker.settings.minDeltaStateBytes()
+                && context.worker.freeDiskBytes >= requiredDiskBytes
+                && replica.hasBase(replica.layout.base())
+                && !shardsWithUnusableBase.get(shard);
+    }
+
+    private Written writeFile(Capture capture, String path, boolean isDelta) throws IOException {
         DiskFile file = context.worker.disk.create(path);
         try {
-            capture.writeTo(new PacedOutput(file));
-            return file;
+            var output = new CheckpointOutput(context, file);
+            CheckpointFile.Header header = capture.header();
+            Optional<CheckpointLayout.Base> deltaBase = Optional.empty();
+            if (isDelta) {
+                String basePath = context.getCheckpointPath(header.shard());
+                deltaBase = Optional.of(DeltaFile.write(
+                        output, header, capture::writeState, context.worker.disk, basePath, output::paceComparison));
+            } else {
+                capture.writeTo(output);
+            }
+            return new Written(header.shard(), path, header.position(), file, deltaBase);
         } catch (IOException exception) {
             file.close();
             throw exception;
@@ -160,15 +208,16 @@ final class CheckpointWriter {
         sealingShards.set(shard);
         context.scope.submit(
                 Environment.Lane.DISK,
-                () -> {
-                    try (DiskFile file = written.file()) {
-                        return CheckpointFile.seal(file);
-                    }
-                },
-                sizeBytes -> {
+                written::sealAndClose,
+                layout -> {
                     sealingShards.clear(shard);
                     if (store.getReplica(shard).contains(written.position())) {
-                        store.installCheckpoint(shard, written.path(), written.position(), sizeBytes);
+                        store.installCheckpoint(
+                                shard,
+                                written.path(),
+                                written.position(),
+                                layout,
+                                written.deltaBase().isPresent());
                     } else {
                         context.discardFile(written.path(), null);
                     }
@@ -179,30 +228,5 @@ final class CheckpointWriter {
                     context.discardFile(written.path(), null);
                 });
         return true;
-    }
-
-    /** Appends to a file no faster than the budget allows. */
-    private final class PacedOutput extends FilterOutputStream {
-        private final DiskFile file;
-        private long unsyncedBytes;
-
-        PacedOutput(DiskFile file) {
-            super(DiskStreams.openOutput(file));
-            this.file = file;
-        }
-
-        @Override
-        public void write(byte[] source, int offset, int length) throws IOException {
-            if (context.scope.isClosed()) {
-                throw new IOException("The run was closed while a checkpoint was being written");
-            }
-            context.scope.pauseTask(context.worker.checkpointBudget.reserve(length, context.scope.getNanos()));
-            out.write(source, offset, length);
-            unsyncedBytes += length;
-            if (unsyncedBytes >= SYNC_INTERVAL_BYTES) {
-                file.sync();
-                unsyncedBytes = 0;
-            }
-        }
     }
 }

@@ -5,10 +5,9 @@ import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.storage.CheckpointFile;
-import io.tickgraph.storage.DiskFile;
-import io.tickgraph.storage.DiskStreams;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.MappedFile;
+import io.tickgraph.storage.StoredCheckpoint;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -58,8 +57,9 @@ final class LoadedShard {
                     executor,
                     new CheckpointFile.Header(context.runKey, shard, LogPosition.INITIAL, 0, outbox, List.of()));
         }
-        try (DiskFile file = context.worker.disk.open(context.getCheckpointPath(shard))) {
-            CheckpointFile.Reader reader = CheckpointFile.open(DiskStreams.openInput(file), context.runKey, shard);
+        try (StoredCheckpoint checkpoint =
+                StoredCheckpoint.open(context.worker.disk, context.getCheckpointPath(shard))) {
+            CheckpointFile.Reader reader = checkpoint.openReader(context.runKey, shard);
             executor.restoreState(reader.state());
             return new LoadedShard(executor, reader.header());
         } catch (IOException | RuntimeException exception) {

@@ -125,8 +125,7 @@ final class LogSender {
     private void offerCheckpoint(String address, Replica replica) {
         context.scope.send(
                 address,
-                new PeerMessage.CheckpointOffer(
-                        context.generation, replica.shard, replica.checkpoint, replica.checkpointBytes));
+                new PeerMessage.CheckpointOffer(context.generation, replica.shard, replica.checkpoint, replica.layout));
     }
 
     private void sendRecords(String address) {

@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.worker;
 
+import io.tickgraph.storage.CheckpointLayout;
 import io.tickgraph.storage.LogPosition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,7 +15,11 @@ final class Replica {
     /** {@link LogPosition#INITIAL} if there is no checkpoint file. */
     LogPosition checkpoint = LogPosition.INITIAL;
 
-    long checkpointBytes;
+    CheckpointLayout layout = CheckpointLayout.EMPTY;
+
+    /** Whether an installation has failed, after which the files may or may not have been replaced. */
+    boolean isLayoutUncertain;
+
     long logBytes;
 
     /** Grows each time the replica is dropped, which invalidates operations in progress. */
@@ -31,6 +36,10 @@ final class Replica {
         return entries.isEmpty()
                 ? checkpoint
                 : entries.lastEntry().getValue().header.position();
+    }
+
+    boolean hasBase(CheckpointLayout.Base base) {
+        return checkpoint.tick() >= 0 && !isLayoutUncertain && layout.base().equals(base);
     }
 
     boolean isEmpty() {

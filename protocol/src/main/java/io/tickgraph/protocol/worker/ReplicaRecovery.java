@@ -1,12 +1,11 @@
 package io.tickgraph.protocol.worker;
 
-import io.tickgraph.storage.CheckpointFile;
 import io.tickgraph.storage.Disk;
-import io.tickgraph.storage.DiskFile;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
 import io.tickgraph.storage.LogSegments;
 import io.tickgraph.storage.RunFiles;
+import io.tickgraph.storage.StoredCheckpoint;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -105,10 +104,11 @@ final class ReplicaRecovery {
     }
 
     private void verifyCheckpoint(Replica replica) {
-        try (DiskFile file = context.worker.disk.open(context.getCheckpointPath(replica.shard))) {
-            file.sync();
-            replica.checkpointBytes = file.getSizeBytes();
-            replica.checkpoint = CheckpointFile.verify(file, context.runKey, replica.shard);
+        try (StoredCheckpoint checkpoint =
+                StoredCheckpoint.open(context.worker.disk, context.getCheckpointPath(replica.shard))) {
+            checkpoint.sync();
+            replica.checkpoint = checkpoint.verify(context.runKey, replica.shard);
+            replica.layout = checkpoint.getLayout();
         } catch (IOException exception) {
             damageByShard.put(replica.shard, exception.toString());
         }

@@ -1,9 +1,12 @@
 package io.tickgraph.protocol.worker;
 
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.storage.CheckpointLayout;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
 import io.tickgraph.storage.RunFiles;
+import io.tickgraph.storage.StoredCheckpoint;
+import java.io.IOException;
 import java.util.Map;
 
 /** Changes the replicas of one run, and keeps their indexes consistent with their files. */
@@ -55,12 +58,17 @@ final class ReplicaStore {
     /**
      * Makes a synced temporary file the shard's checkpoint, unless the present one is as recent, and truncates the log.
      * The tick of {@code position} must be committed.
+     *
+     * @param isDelta whether the file lacks the base of {@code layout}
      */
-    void installCheckpoint(int shard, String temporaryPath, LogPosition position, long sizeBytes) {
+    void installCheckpoint(
+            int shard, String temporaryPath, LogPosition position, CheckpointLayout layout, boolean isDelta) {
         Replica replica = replicas[shard];
         int dropCount = replica.dropCount;
         enqueueFileOperation(replica, () -> {
-            if (replica.dropCount != dropCount || position.tick() <= replica.checkpoint.tick()) {
+            if (replica.dropCount != dropCount
+                    || position.tick() <= replica.checkpoint.tick()
+                    || (isDelta && !replica.hasBase(layout.base()))) {
                 context.discardFile(temporaryPath, null);
                 finishFileOperation(replica);
                 return;
@@ -68,8 +76,7 @@ final class ReplicaStore {
             context.scope.submit(
                     Environment.Lane.DISK,
                     () -> {
-                        context.worker.disk.rename(temporaryPath, context.getCheckpointPath(shard));
-                        context.worker.disk.syncDirectory(context.directory);
+                        renameCheckpoint(temporaryPath, context.getCheckpointPath(shard), isDelta);
                         return position;
                     },
                     _ -> {
@@ -77,20 +84,28 @@ final class ReplicaStore {
                             rebase(
                                     replica,
                                     position,
-                                    sizeBytes,
+                                    layout,
                                     replica.contains(position) ? position.tick() : Integer.MAX_VALUE);
                         }
                         finishFileOperation(replica);
                     },
                     failure -> {
-                        // Either file may now be the checkpoint. The old one is still correct with the whole log, and
-                        // so is the
-                        // new one after a restart; a reader that finds the new one drops the replica.
+                        // Either file may now be the checkpoint, and both are correct with the whole log.
+                        // A reader that finds the new one drops the replica.
+                        replica.isLayoutUncertain = true;
                         context.reportStorageError(failure);
                         context.discardFile(temporaryPath, null);
                         finishFileOperation(replica);
                     });
         });
+    }
+
+    private void renameCheckpoint(String temporaryPath, String path, boolean isDelta) throws IOException {
+        context.worker.disk.rename(temporaryPath, isDelta ? StoredCheckpoint.getDeltaPath(path) : path);
+        context.worker.disk.syncDirectory(context.directory);
+        if (!isDelta) {
+            StoredCheckpoint.deleteDeltaFile(context.worker.disk, context.directory, path);
+        }
     }
 
     void dropDamagedReplica(int shard, Throwable cause) {
@@ -106,15 +121,17 @@ final class ReplicaStore {
                 () -> context.scope.submit(
                         Environment.Lane.DISK,
                         () -> {
-                            context.worker.disk.delete(context.getCheckpointPath(shard));
+                            String path = context.getCheckpointPath(shard);
+                            context.worker.disk.delete(path);
+                            context.worker.disk.delete(StoredCheckpoint.getDeltaPath(path));
                             return shard;
                         },
                         _ -> finishFileOperation(replica),
                         _ -> finishFileOperation(replica)));
-        rebase(replica, LogPosition.INITIAL, 0, Integer.MAX_VALUE);
+        rebase(replica, LogPosition.INITIAL, CheckpointLayout.EMPTY, Integer.MAX_VALUE);
     }
 
-    private void rebase(Replica replica, LogPosition checkpoint, long sizeBytes, int lastRemovedTick) {
+    private void rebase(Replica replica, LogPosition checkpoint, CheckpointLayout layout, int lastRemovedTick) {
         Map<Integer, LogEntry> removed = replica.entries.headMap(lastRemovedTick, true);
         for (LogEntry entry : removed.values()) {
             replica.logBytes -= entry.sizeBytes;
@@ -122,7 +139,8 @@ final class ReplicaStore {
         }
         removed.clear();
         replica.checkpoint = checkpoint;
-        replica.checkpointBytes = sizeBytes;
+        replica.layout = layout;
+        replica.isLayoutUncertain = false;
         listener.handleRebase(replica.shard);
     }
 

@@ -119,9 +119,9 @@ final class RunInputs {
                         return CheckpointFile.seal(file);
                     }
                 },
-                sizeBytes -> {
+                layout -> {
                     importingShards.clear(shard);
-                    store.installCheckpoint(shard, path, position, sizeBytes);
+                    store.installCheckpoint(shard, path, position, layout, false);
                 },
                 failure -> {
                     context.reportStorageError(failure);

@@ -119,7 +119,7 @@ public final class Worker implements Node {
                 settings.memoryLimitBytes(),
                 resources.freeDiskBytes,
                 settings.checkpointBytesPerSecond(),
-                resources.checkpointBudget.getReservedBytes(),
+                resources.checkpointBudget.getWrittenBytes(),
                 usage);
         var heartbeat = new ClusterMessage.WorkerHeartbeat(settings.identity(), capacity, witness.getSequence());
         settings.coordinatorAddresses().forEach(address -> environment.send(address, heartbeat));

@@ -12,7 +12,11 @@ public record WorkerSettings(
         long machineMemoryBytes,
         long memoryLimitBytes,
         long checkpointBytesPerSecond,
+        long minDeltaStateBytes,
         boolean allowsFaultInjection) {
     /** About a quarter of the write bandwidth of a small machine's disk. */
     public static final long DEFAULT_CHECKPOINT_BYTES_PER_SECOND = 64L << 20;
+
+    /** A smaller state is always checkpointed whole; see journal/incremental-checkpoints.md. */
+    public static final long DEFAULT_MIN_DELTA_STATE_BYTES = 64L << 20;
 }

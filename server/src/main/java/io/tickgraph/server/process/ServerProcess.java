@@ -81,6 +81,7 @@ public final class ServerProcess {
                 getExecutorBytes(limits.machineMemoryBytes()),
                 getExecutorBytes(limits.memoryBytes()),
                 limits.checkpointBytesPerSecond(),
+                WorkerSettings.DEFAULT_MIN_DELTA_STATE_BYTES,
                 limits.allowsFaultInjection());
         LOG.info("{}", limits);
         runtime.start(
