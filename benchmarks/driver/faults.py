@@ -7,6 +7,7 @@ Each fault is printed with its Unix time.
 
 import argparse
 import contextlib
+import functools
 import os
 import random
 import shutil
@@ -111,6 +112,11 @@ def send_signal(pid: int, signal_number: signal.Signals) -> None:
         os.kill(pid, signal_number)
 
 
+def read_pid(pid_directory: Path, name: str) -> int | None:
+    path = pid_directory / f"{name}.pid"
+    return int(path.read_text()) if path.exists() else None
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run_id")
@@ -119,11 +125,8 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
 
-    def read_pid(name: str) -> int | None:
-        path = arguments.pid_directory / f"{name}.pid"
-        return int(path.read_text()) if path.exists() else None
-
-    FaultLoad(arguments.cluster, arguments.seed, read_pid).apply_to_run(arguments.run_id)
+    find_pid = functools.partial(read_pid, arguments.pid_directory)
+    FaultLoad(arguments.cluster, arguments.seed, find_pid).apply_to_run(arguments.run_id)
 
 
 if __name__ == "__main__":

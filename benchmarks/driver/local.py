@@ -8,12 +8,16 @@ import sys
 import tempfile
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from cluster_api import read_cluster
 from faults import LocalFaultLoad
 from measure import DEFAULT_LAUNCHER, check_digests, measure_run
+from shard_faults import FAULT_SYNTAX, WorkerControl, apply_faults, parse_fault
+from tick_times import TickTrace
 
 EXAMPLES_DIRECTORY = Path(__file__).resolve().parents[2] / "examples"
 
@@ -44,6 +48,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--workers-per-machine", type=int, default=1)
     parser.add_argument("--runs", type=int, default=1, help="runs submitted at once, with consecutive seeds")
     parser.add_argument("--faults", action="store_true", help="apply the standard fault load")
+    parser.add_argument("--shard-fault", action="append", default=[], type=parse_fault, help=FAULT_SYNTAX)
+    parser.add_argument("--tick-times", type=int, metavar="PERIOD", help="add the figures of tick_times.py")
+    parser.add_argument("--cluster-options", default="", help="more options of 'cluster start'")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     return parser.parse_args()
 
@@ -52,7 +59,8 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
     scenario_name, graph_options = WORKLOADS[arguments.workload]
     graph = arguments.graph or directory / "graph"
     cluster_path = directory / "cluster" / "cluster.json"
-    fault_threads: list[threading.Thread] = []
+    threads: list[threading.Thread] = []
+    added_figures: dict[str, Any] = {}
 
     def run_tickgraph(words: str, *more_arguments: object) -> None:
         subprocess.run([arguments.launcher, *words.split(), *map(str, more_arguments)], check=True, stdout=sys.stderr)
@@ -66,28 +74,48 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
         ]
 
     def measure_indexed_run(run_index: int) -> dict[str, Any]:
-        def start_faults(run_id: str) -> None:
-            if arguments.faults and run_index == 0:
-                load = LocalFaultLoad(arguments.launcher, cluster_path, arguments.seed)
-                fault_threads.append(threading.Thread(target=load.apply_to_run, args=(run_id,)))
-                fault_threads[-1].start()
+        def record_tick_times(run_id: str) -> None:
+            trace = TickTrace()
+            trace.record_run(cluster_path, run_id)
+            added_figures.update(trace.summarize_run(arguments.tick_times))
+
+        def apply_shard_faults(run_id: str) -> None:
+            control = WorkerControl(
+                lambda name: {p["name"]: p["pid"] for p in read_cluster(cluster_path)["processes"]}.get(name),
+                lambda name: run_tickgraph(f"cluster start --process {name} --directory", cluster_path.parent),
+                delay_seconds=0,
+            )
+            added_figures["shard_faults"] = apply_faults(cluster_path, run_id, arguments.shard_fault, control)
+
+        def start_threads(run_id: str) -> None:
+            targets: list[Callable[[str], None]] = []
+            if arguments.faults:
+                targets.append(LocalFaultLoad(arguments.launcher, cluster_path, arguments.seed).apply_to_run)
+            if arguments.shard_fault:
+                targets.append(apply_shard_faults)
+            if arguments.tick_times:
+                targets.append(record_tick_times)
+            for target in targets if run_index == 0 else []:
+                threads.append(threading.Thread(target=target, args=(run_id,)))
+                threads[-1].start()
 
         command = [str(arguments.launcher), "run", *list_run_arguments(run_index, arguments.ticks)]
-        return measure_run(command, cluster_path, start_faults)[0]
+        return measure_run(command, cluster_path, start_threads)[0]
 
     if not graph.exists():
         sizes = f"--people {arguments.people} --shards {arguments.shards} --seed {arguments.seed}"
         run_tickgraph(f"graph generate {graph_options} {sizes} --output", graph)
     counts = f"--machines {arguments.machines} --workers-per-machine {arguments.workers_per_machine}"
-    run_tickgraph(f"cluster start {counts} --directory", cluster_path.parent)
+    run_tickgraph(f"cluster start {counts} {arguments.cluster_options} --directory", cluster_path.parent)
     try:
         run_tickgraph("graph upload", graph, "--cluster", cluster_path)
         start_time = time.monotonic()
         with ThreadPoolExecutor(arguments.runs) as executor:
             results = list(executor.map(measure_indexed_run, range(arguments.runs)))
         total_seconds = round(time.monotonic() - start_time, 3)
-        for thread in fault_threads:
+        for thread in threads:
             thread.join()
+        results[0].update(added_figures)
         verified_ticks = arguments.ticks if arguments.verified_ticks is None else arguments.verified_ticks
         for run_index, figures in enumerate(results):
             reference_directory = directory / f"reference-{run_index}"

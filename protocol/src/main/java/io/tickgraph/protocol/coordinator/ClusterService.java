@@ -6,6 +6,7 @@ import io.tickgraph.protocol.blob.BlobCatalog;
 import io.tickgraph.protocol.blob.BlobNode;
 import io.tickgraph.protocol.directory.WorkerView;
 import io.tickgraph.protocol.generation.GenerationProgress;
+import io.tickgraph.protocol.run.TickTime;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import java.util.List;
@@ -27,6 +28,9 @@ public interface ClusterService {
 
     /** Returns every worker from which this process has received a heartbeat, sorted by name. */
     List<WorkerView> getWorkers();
+
+    /** Returns the times of the latest ticks from {@code firstTick} on; empty unless this process coordinates the run. */
+    List<TickTime> listTickTimes(long runId, long firstTick);
 
     BlobNode getBlobNode();
 

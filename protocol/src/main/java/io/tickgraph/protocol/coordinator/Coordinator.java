@@ -25,6 +25,7 @@ import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.RunEpoch;
 import io.tickgraph.protocol.run.RunCoordinator;
 import io.tickgraph.protocol.run.RunServices;
+import io.tickgraph.protocol.run.TickTime;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
@@ -241,6 +242,12 @@ public final class Coordinator implements Node, ClusterService {
     @Override
     public List<WorkerView> getWorkers() {
         return directory.getWorkerViews();
+    }
+
+    @Override
+    public List<TickTime> listTickTimes(long runId, long firstTick) {
+        RunCoordinator run = runs.get(runId);
+        return run == null ? List.of() : run.listTickTimes(firstTick);
     }
 
     @Override

@@ -18,6 +18,8 @@ final class Barrier {
     /** Bounds the time for which ticks in which all shards sleep occupy the event loop. */
     private static final int MAX_TICKS_PER_CALL = 512;
 
+    final TickTimes tickTimes;
+
     private final Planning planning;
     private final RunLedger ledger;
     private final TickWindow window;
@@ -39,6 +41,7 @@ final class Barrier {
         this.mayRelease = mayRelease;
         ledger = planning.ledger();
         window = planning.window();
+        tickTimes = new TickTimes(ledger.services.environment());
         lastReleaseNanos = ledger.getNanos();
         Frontier committed = window.getCommitted();
         next = ledger.spec
@@ -166,6 +169,7 @@ final class Barrier {
             return;
         }
         window.add(tick.complete(plan, ledger.getNanos()));
+        tickTimes.recordTick(tick.tick);
         next = window.getCompleted();
         open = null;
     }

@@ -10,6 +10,7 @@ import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
+import java.util.List;
 
 /**
  * Coordinates one epoch of one run. All of its state is soft: a successor starts from the committed frontier and from
@@ -49,6 +50,10 @@ public final class RunCoordinator {
 
     public int getEpoch() {
         return ledger.epoch.epoch();
+    }
+
+    public List<TickTime> listTickTimes(long firstTick) {
+        return barrier.tickTimes.listTimesFrom(firstTick);
     }
 
     public void start() {

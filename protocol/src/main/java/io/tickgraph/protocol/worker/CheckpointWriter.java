@@ -132,10 +132,9 @@ final class CheckpointWriter {
         boolean isDelta = shouldWriteDelta(shard);
         shardsWithUnusableBase.clear(shard);
         context.scope.submit(
-selectLane(shard),
+                selectLane(shard),
                 () -> writeFile(capture, path, isDelta),
                 written -> {
-
                     capture.release().accept(Optional.empty());
                     uncommitted.put(shard, written);
                     isWriting = false;

@@ -28,6 +28,7 @@ final class RunRoutes {
         registerView(routes, "/shards", RunViews::describeShards);
         registerView(routes, "/events", RunViews::describeEvents);
         registerView(routes, "/timings", run -> run.activity().timings());
+        routes.get(Requests.RUN_PATH + "/tick-times", this::listTickTimes);
         routes.get(Requests.RUN_PATH + "/ticks", this::listTicks);
         routes.post(Requests.RUN_PATH + "/pause", context -> setPaused(context, true));
         routes.post(Requests.RUN_PATH + "/resume", context -> setPaused(context, false));
@@ -49,6 +50,12 @@ final class RunRoutes {
         context.json(RunViews.listVisibleRuns(cluster.readState()).stream()
                 .map(RunViews::describeRun)
                 .toList());
+    }
+
+    private void listTickTimes(Context context) {
+        long runId = readRun(context).id();
+        long firstTick = Requests.findQueryLong(context, "from").orElse(0);
+        context.json(cluster.queryService(service -> service.listTickTimes(runId, firstTick)));
     }
 
     private void listTicks(Context context) {
