@@ -10,6 +10,7 @@ import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.Submission;
 import java.util.List;
 
 /**
@@ -157,28 +158,33 @@ public final class RunCoordinator {
             return;
         }
         long nowNanos = ledger.getNanos();
+        boolean raisesReplicaCount = false;
         if (planner.hasStarted() && !ledger.hasFault()) {
             if (nowNanos - nextLayoutNanos >= 0) {
                 nextLayoutNanos = nowNanos + LAYOUT_INTERVAL_NANOS;
-                recordLayout();
+                raisesReplicaCount = recordLayout();
             }
             archiver.advance();
         }
         boolean isCommitDue = nowNanos - lastCommitNanos >= COMMIT_INTERVAL_NANOS
                 || getWindowFill() > 0.5
                 || planning.window().getCompleted().tick() == ledger.spec.finalTick();
-        if (isCommitDue && mayCommit() && commits.addCommit()) {
+        if (isCommitDue && !raisesReplicaCount && mayCommit() && commits.addCommit()) {
             lastCommitNanos = nowNanos;
         }
         ledger.proposeChanges();
     }
 
-    private void recordLayout() {
+    /** Returns whether the change raises the replica count, which a commit in the same update would not meet. */
+    private boolean recordLayout() {
         Activity recorded = ledger.run.activity();
         var layout = new RunChange.SetLayout(
                 planner.pool.getPoolNames(), planning.assignments().createLayout());
-        if (!layout.equals(new RunChange.SetLayout(recorded.workerNames(), recorded.shards()))) {
-            ledger.addChange(layout);
+        if (layout.equals(new RunChange.SetLayout(recorded.workerNames(), recorded.shards()))) {
+            return false;
         }
+        ledger.addChange(layout);
+        return Math.min(layout.workerNames().size(), Submission.FULL_REPLICA_COUNT)
+                > ledger.run.submission().replicaCount();
     }
 }
