@@ -17,7 +17,7 @@ final class Cli implements AutoCloseable {
     private final Path directory;
     private final List<Process> processes = new CopyOnWriteArrayList<>();
 
-    /** The processes of a test are too short-lived to repay the optimizing compiler. */
+    /** Except for {@code reference}, the processes of a test are too short-lived to benefit from the C2 compiler. */
     private String javaOptions = "-XX:TieredStopAtLevel=1";
 
     record Result(int exitStatus, String stdout, String stderr) {}
@@ -59,7 +59,8 @@ final class Cli implements AutoCloseable {
                 .redirectError(stderrFile.toFile());
         builder.environment().remove("TICKGRAPH_CLUSTER");
         builder.environment().put("TICKGRAPH_NO_BUILD", "1");
-        builder.environment().put("TICKGRAPH_JAVA_OPTIONS", javaOptions + " -Djava.io.tmpdir=" + directory);
+        String compilerOptions = command.get(1).equals("reference") ? "" : javaOptions;
+        builder.environment().put("TICKGRAPH_JAVA_OPTIONS", compilerOptions + " -Djava.io.tmpdir=" + directory);
         Process process = builder.start();
         processes.add(process);
         process.getOutputStream().close();

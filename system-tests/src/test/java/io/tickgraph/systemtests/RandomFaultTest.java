@@ -45,8 +45,10 @@ class RandomFaultTest extends SystemTestBase {
                 }
             }
         }
-        assertRunContinues(endemic);
+        endemic.waitForProgress();
+        cluster.getClient().setPaused(endemic.id(), true);
         assertRunContinues(audit);
+        cancelAndCheckRun(endemic);
     }
 
     private void injectFault(String name, Fault fault, TestRun run) throws Exception {

@@ -152,6 +152,10 @@ abstract class SystemTestBase {
     /** Requires further commits, then cancels the run and checks its history and results. */
     final Path assertRunContinues(TestRun run) throws Exception {
         run.waitForProgress();
+        return cancelAndCheckRun(run);
+    }
+
+    final Path cancelAndCheckRun(TestRun run) throws Exception {
         int lastTick = cluster.getClient().cancelRun(run.id()).committedTick();
         return assertMatchesReference(run, run.workload().withOverrides("ticks=" + lastTick));
     }
