@@ -60,6 +60,7 @@ Tests are in `system-tests` unless the row names another module.
 |---|---|
 | Rolling restart | A restarted coordinator never became a voter again once the term was 4 or more. It still answered requests, so nothing looked wrong until the next coordinator stopped |
 | Draining | `drain` never finished after a run had completed, because blob repair counted the drained worker's copy |
+| Sleeping shards | Once repeating broadcasts were sent as starts and stops, a stop made its receiver execute a tick with no signal. All digests stayed correct; only the exact `executed_shard_count` showed it |
 
 One expectation was wrong. A flipped bit that no tick reads produces no `divergence` event, even with `verify = "all"`:
 both executors keep reporting the same, correct digest. The next checkpoint finds it as a `corruption` and rebuilds the
