@@ -28,11 +28,11 @@ public final class Column {
     }
 
     /** Reads the memory of a value without decoding it. {@code index} may be the element count. */
-int touchValue(int index) {
-return data.getInt(((long) index * bitWidth) >>> 3);
-}
+    int touchValue(int index) {
+        return data.getInt(((long) index * bitWidth) >>> 3);
+    }
 
-boolean isConstant() {
+    boolean isConstant() {
         return bitWidth == 0;
     }
 

@@ -261,6 +261,11 @@ public final class GraphShard {
         return rows.getInt(rowOffset + (long) index * TARGET_BYTES) & TARGET_MASK;
     }
 
+    /** Returns the wrapping sum of {@code values} at the local targets of {@code vertex}. */
+    public long sumOverLocalTargets(int vertex, long[] values) {
+        return rows.sumIndexedValues(getRowOffset(vertex), getLocalDegree(vertex), values);
+    }
+
     /** Returns a value for {@link #getDestinationShard} and {@link #getBoundaryIndex}. */
     public int getBoundaryEntry(long boundaryOffset, int index) {
         return rows.getInt(boundaryOffset + (long) index * BOUNDARY_ENTRY_BYTES);

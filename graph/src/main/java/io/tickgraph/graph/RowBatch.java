@@ -63,7 +63,8 @@ public class RowBatch {
 
     /** Loads the targets of the local edges of the sources, which are vertices. */
     public final void loadLocalEdges(GraphShard shard) {
-        touchChecksum = shard.vertexRecords.touchElements(sources, isSequential() ? 0 : rowCount, GraphShard.VERTEX_RECORD_BYTES, RECORD_PAIR_SPAN_BYTES);
+        touchChecksum = shard.vertexRecords.touchElements(
+                sources, isSequential() ? 0 : rowCount, GraphShard.VERTEX_RECORD_BYTES, RECORD_PAIR_SPAN_BYTES);
         int position = 0;
         for (int row = 0; row < rowCount; row++) {
             int vertex = sources[row];
@@ -87,7 +88,7 @@ public class RowBatch {
         }
     }
 
-    /** Loads the targets of the incoming cut edges of the sources, which are groups. */
+    /** Loads the targets of the incoming cut edges of the sources, which are strictly ascending groups. */
     public final void loadIncomingEdges(GraphShard shard) {
         touchChecksum = shard.groupEdgeStarts.touchElements(sources, isSequential() ? 0 : rowCount, Integer.BYTES, 0);
         int position = 0;
@@ -98,6 +99,12 @@ public class RowBatch {
             setRow(row, firstEdge, shard.getIncomingTargetOffset(firstEdge), position);
         }
         touchRows(shard.incomingTargets, GraphShard.TARGET_BYTES, SHORT_BLOCK_LENGTH);
+        if (rowCount > 0 && sources[rowCount - 1] - sources[0] == rowCount - 1) {
+            // Consecutive groups are adjacent in the file.
+            shard.incomingTargets.copyElements(
+                    rowOffsets[0], GraphShard.TARGET_BYTES, targetCount, LONG_BLOCK_LENGTH, targets, 0);
+            return;
+        }
         for (int row = 0; row < rowCount; row++) {
             shard.incomingTargets.copyElements(
                     rowOffsets[row],
@@ -111,7 +118,8 @@ public class RowBatch {
 
     /** Loads the boundary entries of the sources, which are vertices, instead of targets. */
     public final void loadBoundaryEntries(GraphShard shard) {
-        touchChecksum = shard.vertexRecords.touchElements(sources, isSequential() ? 0 : rowCount, GraphShard.VERTEX_RECORD_BYTES, RECORD_PAIR_SPAN_BYTES);
+        touchChecksum = shard.vertexRecords.touchElements(
+                sources, isSequential() ? 0 : rowCount, GraphShard.VERTEX_RECORD_BYTES, RECORD_PAIR_SPAN_BYTES);
         int position = 0;
         for (int row = 0; row < rowCount; row++) {
             position += shard.getBoundaryDegree(sources[row]);
@@ -130,24 +138,24 @@ public class RowBatch {
     }
 
     /** Prefetches the first and the last value of each row in an edge attribute column. */
-public final void touchEdgeValues(Column column) {
-int checksum = 0;
-for (int row = 0; row < rowCount; row++) {
-checksum += column.touchValue(firstEdges[row]) + column.touchValue(firstEdges[row] + getRowLength(row));
-}
-touchChecksum = checksum;
-}
+    public final void touchEdgeValues(Column column) {
+        int checksum = 0;
+        for (int row = 0; row < rowCount; row++) {
+            checksum += column.touchValue(firstEdges[row]) + column.touchValue(firstEdges[row] + getRowLength(row));
+        }
+        touchChecksum = checksum;
+    }
 
-public final int getRowLength(int row) {
+    public final int getRowLength(int row) {
         return rowStarts[row + 1] - rowStarts[row];
     }
 
     /** Returns whether the ascending sources are so dense that the hardware prefetcher suffices. */
-private boolean isSequential() {
-return rowCount == 0 || sources[rowCount - 1] - sources[0] < 2 * rowCount;
-}
+    private boolean isSequential() {
+        return rowCount == 0 || sources[rowCount - 1] - sources[0] < 2 * rowCount;
+    }
 
-private void setRow(int row, int firstEdge, long offset, int endPosition) {
+    private void setRow(int row, int firstEdge, long offset, int endPosition) {
         firstEdges[row] = firstEdge;
         rowOffsets[row] = offset;
         rowStarts[row + 1] = endPosition;
@@ -158,9 +166,9 @@ private void setRow(int row, int firstEdge, long offset, int endPosition) {
         targetCount = (int) Objects.checkIndex(rowStarts[rowCount], section.maxOffset());
         reserveTargets(targetCount);
         if (isSequential()) {
-return;
-}
-int lastLine = (int) (section.maxOffset() >>> CACHE_LINE_SHIFT);
+            return;
+        }
+        int lastLine = (int) (section.maxOffset() >>> CACHE_LINE_SHIFT);
         int lineCount = 0;
         for (int row = 0; row < rowCount; row++) {
             long copiedBytes = (long) ((getRowLength(row) + blockLength - 1) & -blockLength) * elementBytes;

@@ -71,6 +71,17 @@ record Section(MemorySegment segment, long address, long maxOffset) {
         return (int) checksum;
     }
 
+    /** Returns the wrapping sum of {@code values} at the {@code count} 24-bit indexes from {@code offset}. */
+    long sumIndexedValues(long offset, int count, long[] values) {
+        long source = getAddress(offset);
+        long end = getAddress(offset + Integer.toUnsignedLong(count) * GraphShard.TARGET_BYTES);
+        long sum = 0;
+        for (; source != end; source += GraphShard.TARGET_BYTES) {
+            sum += values[UnsafeApi.getInt(source) & (GraphShard.MAX_VERTEX_COUNT - 1)];
+        }
+        return sum;
+    }
+
     private long getAddress(long offset) {
         if (Long.compareUnsigned(offset, maxOffset) > 0) {
             throw new IndexOutOfBoundsException(offset);

@@ -77,7 +77,11 @@ final class WordAccumulator {
             operands[vertex] = encodeWord(payloads.get(vertex));
         }
         for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
-            values.put(vertex, reduceRow(graph, graph.getRowOffset(vertex), graph.getBoundaryOffset(vertex), operands));
+            values.put(
+                    vertex,
+                    reduction == Reduction.SUM
+                            ? graph.sumOverLocalTargets(vertex, operands)
+                            : reduceRow(graph, graph.getRowOffset(vertex), graph.getBoundaryOffset(vertex), operands));
         }
     }
 

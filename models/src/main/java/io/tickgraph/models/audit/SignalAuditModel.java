@@ -103,7 +103,7 @@ public final class SignalAuditModel implements Model {
         /** Broadcasts if the vertex relays or its periodic emission is due, and schedules the next emission. */
         private void sendValue(Vertex vertex, long value, boolean relays) {
             boolean sends = relays;
-            if (vertex.getId() % stride == 0) {
+            if (stride == 1 || vertex.getId() % stride == 0) {
                 int phase = vertex.getTick() % period;
                 sends |= phase == 0;
                 long nextTick = (long) vertex.getTick() - phase + period;
