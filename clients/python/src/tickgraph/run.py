@@ -34,6 +34,7 @@ class RunStatus:
     coordinator: str
     request_id: str
     graph_id: str
+    first_suspect_tick: int
 
     @classmethod
     def from_json(cls, status: dict[str, Any]) -> "RunStatus":
@@ -104,8 +105,11 @@ class Run:
         self._session.send_request("DELETE", self._path)
 
     def read_ticks(self) -> pd.DataFrame:
-        """Returns the committed ticks, with the columns of ticks.csv."""
+        """Returns the committed ticks, with the columns of ticks.csv. Raises RunFailedError if some may be wrong."""
         ticks = self._session.send_request("GET", f"{self._path}/ticks")
+        suspect_tick = self.get_status().first_suspect_tick
+        if suspect_tick >= 0:
+            raise RunFailedError(f"Tick {suspect_tick} of run {self.run_id} could not be reproduced")
         counter_names = list(ticks[-1]["counters"]) if ticks else []
         return pd.DataFrame(
             [

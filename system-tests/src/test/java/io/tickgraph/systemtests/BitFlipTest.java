@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.server.api.RunStatus;
+import java.nio.file.Path;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,16 @@ class BitFlipTest extends SystemTestBase {
         RunStatus status = run.getStatus();
         if (status.state() == RunState.FAILED) {
             assertMatches("shard " + SHARD + " at tick \\d+", status.reason());
+            Path results = createPath("results");
+            assertMatches(
+                    "could not be reproduced",
+                    cluster.startCommand("results", run.id(), "--output", results)
+                            .waitForExit(1)
+                            .stderr());
+            assertSameTables(
+                    runReference(run.workload().withOverrides("ticks=" + (status.firstSuspectTick() - 1))), results);
+            cluster.startCommand("fork", run.id(), "--tick", status.firstSuspectTick())
+                    .waitForExit(2);
         } else {
             assertRunContinues(run);
         }

@@ -73,10 +73,28 @@ public final class RunResults {
      * Writes {@code ticks.csv}, the output tables and, last, {@code manifest.json}.
      *
      * @param waitListener is told why the download is delayed
+     * @throws IOException if the run has suspect ticks, after writing the earlier ones
      */
     public Extent writeResults(Path outputDirectory, TransferListener listener, Consumer<String> waitListener)
             throws IOException {
         int lastTick = readCommittedTick();
+        RunStatus status = client.getRun(runId);
+        if (status.firstSuspectTick() < 0) {
+            return writeFiles(outputDirectory, lastTick, listener, waitListener);
+        }
+        int lastReproducedTick = Math.min(lastTick, status.firstSuspectTick() - 1);
+        if (lastReproducedTick >= 0) {
+            writeFiles(outputDirectory, lastReproducedTick, listener, waitListener);
+        }
+        throw new IOException("Tick " + status.firstSuspectTick() + " of run " + runId + " could not be reproduced, so "
+                + (lastReproducedTick < 0 ? "no results" : "only ticks 0.." + lastReproducedTick) + " were written to "
+                + outputDirectory + ". Check earlier ticks with 'tickgraph verify' before using them. "
+                + status.reason());
+    }
+
+    private Extent writeFiles(
+            Path outputDirectory, int lastTick, TransferListener listener, Consumer<String> waitListener)
+            throws IOException {
         ModelDefinition model = getModelAt(Integer.MAX_VALUE);
         long finalDigest = writeTicks(outputDirectory, listCounterNames(model), lastTick);
         int lastOutputTick =

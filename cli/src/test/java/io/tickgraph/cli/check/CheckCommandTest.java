@@ -171,7 +171,8 @@ class CheckCommandTest {
                     1,
                     3,
                     -1,
-                    "");
+                    "",
+                    -1);
         }
         Matcher range = TICK_RANGE.matcher(uri);
         if (!range.find()) {

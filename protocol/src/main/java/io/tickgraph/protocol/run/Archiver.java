@@ -55,7 +55,7 @@ final class Archiver {
                         .toList();
                 ledger.services.blobs().replicate(blobs, isReplicated -> {
                     isRunning = false;
-                    if (isReplicated) {
+                    if (isReplicated || blobs.stream().allMatch(Archiver.this::hasRequiredCopies)) {
                         toChange.apply(blobs).ifPresent(change -> updateSequence = ledger.addChange(change));
                     }
                 });
@@ -106,6 +106,16 @@ final class Archiver {
         if (phase.isTerminal() && ((!hasUnsealedRows && !lacksSnapshot) || isAbandoned)) {
             ledger.addChange(new RunChange.Retire());
         }
+    }
+
+    /** A blob that can be recomputed must not hold up the run because a third machine has no room for it. */
+    private boolean hasRequiredCopies(BlobRef blob) {
+        return ledger.services.blobs().getHolderNames(blob).stream()
+                        .flatMap(name -> ledger.services.directory().findWorker(name).stream())
+                        .map(worker -> worker.identity().machine())
+                        .distinct()
+                        .count()
+                >= ledger.run.submission().getRequiredCopyCount();
     }
 
     private boolean keepsOutputs() {

@@ -92,6 +92,10 @@ final class PlacementPlanner {
         isOperational &= !hasShortage;
         replicas.releaseStrayReplicas();
         pool.adjustPool(hasShortage, isUnderReplicated);
+        if (stalls.isCommitLogFull()) {
+            shortages.put(Stall.Resource.COMMIT_LOG, List.of());
+            isOperational = false;
+        }
         stalls.recordShortages(shortages);
         if (isOperational) {
             planOptionalWork();

@@ -2,6 +2,8 @@ package io.tickgraph.protocol.run;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
+import io.tickgraph.protocol.directory.WorkerView;
+import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunEvent;
@@ -9,7 +11,9 @@ import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Stall;
 import io.tickgraph.protocol.state.Submission;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +38,8 @@ final class StallMonitor {
     private long lastHealthyNanos;
     private long lastReplicatedNanos;
     private long nextCommandNanos;
+    private long nextSizeCheckNanos;
+    private boolean exceedsSizeLimit;
 
     StallMonitor(RunLedger ledger) {
         this.ledger = ledger;
@@ -41,24 +47,62 @@ final class StallMonitor {
         lastHealthyNanos = ledger.getNanos();
         lastReplicatedNanos = lastHealthyNanos;
         nextCommandNanos = lastHealthyNanos;
+        nextSizeCheckNanos = lastHealthyNanos;
     }
 
     long getStalledNanos() {
         return reported.isPresent() ? ledger.getNanos() - lastHealthyNanos : 0;
     }
 
-    /** Returns whether this paused run should free its executors for an older run or its own recomputation. */
+    /** Returns whether the run must commit no further tick. A recomputation is bounded by its target. */
+    boolean isCommitLogFull() {
+        RunRecord run = ledger.run;
+        if (ledger.getNanos() - nextSizeCheckNanos >= 0) {
+            nextSizeCheckNanos = ledger.getNanos() + SECOND_NANOS / 2;
+            exceedsSizeLimit = run.estimateSizeBytes() > RunRecord.MAX_SIZE_BYTES
+                    || ledger.cluster.estimateSizeBytes() > ClusterState.MAX_SIZE_BYTES;
+        }
+        return exceedsSizeLimit
+                && !run.isInternal()
+                && run.lifecycle().acceptsCommits()
+                && run.getCommittedTick() < ledger.spec.finalTick();
+    }
+
+    /**
+     * Returns whether this paused run should free its executors for another that lacks memory. Runs that fit in the
+     * cluster precede those that do not, then older runs, and a recomputation precedes its target.
+     */
     boolean shouldYieldMemory() {
+        Comparator<RunRecord> precedence = Comparator.comparing(this::exceedsClusterMemory)
+                .thenComparingLong(this::findUserRunId)
+                .thenComparingLong(run -> -run.id());
         return getStalledNanos() > YIELD_DELAY_NANOS
                 && ledger.cluster.getLiveRuns().stream()
-                        .filter(other -> other.lifecycle()
-                                .stall()
-                                .filter(stall -> stall.resource() == Stall.Resource.MEMORY)
-                                .isPresent())
-                        .anyMatch(other -> Comparator.comparingLong(this::findUserRunId)
-                                        .thenComparingLong(run -> -run.id())
-                                        .compare(other, ledger.run)
-                                < 0);
+                        .filter(other -> other.id() != ledger.run.id()
+                                && other.lifecycle()
+                                        .stall()
+                                        .filter(stall -> stall.resource() == Stall.Resource.MEMORY)
+                                        .isPresent())
+                        .anyMatch(other -> precedence.compare(other, ledger.run) < 0);
+    }
+
+    /** Returns whether the usable workers, even if idle, have room for fewer executors than {@code run} needs. */
+    private boolean exceedsClusterMemory(RunRecord run) {
+        RunSpec spec = run.getSpec();
+        long meanShardBytes = Math.max(1, Arrays.stream(spec.memoryBytes()).sum() / spec.getShardCount());
+        var slotCountsByMachine = new HashMap<String, Long>();
+        for (WorkerView worker : ledger.services.directory().getUsableWorkers()) {
+            long machineSlotCount = worker.capacity().machineMemoryBytes() / meanShardBytes;
+            String machine = worker.identity().machine();
+            slotCountsByMachine.put(
+                    machine,
+                    Math.min(
+                            machineSlotCount,
+                            slotCountsByMachine.getOrDefault(machine, 0L)
+                                    + worker.capacity().memoryLimitBytes() / meanShardBytes));
+        }
+        return slotCountsByMachine.values().stream().mapToLong(Long::longValue).sum()
+                < spec.getShardCount() * (spec.verifiesAll() ? 2L : 1L);
     }
 
     /** Returns the id of the user's run that {@code run} is or serves. */
@@ -151,6 +195,12 @@ final class StallMonitor {
                                 shard -> spec.getReplicaDiskBytes(shard)
                                         + ledger.graph.shards().get(shard).sizeBytes())
                         + "). Add a worker or free disk space.";
+            case COMMIT_LOG ->
+                ledger.run.estimateSizeBytes() > RunRecord.MAX_SIZE_BYTES
+                        ? "The run's tick summaries exceed the limit of " + (RunRecord.MAX_SIZE_BYTES >> 20)
+                                + " MiB in the commit log. Cancel it; its committed ticks remain available."
+                        : "The commit log exceeds the limit of " + (ClusterState.MAX_SIZE_BYTES >> 20)
+                                + " MiB. Delete other runs.";
             case MACHINE ->
                 "Too few machines have a reachable worker to execute and replicate " + names
                         + ". Start a worker on another machine.";

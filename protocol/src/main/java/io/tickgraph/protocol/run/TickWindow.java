@@ -9,6 +9,9 @@ import java.util.List;
 
 /** The committed frontier, and the ticks after it that have passed the barrier. */
 final class TickWindow {
+    /** Keeps the counters of one commit, at most 10 bytes each, well below the size limit of a command. */
+    private static final int MAX_GLOBAL_WORDS = 1 << 19;
+
     private static final int MAX_TICKS = 8192;
     private static final int MAX_SHARD_TICKS = 1 << 16;
 
@@ -71,10 +74,12 @@ final class TickWindow {
 
     /** Returns the share of the window in use; no tick is released at 1 or more. */
     double getFillFraction(int workerCount) {
+        int maxTickCount = Math.clamp(MAX_GLOBAL_WORDS / (committed.globals().length + 1L), 1, MAX_TICKS);
         double byteFraction =
                 ticks.size() < 2 ? 0 : (double) logBytes / MAX_LOG_BYTES_PER_WORKER / Math.max(1, workerCount);
         return Math.max(
-                Math.max((double) ticks.size() / MAX_TICKS, (double) shardTickCount / MAX_SHARD_TICKS), byteFraction);
+                Math.max((double) ticks.size() / maxTickCount, (double) shardTickCount / MAX_SHARD_TICKS),
+                byteFraction);
     }
 
     /** Marks the ticks up to {@code lastTick} as proposed, and returns them. */

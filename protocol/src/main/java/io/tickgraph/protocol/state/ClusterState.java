@@ -23,6 +23,17 @@ public record ClusterState(
         List<String> drainedWorkerNames) {
     public static final ClusterState INITIAL = new ClusterState(0, 0, 1, List.of(), List.of(), List.of());
 
+    /** Above this size, runs pause. Coordinators hold the whole state on the heap and send it in one frame of at most 1 GiB. */
+    public static final long MAX_SIZE_BYTES = 384L << 20;
+
+    /** Leaves room for the runs that are already submitted. */
+    public static final long MAX_SIZE_BYTES_AT_SUBMISSION = 256L << 20;
+
+    /** Returns the approximate encoded size of the runs. */
+    public long estimateSizeBytes() {
+        return runs.stream().mapToLong(RunRecord::estimateSizeBytes).sum();
+    }
+
     public Optional<GraphRecord> findGraph(String graphId) {
         return graphs.stream().filter(graph -> graph.id().equals(graphId)).findFirst();
     }
@@ -51,9 +62,7 @@ public record ClusterState(
         var groups = new LinkedHashSet<List<BlobRef>>();
         graphs.forEach(graph -> groups.add(graph.shards()));
         for (RunRecord run : runs) {
-            for (RunSpec spec = run.getSpec();
-                    spec != null;
-                    spec = spec.origin().map(RunSpec.Origin::spec).orElse(null)) {
+            for (RunSpec spec : run.getSpec().listLineage()) {
                 spec.modelJar().ifPresent(jar -> groups.add(List.of(jar)));
             }
         }

@@ -87,7 +87,8 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
             if (parent == null
                     || tick < 0
                     || tick > Math.min(parent.getCommittedTick(), spec.finalTick())
-                    || !parent.getSpec().graphId().equals(spec.graphId())) {
+                    || !parent.getSpec().graphId().equals(spec.graphId())
+                    || parent.getSpec().getSpecAt(tick).listLineage().size() > RunSpec.MAX_ANCESTOR_COUNT) {
                 return state;
             }
             spec = spec.withOrigin(new RunSpec.Origin(parent.getSpec().getSpecAt(tick), tick));

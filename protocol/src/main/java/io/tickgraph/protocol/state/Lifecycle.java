@@ -1,16 +1,24 @@
 package io.tickgraph.protocol.state;
 
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * Where a run is between submission and deletion.
  *
  * @param phase never {@code PAUSED}, which {@link #getState} derives
  * @param isRetired whether the run has ended and no longer needs a coordinator, executors or replicas
+ * @param firstSuspectTick the first committed tick that another execution did not reproduce
  */
 public record Lifecycle(
-        RunState phase, String failure, boolean isPausedByUser, Optional<Stall> stall, boolean isRetired) {
-    static final Lifecycle QUEUED = new Lifecycle(RunState.QUEUED, "", false, Optional.empty(), false);
+        RunState phase,
+        String failure,
+        boolean isPausedByUser,
+        Optional<Stall> stall,
+        boolean isRetired,
+        OptionalInt firstSuspectTick) {
+    static final Lifecycle QUEUED =
+            new Lifecycle(RunState.QUEUED, "", false, Optional.empty(), false, OptionalInt.empty());
 
     public RunState getState() {
         return !phase.isTerminal() && (isPausedByUser || stall.isPresent()) ? RunState.PAUSED : phase;
@@ -29,27 +37,42 @@ public record Lifecycle(
         return phase != RunState.QUEUED && !isRetired;
     }
 
+    /** Returns whether the committed {@code tick} may be wrong. */
+    public boolean isSuspect(int tick) {
+        return firstSuspectTick.isPresent() && tick >= firstSuspectTick.getAsInt();
+    }
+
     public boolean acceptsCommits() {
         return phase == RunState.RUNNING && !isPausedByUser;
     }
 
     Lifecycle withPhase(RunState newPhase) {
-        return new Lifecycle(newPhase, failure, isPausedByUser, Optional.empty(), isRetired);
+        return new Lifecycle(newPhase, failure, isPausedByUser, Optional.empty(), isRetired, firstSuspectTick);
     }
 
     Lifecycle withUserPause(boolean isPaused) {
-        return new Lifecycle(phase, failure, isPaused, stall, isRetired);
+        return new Lifecycle(phase, failure, isPaused, stall, isRetired, firstSuspectTick);
     }
 
     Lifecycle withStall(Optional<Stall> newStall) {
-        return new Lifecycle(phase, failure, isPausedByUser, newStall, isRetired);
+        return new Lifecycle(phase, failure, isPausedByUser, newStall, isRetired, firstSuspectTick);
     }
 
     Lifecycle retire() {
-        return new Lifecycle(phase, failure, false, Optional.empty(), true);
+        return new Lifecycle(phase, failure, false, Optional.empty(), true, firstSuspectTick);
     }
 
-    static Lifecycle createFailed(String reason) {
-        return new Lifecycle(RunState.FAILED, reason, false, Optional.empty(), true);
+    Lifecycle withSuspectTick(int tick) {
+        return new Lifecycle(
+                phase,
+                failure,
+                isPausedByUser,
+                stall,
+                isRetired,
+                OptionalInt.of(Math.min(tick, firstSuspectTick.orElse(tick))));
+    }
+
+    Lifecycle withFailure(String reason) {
+        return new Lifecycle(RunState.FAILED, reason, false, Optional.empty(), true, firstSuspectTick);
     }
 }

@@ -3,6 +3,7 @@ package io.tickgraph.protocol.state;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * Creates internal runs that repeat committed ticks of another run, verifies them against that run's history, and hands
@@ -67,15 +68,15 @@ final class Recomputations {
     private static ClusterState deliverResult(ClusterState state, RunRecord run) {
         Submission.Recomputation purpose = run.submission().recomputation().orElseThrow();
         RunRecord target = state.findRun(purpose.targetRunId()).orElseThrow();
-        Optional<String> failure = run.lifecycle().phase() == RunState.FAILED
-                ? Optional.of(run.lifecycle().failure())
-                : findMismatch(run, target);
-        if (failure.isPresent()) {
-            Lifecycle failed = Lifecycle.createFailed(failure.get());
-            ClusterState marked = state.putRun(run.withLifecycle(failed).withArchive(Archive.EMPTY));
-            return target.lifecycle().isRetired()
-                    ? marked
-                    : settle(marked.putRun(RunUpdates.retireRun(target, failed)), target.id());
+        OptionalInt mismatchTick = findMismatch(run, target);
+        if (mismatchTick.isPresent() || run.lifecycle().phase() == RunState.FAILED) {
+            // The first fault may be the recomputation's own, which says nothing about the target.
+            return purpose.isRetry()
+                    ? deliverFailure(state, run, target, mismatchTick)
+                    : start(
+                            state.removeRun(run.id()),
+                            new Submission.Recomputation(target.id(), purpose.goal(), purpose.firstOutputTick(), true),
+                            run.getSpec().finalTick());
         }
         int tick = run.getSpec().finalTick();
         Optional<Archive.Snapshot> snapshot = run.archive().findSnapshot(tick);
@@ -92,14 +93,29 @@ final class Recomputations {
         return state.putRun(target).removeRun(run.id());
     }
 
-    private static Optional<String> findMismatch(RunRecord run, RunRecord target) {
+    private static ClusterState deliverFailure(
+            ClusterState state, RunRecord run, RunRecord target, OptionalInt mismatchTick) {
+        String reason = run.lifecycle().failure();
+        Lifecycle lifecycle = target.lifecycle();
+        if (mismatchTick.isPresent()) {
+            reason = "A recomputation of tick " + mismatchTick.getAsInt() + " differs from the committed result. "
+                    + "The model is not deterministic, or a worker's memory is faulty.";
+            lifecycle = lifecycle.withSuspectTick(mismatchTick.getAsInt());
+        }
+        ClusterState marked = state.putRun(
+                run.withLifecycle(run.lifecycle().withFailure(reason)).withArchive(Archive.EMPTY));
+        return lifecycle.phase().isTerminal() && !target.isInternal()
+                ? marked.putRun(target.withLifecycle(lifecycle))
+                : settle(marked.putRun(RunUpdates.retireRun(target, lifecycle.withFailure(reason))), target.id());
+    }
+
+    private static OptionalInt findMismatch(RunRecord run, RunRecord target) {
         List<TickSummary> expected = target.progress().history().getRange(0, run.getCommittedTick());
         return run.progress().history().getRange(0, run.getCommittedTick()).stream()
                 .filter(actual -> actual.digest() != expected.get(actual.tick()).digest()
                         || !Arrays.equals(
                                 actual.counters(), expected.get(actual.tick()).counters()))
-                .findFirst()
-                .map(actual -> "A recomputation of tick " + actual.tick() + " differs from the committed result. "
-                        + "The model is not deterministic, or a worker's memory is faulty.");
+                .mapToInt(TickSummary::tick)
+                .findFirst();
     }
 }

@@ -10,6 +10,11 @@ public record RunRecord(
         Archive archive,
         Activity activity) {
 
+    /** Above this size a run pauses, so that one run without an end cannot pause the others. */
+    public static final long MAX_SIZE_BYTES = 128L << 20;
+
+    private static final long BYTES_PER_EVENT_OR_SHARD = 80;
+
     static RunRecord createQueued(long id, Submission submission, Progress progress, Archive archive) {
         return new RunRecord(
                 id,
@@ -23,6 +28,20 @@ public record RunRecord(
 
     public RunSpec getSpec() {
         return submission.spec();
+    }
+
+    /** Returns the approximate encoded size. */
+    public long estimateSizeBytes() {
+        long entryCount = (long) activity.events().size()
+                + archive.outputParts().size()
+                + (2L + archive.snapshots().size()) * getSpec().getShardCount();
+        return entryCount * BYTES_PER_EVENT_OR_SHARD
+                + progress.history().chunks().stream()
+                        .mapToLong(chunk -> chunk.length)
+                        .sum()
+                + getSpec().listLineage().stream()
+                        .mapToLong(spec -> (long) spec.scenarioJson().length() + spec.globalPlan().length)
+                        .sum();
     }
 
     /** Returns the last committed tick, or -1. */

@@ -2,6 +2,7 @@ package io.tickgraph.protocol.state;
 
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.storage.BlobRef;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +27,9 @@ public record RunSpec(
         long[] stateBytes,
         long[] memoryBytes,
         Optional<Origin> origin) {
+
+    /** Each ancestor nests two records, and {@code RecordCodec} decodes at most 64 levels. */
+    public static final int MAX_ANCESTOR_COUNT = 25;
 
     /** Ticks up to {@code tick} inclusive were executed under {@code spec}. */
     public record Origin(RunSpec spec, int tick) {}
@@ -76,6 +80,17 @@ public record RunSpec(
     /** Returns the disk that a replica needs beside its topology: a checkpoint, its log, and a share of the next. */
     public long getReplicaDiskBytes(int shard) {
         return stateBytes[shard] * 5 / 4 + getLogLimitBytes(shard);
+    }
+
+    /** Returns this spec and those of its ancestors, latest first. */
+    public List<RunSpec> listLineage() {
+        var lineage = new ArrayList<RunSpec>();
+        for (RunSpec spec = this;
+                spec != null;
+                spec = spec.origin().map(Origin::spec).orElse(null)) {
+            lineage.add(spec);
+        }
+        return lineage;
     }
 
     /** Returns the spec, this one or an ancestor's, under which {@code tick} is executed. */

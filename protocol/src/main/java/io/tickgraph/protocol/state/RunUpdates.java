@@ -73,7 +73,8 @@ final class RunUpdates {
         boolean isRecurrence =
                 !progress.discards().isEmpty() && progress.discards().getLast().faultTick() > committedTick;
         if (fault.tick() <= committedTick || isRecurrence) {
-            return retireRun(run, Lifecycle.createFailed(fault.reason()));
+            Lifecycle failed = run.lifecycle().withFailure(fault.reason());
+            return retireRun(run, fault.tick() <= committedTick ? failed.withSuspectTick(fault.tick()) : failed);
         }
         var discards = new ArrayList<>(progress.discards());
         discards.add(new Progress.Discard(committedTick, fault.tick()));

@@ -8,6 +8,7 @@ public record Stall(Resource resource, String reason) {
         INPUT,
         MEMORY,
         DISK,
-        MACHINE
+        MACHINE,
+        COMMIT_LOG
     }
 }

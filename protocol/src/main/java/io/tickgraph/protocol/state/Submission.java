@@ -17,8 +17,13 @@ public record Submission(
      * The purpose of a run that repeats committed ticks of run {@code targetRunId}.
      *
      * @param firstOutputTick for {@code OUTPUTS}, the first tick whose rows are regenerated
+     * @param isRetry whether an earlier attempt failed
      */
-    public record Recomputation(long targetRunId, Goal goal, int firstOutputTick) {}
+    public record Recomputation(long targetRunId, Goal goal, int firstOutputTick, boolean isRetry) {
+        public Recomputation(long targetRunId, Goal goal, int firstOutputTick) {
+            this(targetRunId, goal, firstOutputTick, false);
+        }
+    }
 
     /** What a recomputation produces. */
     public enum Goal {

@@ -10,6 +10,7 @@ import io.tickgraph.protocol.state.RunState;
  * @param coordinator the process that coordinates the run, or last did; empty while it is queued
  * @param replicaCount the copies of each shard; below 3 if the cluster had fewer machines at submission
  * @param forkTick the last tick that a fork shares with its parent; -1 in any other run
+ * @param firstSuspectTick the first committed tick that another execution did not reproduce, or -1
  */
 public record RunStatus(
         long runId,
@@ -23,4 +24,5 @@ public record RunStatus(
         int shardCount,
         int replicaCount,
         int forkTick,
-        String submittedAt) {}
+        String submittedAt,
+        int firstSuspectTick) {}

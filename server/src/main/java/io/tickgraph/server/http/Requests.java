@@ -99,6 +99,10 @@ final class Requests {
                     "tick=" + tick + " is not a committed tick of run " + run.id() + ", which has committed "
                             + (run.getCommittedTick() < 0 ? "none" : "0.." + run.getCommittedTick()));
         }
+        if (run.lifecycle().isSuspect((int) tick)) {
+            throw new InvalidInputException("tick=" + tick + " of run " + run.id() + " may be wrong: tick "
+                    + run.lifecycle().firstSuspectTick().getAsInt() + " could not be reproduced");
+        }
         return (int) tick;
     }
 

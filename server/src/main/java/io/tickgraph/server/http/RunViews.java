@@ -53,7 +53,8 @@ final class RunViews {
                 spec.getShardCount(),
                 submission.replicaCount(),
                 getForkTick(spec),
-                Instant.ofEpochMilli(submission.epochMillis()).toString());
+                Instant.ofEpochMilli(submission.epochMillis()).toString(),
+                run.lifecycle().firstSuspectTick().orElse(-1));
     }
 
     static RunInputs describeInputs(RunRecord run) {
@@ -128,9 +129,7 @@ final class RunViews {
 
     private static NavigableMap<Integer, RunSpec> indexSpecsByFirstTick(RunRecord run) {
         NavigableMap<Integer, RunSpec> specs = new TreeMap<>();
-        for (RunSpec spec = run.getSpec();
-                spec != null;
-                spec = spec.origin().map(RunSpec.Origin::spec).orElse(null)) {
+        for (RunSpec spec : run.getSpec().listLineage()) {
             specs.put(getForkTick(spec) + 1, spec);
         }
         return specs;

@@ -1,0 +1,268 @@
+package io.tickgraph.protocol.run;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.engine.shard.ShardedEngine;
+import io.tickgraph.protocol.CommitLog;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.Message;
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.WorkerCapacity;
+import io.tickgraph.protocol.blob.BlobCatalog;
+import io.tickgraph.protocol.directory.NodeDirectory;
+import io.tickgraph.protocol.message.ClusterMessage;
+import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.ClusterStateMachine;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.Frontier;
+import io.tickgraph.protocol.state.Progress;
+import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.Stall;
+import io.tickgraph.protocol.state.StateFixture;
+import io.tickgraph.protocol.state.TickHistory;
+import io.tickgraph.protocol.state.TickSummary;
+import io.tickgraph.protocol.state.TickTimings;
+import io.tickgraph.storage.LogPosition;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** The commit and placement rules for one shard, of which tick 4 is committed and tick 5 has passed the barrier. */
+class PlanningTest {
+    private static final LogPosition OUTDATED = new LogPosition(3, 30);
+    private static final LogPosition COMMITTED = new LogPosition(4, 40);
+    private static final LogPosition COMPLETED = new LogPosition(5, 50);
+
+    private final Effects effects = new Effects();
+    private final NodeDirectory directory = new NodeDirectory(effects, StateFixture.COORDINATOR);
+    private final Planning planning;
+    private final Assignments.Shard shard;
+    private final CommitTracker commits;
+    private long pollCount;
+
+    PlanningTest() {
+        var fixture = new StateFixture();
+        RunRecord run = fixture.getRun(fixture.startNewRun());
+        var services = new RunServices(
+                effects,
+                new ShardedEngine(),
+                directory,
+                new BlobCatalog(effects, StateFixture.COORDINATOR, directory),
+                effects);
+        planning = Planning.create(
+                new RunLedger(services, fixture.state, run), createFrontier(COMMITTED, new long[0]), () -> {});
+        planning.window().add(createTick(COMPLETED, new long[0]));
+        shard = planning.assignments().shards.getFirst();
+        commits = new CommitTracker(planning);
+    }
+
+    @Test
+    void commitsOnlyWhatTwoMachinesHave() {
+        addMember("a", COMPLETED);
+        addMember("a", COMPLETED);
+        addMember("b", OUTDATED);
+        addMember("c", new LogPosition(COMPLETED.tick(), 999));
+        assertFalse(commits.addCommit());
+        effects.nowNanos += 60 * SECOND_NANOS;
+        assertFalse(commits.addCommit());
+        addMember("d", COMPLETED);
+        assertTrue(commits.addCommit());
+    }
+
+    @Test
+    void waitsForThirdReplicaUntilTimeout() {
+        addMember("a", COMPLETED);
+        addMember("b", COMPLETED);
+        addMember("c", COMMITTED);
+        assertFalse(commits.addCommit());
+        effects.nowNanos += 60 * SECOND_NANOS;
+        assertTrue(commits.addCommit());
+    }
+
+    @Test
+    void forgetsConfirmationOfRestartedWorker() {
+        addMember("a", COMPLETED);
+        String name = addMember("b", COMPLETED).link.name;
+        sendHeartbeat(new NodeIdentity(name, "b", name, 2));
+        planning.links().pollWorkers();
+        assertFalse(commits.addCommit());
+    }
+
+    @Test
+    void promotesOnlyReplicaWithCommittedTick() {
+        var primaries = new PrimaryPlanner(planning);
+        addMember("a", OUTDATED);
+        assertEquals(Optional.of(Stall.Resource.REPLICA), primaries.ensurePrimary(shard));
+        Member current = addMember("b", COMMITTED);
+        assertEquals(Optional.empty(), primaries.ensurePrimary(shard));
+        assertEquals(current, shard.findPrimary());
+    }
+
+    @Test
+    void treatsCommitInFlightAsCommitted() {
+        addMember("a", COMMITTED);
+        planning.window().markProposed(COMPLETED.tick());
+        assertEquals(Optional.of(Stall.Resource.REPLICA), new PrimaryPlanner(planning).ensurePrimary(shard));
+    }
+
+    @Test
+    void keepsDrainedReplicaUntilThreeOthersAreInSync() {
+        var replicas = new ReplicaPlanner(planning);
+        Member drained = addMember("a", COMMITTED);
+        drained.link.isDrained = true;
+        addMember("b", COMMITTED);
+        addMember("c", COMMITTED);
+        Member replacement = addMember("d", OUTDATED);
+        replicas.removeSurplusMember(shard);
+        assertEquals(4, shard.members.size());
+        reportPosition(replacement.link, COMMITTED);
+        replicas.removeSurplusMember(shard);
+        assertFalse(shard.members.contains(drained));
+    }
+
+    @Test
+    void fullWindowOfManyCountersFitsInOneCommand() {
+        var counters = new long[1000];
+        Arrays.fill(counters, Long.MIN_VALUE);
+        var window = new TickWindow(createFrontier(COMMITTED, counters));
+        while (window.getFillFraction(1) < 1) {
+            window.add(createTick(new LogPosition(window.getCompleted().tick() + 1, 0), counters));
+        }
+        var commit = new RunChange.Commit(
+                window.getTicks().stream()
+                        .map(TickWindow.CompletedTick::summary)
+                        .toList(),
+                window.getCompleted(),
+                TickTimings.ZERO);
+        int sizeBytes = new ClusterStateMachine().encodeCommand(new Command.UpdateRun(1, 1, 1, List.of(commit))).length;
+        assertTrue(sizeBytes < 8 << 20, "sizeBytes=" + sizeBytes);
+    }
+
+    @Test
+    void stopsRunWhileCommitLogExceedsLimit() {
+        List.of("a", "b", "c").forEach(machine -> addMember(machine, COMMITTED));
+        var planner = new PlacementPlanner(planning);
+        planner.planRound();
+        assertTrue(planner.isOperational());
+
+        RunRecord run = planning.ledger().run;
+        var history = new TickHistory(
+                Collections.nCopies((int) (ClusterState.MAX_SIZE_BYTES >> 20), new byte[1 << 20]), List.of());
+        var large = new RunRecord(
+                2,
+                run.submission(),
+                run.lifecycle(),
+                run.ownership(),
+                new Progress(history, Optional.empty(), List.of()),
+                run.archive(),
+                run.activity());
+        ClusterState original = planning.ledger().cluster;
+        planning.ledger().cluster = new ClusterState(0, 0, 3, original.graphs(), List.of(run, large), List.of());
+        effects.nowNanos += SECOND_NANOS;
+        planner.planRound();
+        assertFalse(planner.isOperational());
+
+        planning.ledger().cluster = original;
+        effects.nowNanos += SECOND_NANOS;
+        planner.planRound();
+        assertTrue(planner.isOperational());
+    }
+
+    private Member addMember(String machine, LogPosition durable) {
+        String name = "worker-" + shard.members.size();
+        sendHeartbeat(new NodeIdentity(name, machine, name, 1));
+        WorkerLink link = Objects.requireNonNull(planning.links().connect(name));
+        reportPosition(link, durable);
+        return planning.assignments().ensureMember(shard, link);
+    }
+
+    private void sendHeartbeat(NodeIdentity worker) {
+        var capacity = new WorkerCapacity(1, 1L << 30, 1L << 30, 1L << 30, 1, 0, List.of());
+        directory.handleHeartbeat(new ClusterMessage.WorkerHeartbeat(worker, capacity, 0));
+    }
+
+    private void reportPosition(WorkerLink link, LogPosition durable) {
+        var replica = new Report.ReplicaStatus(0, durable, durable.tick(), -1, true, Optional.empty(), false);
+        var sender = new Report.Sender(planning.ledger().epoch, link.name, 1);
+        planning.links()
+                .recordStatus(
+                        link,
+                        new Report.Status(
+                                sender, ++pollCount, 1, List.of(replica), 0, "", List.of(), Optional.empty()));
+    }
+
+    private static Frontier createFrontier(LogPosition position, long[] globals) {
+        return new Frontier(
+                position.tick(), globals, List.of(new Frontier.Shard(position, 0, 0, new BitSet())), 0, 0, -1);
+    }
+
+    private static TickWindow.CompletedTick createTick(LogPosition position, long[] counters) {
+        Frontier after = createFrontier(position, counters);
+        return new TickWindow.CompletedTick(
+                after, after, new TickSummary(position.tick(), 0, counters, 0, 0, 1), 0, 0, TickTimings.ZERO, 0);
+    }
+
+    /** A clock that the test advances. All effects are dropped. */
+    private static final class Effects implements Environment, CommitLog<ClusterState, Command> {
+        long nowNanos;
+
+        @Override
+        public long getNanos() {
+            return nowNanos;
+        }
+
+        @Override
+        public long getEpochMillis() {
+            return 0;
+        }
+
+        @Override
+        public void schedule(long delayNanos, Runnable callback) {}
+
+        @Override
+        public void send(String address, Message message) {}
+
+        @Override
+        public long getQueuedBytes(String address) {
+            return 0;
+        }
+
+        @Override
+        public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {}
+
+        @Override
+        public void halt(String reason) {
+            throw new AssertionError(reason);
+        }
+
+        @Override
+        public ClusterState getLocalState() {
+            return ClusterState.INITIAL;
+        }
+
+        @Override
+        public void setListener(Runnable listener) {}
+
+        @Override
+        public void propose(Command command, Consumer<Optional<ClusterState>> callback) {}
+
+        @Override
+        public void readLinearizable(Consumer<Optional<ClusterState>> callback) {}
+
+        @Override
+        public Optional<String> getLeaderName() {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.tickgraph.protocol.state;
+
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.storage.BlobRef;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+
+/** A cluster state with one graph of one shard, to which a test applies commands. */
+public final class StateFixture {
+    static final ClusterStateMachine MACHINE = new ClusterStateMachine();
+    static final int FINAL_TICK = 10;
+    static final RunSpec SPEC = new RunSpec(
+            "graph",
+            "{}",
+            Optional.empty(),
+            new byte[0],
+            FINAL_TICK,
+            List.of(),
+            false,
+            new long[] {1000},
+            new long[] {1000},
+            Optional.empty());
+    public static final NodeIdentity COORDINATOR = new NodeIdentity("coordinator", "machine", "coordinator", 1);
+
+    public ClusterState state = ClusterState.INITIAL;
+
+    public StateFixture() {
+        applyCommand(new Command.RegisterGraph(
+                new GraphRecord("graph", "{}", List.of(new BlobRef("0".repeat(64), 1)))));
+    }
+
+    /** Applies {@code command} twice, as the commit log may. */
+    void applyCommand(Command command) {
+        Command decoded = MACHINE.decodeCommand(MACHINE.encodeCommand(command));
+        state = MACHINE.apply(MACHINE.apply(state, decoded), decoded);
+    }
+
+    public RunRecord getRun(long runId) {
+        return state.findRun(runId).orElseThrow();
+    }
+
+    long submitRun(Optional<Command.ForkPoint> forkPoint) {
+        long runId = state.nextRunId();
+        applyCommand(new Command.SubmitRun("request-" + runId, 0, SPEC, 3, forkPoint));
+        return runId;
+    }
+
+    public long startNewRun() {
+        return startRun(submitRun(Optional.empty()));
+    }
+
+    long startRun(long runId) {
+        applyCommand(new Command.AdmitRun(runId, List.of()));
+        applyCommand(new Command.AssignRun(runId, 0, COORDINATOR));
+        return runId;
+    }
+
+    Command createUpdate(long runId, RunChange... changes) {
+        Ownership ownership = getRun(runId).ownership();
+        return new Command.UpdateRun(runId, ownership.epoch(), ownership.updateSequence() + 1, List.of(changes));
+    }
+
+    void updateRun(long runId, RunChange... changes) {
+        applyCommand(createUpdate(runId, changes));
+    }
+
+    static RunChange createCommit(int firstTick, int lastTick) {
+        return createCommit(firstTick, lastTick, tick -> tick);
+    }
+
+    static RunChange createCommit(int firstTick, int lastTick, IntToLongFunction digestOfTick) {
+        return new RunChange.Commit(
+                IntStream.rangeClosed(firstTick, lastTick)
+                        .mapToObj(tick -> new TickSummary(tick, digestOfTick.applyAsLong(tick), new long[0], 0, 0, 1))
+                        .toList(),
+                new Frontier(lastTick, new long[0], List.of(), 0, 0, -1),
+                TickTimings.ZERO);
+    }
+}
