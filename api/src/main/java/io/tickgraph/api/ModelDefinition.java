@@ -50,13 +50,7 @@ public record ModelDefinition(
         checkPrefix("state fields", parent.fields, fields);
         checkPrefix("timers", parent.timers, timers);
         checkPrefix("signal types", parent.describeSignalFormats(), describeSignalFormats());
-        Map<String, Object> parentTables = parent.describeTables();
-        describeTables().forEach((name, columns) -> {
-            if (!columns.equals(parentTables.getOrDefault(name, columns))) {
-                throw new InvalidInputException(
-                        "A fork must keep the columns of the output table '" + name + "', or give it another name");
-            }
-        });
+        checkTablesOf(parent);
         List<String> parentGauges = parent.describeGauges();
         for (String gauge : describeGauges()) {
             if (!parentGauges.contains(gauge)) {
@@ -64,6 +58,17 @@ public record ModelDefinition(
                         "A fork cannot add the gauge " + gauge + ": the parent run did not record its value");
             }
         }
+    }
+
+    /** Checks that the output tables can include the rows of {@code parent}, which may be any ancestor of a fork. */
+    public void checkTablesOf(ModelDefinition parent) {
+        Map<String, Object> parentTables = parent.describeTables();
+        describeTables().forEach((name, columns) -> {
+            if (!columns.equals(parentTables.getOrDefault(name, columns))) {
+                throw new InvalidInputException(
+                        "A fork must keep the columns of the output table '" + name + "', or give it another name");
+            }
+        });
     }
 
     /** Describes what determines the encoding of signals in transit. */

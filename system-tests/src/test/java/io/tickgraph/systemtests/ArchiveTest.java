@@ -72,6 +72,25 @@ class ArchiveTest extends SystemTestBase {
         cluster.runCommand("verify", fork.id(), "--graph", fork.workload().graph());
     }
 
+    @Test
+    void refusesForkThatChangesColumnsOfAnyAncestor() throws Exception {
+        cluster.createCluster(1, 1);
+        String table = "model.outputs.counts=[{name=\"cases\",counters=[\"new_H\"],by=[\"%s\"]}]";
+        TestRun parent = submitRun(createRealisticWorkload().withOverrides("ticks=10", table.formatted("region")));
+        parent.waitForState(RunState.COMPLETED);
+        String childId = cluster.runCommand("fork", parent.id(), "--tick", 3, "--set", "model.outputs.counts=[]")
+                .strip();
+        cluster.runCommand("wait", childId);
+
+        for (Object runId : List.of(parent.id(), childId)) {
+            assertMatches(
+                    "columns of the output table 'cases'",
+                    cluster.startCommand("fork", runId, "--tick", 6, "--set", table.formatted("age"))
+                            .waitForExit(2)
+                            .stderr());
+        }
+    }
+
     private Workload createRealisticWorkload() throws Exception {
         return loadExample("realistic", generateGraph(3000, 8, "--profile", "regional", "--weighted"))
                 .withOverrides(

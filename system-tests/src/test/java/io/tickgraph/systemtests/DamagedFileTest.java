@@ -4,6 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.storage.CheckpointFile;
+import io.tickgraph.storage.DiskStreams;
+import io.tickgraph.storage.LocalDisk;
+import io.tickgraph.storage.RunFiles;
+import io.tickgraph.storage.StoredCheckpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,6 +89,30 @@ class DamagedFileTest extends SystemTestBase {
         assertRunContinues(run);
         assertEquals(List.of(), run.getEvents("corruption"));
         assertEquals(run.id() + 1, submitRun(run.workload()).id(), "A recomputation would have consumed a run id");
+    }
+
+    @Test
+    void failsRunWhoseIntactCheckpointCannotBeRestored() throws Exception {
+        TestRun run = startAuditRun(1, 3);
+        waitForCheckpointFiles(run);
+        cluster.killProcesses(cluster.listWorkers());
+        long runKey = RunFiles.computeRunKey(Long.parseLong(cluster.readClusterId()), run.id());
+        for (String worker : cluster.listWorkers()) {
+            var disk = new LocalDisk(run.getReplicaDirectory(worker));
+            try (var original = StoredCheckpoint.open(disk, "checkpoint-0");
+                    var file = disk.create("checkpoint-0")) {
+                CheckpointFile.write(
+                        DiskStreams.openOutput(file),
+                        original.openReader(runKey, 0).header(),
+                        state -> state.write(new byte[1000]));
+                CheckpointFile.seal(file);
+            }
+        }
+
+        cluster.startProcesses(List.of());
+
+        assertMatches(
+                "shard 0 .*Cannot restore", run.waitForState(RunState.FAILED).reason());
     }
 
     private void waitForCheckpointFiles(TestRun run) throws Exception {

@@ -3,6 +3,7 @@ package io.tickgraph.systemtests;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.server.config.ClusterConfig;
 import io.tickgraph.server.config.ClusterFile;
 import java.io.IOException;
 import java.net.URI;
@@ -50,6 +51,18 @@ final class TestCluster {
                 2,
                 List.of(options));
         client = new ClusterClient(readClusterFile(), Polling.TIMEOUT);
+    }
+
+    /** Makes a stopped cluster accept the data directories of cluster {@code clusterId}, with its own credentials. */
+    void setClusterId(String clusterId) throws IOException {
+        Path file = directory.resolve(ClusterConfig.FILE_NAME);
+        Files.writeString(file, Files.readString(file).replace(readClusterId(), clusterId));
+    }
+
+    String readClusterId() {
+        return Long.toString(ClusterConfig.read(directory.resolve(ClusterConfig.FILE_NAME))
+                .credentials()
+                .clusterId());
     }
 
     /** Starts a worker on a new machine, and returns its name. */

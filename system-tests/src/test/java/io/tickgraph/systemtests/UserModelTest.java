@@ -11,9 +11,16 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Models that are compiled against the API alone and reach the workers as a jar. */
 class UserModelTest extends SystemTestBase {
+    private static final String HEAP_EXHAUSTION =
+            "for (var list = new java.util.ArrayList<long[]>(); ; ) list.add(new long[10_000_000]);";
+    private static final String INFINITE_LOOP =
+            "while (true) java.util.concurrent.locks.LockSupport.parkNanos(1_000_000);";
+
     @Test
     void runsExampleJarOnWorkerThatJoinsLater() throws Exception {
         Path jar = buildJar(
@@ -48,8 +55,58 @@ class UserModelTest extends SystemTestBase {
                 runFaultyModel("vertex.setLong(value, System.nanoTime());").reason());
     }
 
-    private RunStatus runFaultyModel(String updateStatement) throws Exception {
-        Path jar = buildJar(Files.writeString(directory.resolve("FaultyModel.java"), """
+    @ParameterizedTest
+    @ValueSource(strings = {"vertex.setLong(value, new long[1_000_000_000].hashCode());", HEAP_EXHAUSTION})
+    void failsOnlyRunWhoseModelExhaustsHeap(String statement) throws Exception {
+        assertMatches(
+                "shard 0 at tick 30.*OutOfMemoryError",
+                runFaultyModel("if (vertex.getTick() == 30 && vertex.getId() == 0) {" + statement + "}")
+                        .reason());
+    }
+
+    /** The eight shards outnumber the cluster's six compute threads. */
+    @Test
+    void continuesOtherRunsBesideModelWithInfiniteLoop() throws Exception {
+        TestRun healthy = startAuditRun(1, 3);
+        TestRun looping = submitRun(createJarWorkload(
+                buildFaultyJar("", "if (vertex.getTick() == 30) {" + INFINITE_LOOP + "}"), "FaultyModel"));
+        looping.waitForTick(29);
+
+        healthy.waitForProgress();
+        assertEquals(29, cluster.getClient().cancelRun(looping.id()).committedTick());
+        assertRunContinues(healthy);
+    }
+
+    /** The command configures the model of a new run itself first, so only a fork shows what a coordinator does. */
+    @Test
+    void refusesForkWhoseConfigurationDoesNotReturn() throws Exception {
+        Path jar = buildFaultyJar("""
+                long defect = builder.getParameters().get("defect").asLong();
+                if (defect == 1) throw new Error("planted defect");
+                if (defect == 2) System.exit(3);
+                if (defect == 3) { %s }
+                if (defect == 4) { %s }
+                """.formatted(HEAP_EXHAUSTION, INFINITE_LOOP), "");
+        cluster.createCluster(1, 3);
+        TestRun parent = submitRun(createJarWorkload(jar, "FaultyModel").withOverrides("model.defect=0", "ticks=20"));
+        parent.waitForState(RunState.COMPLETED);
+
+        List<String> expectedErrors = List.of("planted defect", "status 3", "OutOfMemoryError", "longer than");
+        for (int index = 0; index < expectedErrors.size(); index++) {
+            assertMatches(
+                    expectedErrors.get(index),
+                    cluster.startCommand("fork", parent.id(), "--tick", 1, "--set", "model.defect=" + (index + 1))
+                            .waitForExit(2)
+                            .stderr());
+        }
+        cluster.runCommand(
+                "wait", cluster.runCommand("fork", parent.id(), "--tick", 1).strip());
+        assertRunCompletes(parent);
+    }
+
+    private Path buildFaultyJar(String configureStatement, String updateStatement) throws IOException {
+        return buildJar(Files.writeString(
+                directory.resolve("FaultyModel.java"), """
                 import io.tickgraph.api.*;
 
                 public final class FaultyModel implements Model {
@@ -58,6 +115,7 @@ class UserModelTest extends SystemTestBase {
                     }
 
                     public VertexProgram configure(ModelBuilder builder) {
+                        %s
                         Field value = builder.addField("value", FieldType.INT64);
                         return new VertexProgram() {
                             public void initialize(Vertex vertex) {
@@ -71,8 +129,12 @@ class UserModelTest extends SystemTestBase {
                         };
                     }
                 }
-                """.formatted(updateStatement)));
-        TestRun healthy = startAuditRun(1, 3);
+                """.formatted(configureStatement, updateStatement)));
+    }
+
+    private RunStatus runFaultyModel(String updateStatement) throws Exception {
+        Path jar = buildFaultyJar("", updateStatement);
+        TestRun healthy = startAuditRun(1, 3, "--worker-memory", "1G");
         TestRun faulty = submitRun(createJarWorkload(jar, "FaultyModel"));
         RunStatus failed = faulty.waitForState(RunState.FAILED);
         assertMatches(

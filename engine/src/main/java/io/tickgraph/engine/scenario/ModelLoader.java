@@ -33,7 +33,7 @@ public final class ModelLoader {
                     ModelDefinition.configure(findModel(parameters, modelJar), parameters, graph, scenario.getSeed());
         } catch (InvalidInputException exception) {
             throw exception;
-        } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError exception) {
+        } catch (RuntimeException | Error exception) {
             StackTraceElement[] frames = exception.getStackTrace();
             InvalidInputException error = parameters.createError(
                     "configuring the model threw " + exception + (frames.length == 0 ? "" : " at " + frames[0]));

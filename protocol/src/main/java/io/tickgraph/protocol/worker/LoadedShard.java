@@ -50,6 +50,34 @@ final class LoadedShard {
             RunContext context, ShardProgram program, int shard, MappedFile topology, boolean hasCheckpoint)
             throws IOException {
 
+        try {
+            return restoreExecutor(context, program, shard, topology, hasCheckpoint);
+        } catch (IOException _) {
+            verifyCheckpoint(context, shard);
+        }
+        try {
+            // The first failure may have been a transient read error.
+            return restoreExecutor(context, program, shard, topology, hasCheckpoint);
+        } catch (IOException exception) {
+            verifyCheckpoint(context, shard);
+            // No IOException, which would replace the replica by an equal copy without end.
+            throw new IllegalStateException(
+                    "Cannot restore a checkpoint with valid checksums; check that all workers run one release: "
+                            + exception.getMessage(),
+                    exception);
+        }
+    }
+
+    private static void verifyCheckpoint(RunContext context, int shard) throws IOException {
+        try (StoredCheckpoint checkpoint =
+                StoredCheckpoint.open(context.worker.disk, context.getCheckpointPath(shard))) {
+            checkpoint.verify(context.runKey, shard);
+        }
+    }
+
+    private static LoadedShard restoreExecutor(
+            RunContext context, ShardProgram program, int shard, MappedFile topology, boolean hasCheckpoint)
+            throws IOException {
         ShardExecutor executor = program.createExecutor(shard, topology.getSegment());
         if (!hasCheckpoint) {
             BatchSet outbox = BatchSet.createEmpty(context.spec.getShardCount());
@@ -62,7 +90,7 @@ final class LoadedShard {
             CheckpointFile.Reader reader = checkpoint.openReader(context.runKey, shard);
             executor.restoreState(reader.state());
             return new LoadedShard(executor, reader.header());
-        } catch (IOException | RuntimeException exception) {
+        } catch (IOException | RuntimeException | OutOfMemoryError exception) {
             executor.close();
             throw exception;
         }

@@ -96,7 +96,14 @@ final class RunInputs {
                     program = loaded;
                     onChange.run();
                 },
-                failure -> context.reportFault(-1, context.committedTick + 1, "cannot load the model: " + failure));
+                failure -> {
+                    if (failure instanceof OutOfMemoryError || failure.getCause() instanceof OutOfMemoryError) {
+                        // The model fitted in a smaller heap at submission, so another run is the cause.
+                        context.scope.schedule(SECOND_NANOS, () -> isLoadingProgram = false);
+                    } else {
+                        context.reportFault(-1, context.committedTick + 1, "cannot load the model: " + failure);
+                    }
+                });
     }
 
     private void importSnapshot(int shard, BlobRef blob, LogPosition position) {

@@ -237,7 +237,7 @@ final class ShardRunner {
                                     ready.inputs().get(),
                                     null)),
                     executed -> finishExecution(loaded, executed),
-                    failure -> handleFailure(ready.tick(), failure));
+                    failure -> handleFailure(ready.tick(), attributeHeapExhaustion(failure)));
         } else if (!loaded.isPrepared && loaded.position.tick() >= 0) {
             loaded.isPrepared = true;
             slot.run(
@@ -249,6 +249,15 @@ final class ShardRunner {
                     loaded::addBusyTime,
                     failure -> handleFailure(loaded.position.tick() + 1, failure));
         }
+    }
+
+    /** A user's model that exhausts the heap would do so on every worker. A lack of native memory pauses the run. */
+    private Throwable attributeHeapExhaustion(Throwable failure) {
+        boolean isHeapExhausted = failure instanceof OutOfMemoryError
+                && String.valueOf(failure.getMessage()).matches("(Java heap space|Requested array size).*");
+        return isHeapExhausted && context.spec.modelJar().isPresent()
+                ? new ModelException("The tick exhausted the worker's heap: " + failure, failure)
+                : failure;
     }
 
     private void finishExecution(LoadedShard loaded, ExecutedTick executed) {

@@ -5,11 +5,8 @@ import io.javalin.http.ConflictResponse;
 import io.javalin.http.ContentTooLargeResponse;
 import io.javalin.http.Context;
 import io.tickgraph.api.InvalidInputException;
-import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.Engine;
-import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
-import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.directory.WorkerView;
@@ -20,15 +17,17 @@ import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.server.api.RunEstimate;
 import io.tickgraph.server.api.RunRequest;
-import io.tickgraph.server.api.RunSpecs;
 import io.tickgraph.storage.BlobRef;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that validate a scenario: submission, fork and estimate. */
@@ -61,16 +60,16 @@ final class SubmissionRoutes {
         }
         String graphId = Requests.requireKey("graph_id", request.graphId());
         Scenario scenario = resolveScenario(request, null);
-        RunRecord run = queueRun(context, request, Optional.empty(), state -> {
-            GraphRecord graph = GraphRoutes.requireGraph(state, graphId);
-            byte[] modelJar = readModelJar(request.modelJar());
-            if (!request.vertexIdsChecked()) {
-                GraphManifest manifest = GraphManifest.parse(graph.manifestJson());
-                vertexIdChecker.checkVertexIds(
-                        ModelLoader.loadModel(scenario, manifest, modelJar), Set.of(), graph, manifest);
-            }
-            return RunSpecs.createSpec(engine, graph, scenario, modelJar);
-        });
+        RunRecord run = queueRun(
+                context,
+                request,
+                Optional.empty(),
+                state -> createSpec(
+                        GraphRoutes.requireGraph(state, graphId),
+                        scenario,
+                        request.modelJar(),
+                        List.of(),
+                        !request.vertexIdsChecked()));
         checkSameRequest(run, graphId, scenario, -1);
         context.json(RunViews.describeRun(run));
     }
@@ -89,16 +88,15 @@ final class SubmissionRoutes {
         }
         RunRecord run = queueRun(context, request, Optional.of(new Command.ForkPoint(parent.id(), tick)), state -> {
             RunSpec parentSpec = Requests.requireRun(state, parent.id()).getSpec();
-            GraphRecord graph = GraphRoutes.requireGraph(state, graphId);
-            GraphManifest manifest = GraphManifest.parse(graph.manifestJson());
-            byte[] modelJar = readModelJar(Optional.ofNullable(request.modelJar())
+            List<RunSpec> ancestors = parentSpec.getSpecAt(tick).listLineage();
+            if (ancestors.size() > RunSpec.MAX_ANCESTOR_COUNT) {
+                throw new InvalidInputException("The fork would have " + ancestors.size() + " ancestors, the limit is "
+                        + RunSpec.MAX_ANCESTOR_COUNT + ". Fork an earlier run instead");
+            }
+            BlobRef modelJar = Optional.ofNullable(request.modelJar())
                     .or(parentSpec::modelJar)
-                    .orElse(null));
-            ModelDefinition model = ModelLoader.loadModel(scenario, manifest, modelJar);
-            ModelDefinition parentModel = loadModel(parentSpec.getSpecAt(tick), manifest);
-            model.checkForkOf(parentModel);
-            vertexIdChecker.checkVertexIds(model, VertexIdChecker.listRequiredIds(parentModel), graph, manifest);
-            return RunSpecs.createSpec(engine, graph, scenario, modelJar);
+                    .orElse(null);
+            return createSpec(GraphRoutes.requireGraph(state, graphId), scenario, modelJar, ancestors, true);
         });
         checkSameRequest(run, graphId, scenario, tick);
         context.json(RunViews.describeRun(run));
@@ -108,8 +106,7 @@ final class SubmissionRoutes {
         RunRequest request = Requests.parseBody(context, RunRequest.class);
         GraphRecord graph =
                 GraphRoutes.requireGraph(cluster.readState(), Requests.requireKey("graph_id", request.graphId()));
-        RunSpec spec =
-                RunSpecs.createSpec(engine, graph, resolveScenario(request, null), readModelJar(request.modelJar()));
+        RunSpec spec = createSpec(graph, resolveScenario(request, null), request.modelJar(), List.of(), false);
         context.json(RunEstimate.create(graph, spec));
     }
 
@@ -129,6 +126,11 @@ final class SubmissionRoutes {
                 Requests.findClientSequence(context),
                 state -> state.findRunByRequest(requestId).isPresent(),
                 state -> {
+                    if (state.estimateSizeBytes() > ClusterState.MAX_SIZE_BYTES_AT_SUBMISSION) {
+                        throw new ConflictResponse("The scenarios and tick summaries of the existing runs exceed "
+                                + (ClusterState.MAX_SIZE_BYTES_AT_SUBMISSION >> 20)
+                                + " MiB in the commit log. Delete runs first");
+                    }
                     RunSpec spec = createSpec.apply(state);
                     spec.modelJar().map(List::of).ifPresent(blobs::replicateBlobs);
                     return new Command.SubmitRun(
@@ -174,17 +176,33 @@ final class SubmissionRoutes {
         throw new InvalidInputException("The request must have either 'scenario_toml' or 'scenario_json'");
     }
 
-    private ModelDefinition loadModel(RunSpec spec, GraphManifest manifest) {
-        return ModelLoader.loadModel(
-                Scenario.parseJson(spec.scenarioJson()),
-                manifest,
-                readModelJar(spec.modelJar().orElse(null)));
+    private RunSpec createSpec(
+            GraphRecord graph,
+            Scenario scenario,
+            @Nullable BlobRef modelJar,
+            List<RunSpec> ancestors,
+            boolean checksVertexIds) {
+        Map<String, byte[]> jars = new HashMap<>();
+        Stream.concat(Stream.ofNullable(modelJar), ancestors.stream().flatMap(spec -> spec.modelJar().stream()))
+                .distinct()
+                .forEach(jar -> jars.put(jar.sha256(), readModelJar(jar)));
+        var validator = new ModelValidator(
+                graph,
+                scenario.toJson(),
+                ancestors.stream().map(RunSpec::scenarioJson).toList(),
+                jars,
+                Set.of());
+        ModelValidator.Result result = validator.validateModel(engine);
+        Set<Long> absentIds =
+                checksVertexIds ? vertexIdChecker.findAbsentIds(result.requiredVertexIds(), graph) : Set.of();
+        // Only the model can name the key of an absent id, so the error comes from a second validation.
+        return (absentIds.isEmpty()
+                        ? result
+                        : validator.withAbsentVertexIds(absentIds).validateModel(engine))
+                .spec();
     }
 
-    private byte[] readModelJar(@Nullable BlobRef modelJar) {
-        if (modelJar == null) {
-            return new byte[0];
-        }
+    private byte[] readModelJar(BlobRef modelJar) {
         if (modelJar.sizeBytes() > MAX_MODEL_JAR_BYTES) {
             throw new ContentTooLargeResponse(
                     "model_jar has " + modelJar.sizeBytes() + " bytes, the limit is " + MAX_MODEL_JAR_BYTES);

@@ -1,8 +1,6 @@
 package io.tickgraph.server.http;
 
 import io.javalin.http.ServiceUnavailableResponse;
-import io.tickgraph.api.ModelDefinition;
-import io.tickgraph.api.Parameter;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.GraphShard;
 import io.tickgraph.protocol.state.GraphRecord;
@@ -11,10 +9,9 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 
 /**
- * Refuses a scenario that names a vertex which its graph lacks. The search fetches one shard after another until it has
+ * Finds the vertex ids of a scenario that its graph lacks. The search fetches one shard after another until it has
  * found every id, so found ids are cached for later forks and replicates. Thread-safe.
  */
 final class VertexIdChecker {
@@ -29,15 +26,10 @@ final class VertexIdChecker {
         this.blobs = blobs;
     }
 
-    static Set<Long> listRequiredIds(ModelDefinition model) {
-        return model.requiredVertexIds().stream().map(Parameter::asLong).collect(Collectors.toSet());
-    }
-
-    /** Checks the ids that {@code model} requires, except {@code knownIds}. */
-    void checkVertexIds(ModelDefinition model, Set<Long> knownIds, GraphRecord graph, GraphManifest manifest) {
-        Set<Long> requiredIds = listRequiredIds(model);
+    Set<Long> findAbsentIds(Set<Long> requiredIds, GraphRecord graph) {
+        GraphManifest manifest = GraphManifest.parse(graph.manifestJson());
         Set<Long> missingIds = new HashSet<>(requiredIds);
-        missingIds.removeIf(id -> knownIds.contains(id) || foundVertices.contains(new GraphVertex(graph.id(), id)));
+        missingIds.removeIf(id -> foundVertices.contains(new GraphVertex(graph.id(), id)));
         for (int shard = 0; shard < manifest.shardCount() && !missingIds.isEmpty(); shard++) {
             try (MappedFile file = blobs.openBlob(graph.shards().get(shard))) {
                 GraphShard content = GraphShard.open(manifest, shard, file.getSegment());
@@ -46,10 +38,13 @@ final class VertexIdChecker {
                 throw new ServiceUnavailableResponse(String.valueOf(exception.getMessage()));
             }
         }
-        model.checkVertexIds(id -> !missingIds.contains(id));
+
         if (foundVertices.size() > MAX_CACHED_ID_COUNT) {
             foundVertices.clear();
         }
-        requiredIds.forEach(id -> foundVertices.add(new GraphVertex(graph.id(), id)));
+        requiredIds.stream()
+                .filter(id -> !missingIds.contains(id))
+                .forEach(id -> foundVertices.add(new GraphVertex(graph.id(), id)));
+        return missingIds;
     }
 }

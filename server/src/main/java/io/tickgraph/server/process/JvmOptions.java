@@ -17,6 +17,7 @@ public final class JvmOptions {
     public static List<String> listCoordinatorOptions() {
         return addCommonOptions(
                 LocalHost.getUsableMemoryBytes() / 2,
+                "-XX:+ExitOnOutOfMemoryError",
                 "-XX:ParallelGCThreads=2",
                 "-XX:Tier3InvocationThreshold=1000",
                 "-XX:Tier3MinInvocationThreshold=500",
@@ -31,10 +32,16 @@ public final class JvmOptions {
                 "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.*::*,0.05");
     }
 
-    /** Shard state is off the heap. The heap holds messages and uncommitted log records, and grows only on demand. */
+    /** Shard state is off the heap. The heap holds messages and uncommitted log records, and grows only on demand.
+     * An {@link OutOfMemoryError} halts a worker only outside a task, so that one model cannot stop every worker. */
     public static List<String> listWorkerOptions(WorkerLimits limits) {
         return addCommonOptions(
                 limits.memoryBytes() / 4, "-XX:ActiveProcessorCount=" + Math.max(2, limits.threadCount()));
+    }
+
+    /** For the short-lived process in which a coordinator configures the model of a jar. Its stdout carries data. */
+    public static List<String> listValidatorOptions() {
+        return addCommonOptions(0, "-Xmx1g", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2", "-Xlog:disable");
     }
 
     private static List<String> addCommonOptions(long heapLimitBytes, String... roleOptions) {
@@ -46,7 +53,7 @@ public final class JvmOptions {
                 "-XX:MaxGCPauseMillis=10",
                 "-Xms32m",
                 "-Xmx" + (Math.clamp(heapLimitBytes, MIN_HEAP_LIMIT_BYTES, MAX_HEAP_LIMIT_BYTES) >> 20) + "m",
-                "-XX:+ExitOnOutOfMemoryError",
+
                 // A write to the memory-mapped counter file can stall a garbage collection while the disk is busy.
                 "-XX:+PerfDisableSharedMem",
                 // The default threshold triggers full collections while the classes load.

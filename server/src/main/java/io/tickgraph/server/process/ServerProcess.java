@@ -121,8 +121,11 @@ public final class ServerProcess {
 
     private void superviseProcess() throws InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
-            LOG.error("Uncaught exception", failure);
-            runtime.halt("Thread " + thread.getName() + " failed: " + failure);
+            try {
+                LOG.error("Uncaught exception in thread {}", thread.getName(), failure);
+            } finally {
+                runtime.halt("A thread failed"); // Also if the heap has no room for the log message.
+            }
         });
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopProcess, "shutdown"));
         LOG.info(

@@ -3,13 +3,12 @@ package io.tickgraph.server.transport;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tickgraph.protocol.Environment.Lane;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** The threads behind the {@link Lane}s. They start on demand. */
 final class LaneExecutors implements AutoCloseable {
@@ -24,24 +23,17 @@ final class LaneExecutors implements AutoCloseable {
     private static final int BACKGROUND_NICE_INCREMENT = 16;
 
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 60;
+    private static final Duration COMPUTE_TASK_TIMEOUT = Duration.ofSeconds(10);
 
-    private final ExecutorService computePool;
+    private final ComputePool computePool;
     private final ExecutorService logPool = createElasticPool(LOG_THREAD_COUNT, createThreadFactory("log-", 0));
     private final ExecutorService diskPool;
     private final ExecutorService backgroundPool =
             createElasticPool(DISK_THREAD_COUNT, createThreadFactory("background-", BACKGROUND_NICE_INCREMENT));
 
     LaneExecutors(int computeThreadCount) {
-        ThreadFactory computeFactory = createThreadFactory("compute-", COMPUTE_NICE_INCREMENT);
-        var startedCount = new AtomicInteger();
-        computePool = Executors.newFixedThreadPool(
-                computeThreadCount,
-                worker -> computeFactory.newThread(() -> {
-                    // Two compute threads that the scheduler queues on one CPU hold up the whole cluster's barrier.
-                    ThreadScheduling.pinToCpu(startedCount.getAndIncrement(), computeThreadCount);
-                    worker.run();
-                }));
-
+        computePool = new ComputePool(
+                computeThreadCount, createThreadFactory("compute-", COMPUTE_NICE_INCREMENT), COMPUTE_TASK_TIMEOUT);
         diskPool = createElasticPool(
                 Math.max(DISK_THREAD_COUNT, computeThreadCount), createThreadFactory("disk-", DISK_NICE_INCREMENT));
     }
@@ -56,7 +48,7 @@ final class LaneExecutors implements AutoCloseable {
 
     void executeTask(Lane lane, Runnable task) {
         switch (lane) {
-            case COMPUTE -> computePool.execute(task);
+            case COMPUTE -> computePool.executeTask(task);
             case BACKGROUND -> backgroundPool.execute(task);
             case LOG -> logPool.execute(task);
             case DISK -> diskPool.execute(task);
@@ -66,7 +58,8 @@ final class LaneExecutors implements AutoCloseable {
     /** Discards the queued tasks and waits briefly for the running ones, which may still write to the disk. */
     @Override
     public void close() {
-        List<ExecutorService> pools = List.of(computePool, logPool, diskPool, backgroundPool);
+        computePool.close();
+        List<ExecutorService> pools = List.of(logPool, diskPool, backgroundPool);
         pools.forEach(ExecutorService::shutdownNow);
         try {
             for (ExecutorService pool : pools) {

@@ -1,0 +1,67 @@
+package io.tickgraph.server.http;
+
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.Parameter;
+import io.tickgraph.engine.Engine;
+import io.tickgraph.engine.scenario.ModelLoader;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.protocol.state.GraphRecord;
+import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.server.api.RunSpecs;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Everything in a submission that executes model code.
+ *
+ * @param ancestorJsons for a fork, the scenarios of its shared ticks, latest first
+ * @param absentVertexIds ids that the graph is known to lack
+ */
+record ModelValidator(
+        GraphRecord graph,
+        String scenarioJson,
+        List<String> ancestorJsons,
+        Map<String, byte[]> jarsBySha256,
+        Set<Long> absentVertexIds) {
+    /** {@code requiredVertexIds} omits the ids that a fork's parent also required. */
+    record Result(RunSpec spec, Set<Long> requiredVertexIds) {}
+
+    ModelValidator withAbsentVertexIds(Set<Long> ids) {
+        return new ModelValidator(graph, scenarioJson, ancestorJsons, jarsBySha256, ids);
+    }
+
+    /** Throws {@link InvalidInputException} for invalid inputs. The code of a jar runs in a separate process. */
+    Result validateModel(Engine engine) {
+        return jarsBySha256.isEmpty() ? validateInThisProcess(engine) : ValidatorProcess.runValidator(this);
+    }
+
+    Result validateInThisProcess(Engine engine) {
+        GraphManifest manifest = GraphManifest.parse(graph.manifestJson());
+        Scenario scenario = Scenario.parseJson(scenarioJson);
+        ModelDefinition model = ModelLoader.loadModel(scenario, manifest, getJar(scenario));
+        Set<Long> requiredIds = new HashSet<>(listRequiredIds(model));
+        for (int index = 0; index < ancestorJsons.size(); index++) {
+            Scenario ancestorScenario = Scenario.parseJson(ancestorJsons.get(index));
+            ModelDefinition ancestor = ModelLoader.loadModel(ancestorScenario, manifest, getJar(ancestorScenario));
+            if (index == 0) {
+                model.checkForkOf(ancestor);
+                listRequiredIds(ancestor).forEach(requiredIds::remove);
+            }
+            model.checkTablesOf(ancestor);
+        }
+        model.checkVertexIds(id -> !absentVertexIds.contains(id));
+        return new Result(RunSpecs.createSpec(engine, graph, scenario, getJar(scenario)), requiredIds);
+    }
+
+    private byte[] getJar(Scenario scenario) {
+        return scenario.getModelJarSha256().map(jarsBySha256::get).orElse(new byte[0]);
+    }
+
+    private static List<Long> listRequiredIds(ModelDefinition model) {
+        return model.requiredVertexIds().stream().map(Parameter::asLong).toList();
+    }
+}

@@ -1,0 +1,91 @@
+package io.tickgraph.server.http;
+
+import io.javalin.http.ServiceUnavailableResponse;
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.engine.shard.ShardedEngine;
+import io.tickgraph.server.process.JvmOptions;
+import io.tickgraph.storage.RecordCodec;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs a {@link ModelValidator} in a child JVM. A client repeats a failed request on every coordinator, so a model that
+ * exits or exhausts the heap in a coordinator's own JVM would stop all of them.
+ */
+final class ValidatorProcess {
+    private static final long TIMEOUT_SECONDS = 20;
+    private static final int TIMEOUT_EXIT_STATUS = 124;
+    private static final Semaphore PROCESS_PERMITS = new Semaphore(2, true);
+    private static final RecordCodec<ModelValidator> REQUEST_CODEC = RecordCodec.create(ModelValidator.class);
+    private static final RecordCodec<Response> RESPONSE_CODEC = RecordCodec.create(Response.class);
+
+    record Response(Optional<ModelValidator.Result> result, String error) {}
+
+    private ValidatorProcess() {}
+
+    static ModelValidator.Result runValidator(ModelValidator validator) {
+        PROCESS_PERMITS.acquireUninterruptibly();
+        try {
+            Response response = RESPONSE_CODEC.decode(runProcess(REQUEST_CODEC.encode(validator)));
+            return response.result().orElseThrow(() -> new InvalidInputException(response.error()));
+        } catch (IOException exception) {
+            throw new ServiceUnavailableResponse("Cannot run the process that configures the model: " + exception);
+        } finally {
+            PROCESS_PERMITS.release();
+        }
+    }
+
+    private static byte[] runProcess(byte[] request) throws IOException {
+        var command = new ArrayList<String>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(JvmOptions.listValidatorOptions());
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), ValidatorProcess.class.getName()));
+        Process process = new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try {
+            try (OutputStream input = process.getOutputStream()) {
+                input.write(request);
+            }
+            byte[] response = process.getInputStream().readAllBytes();
+            int exitStatus = process.onExit().join().exitValue();
+            if (exitStatus != 0 || response.length == 0) {
+                throw new InvalidInputException(
+                        exitStatus == TIMEOUT_EXIT_STATUS
+                                ? "Configuring the model took longer than " + TIMEOUT_SECONDS + " s"
+                                : "Configuring the model ended its process with exit status " + exitStatus);
+            }
+            return response;
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+
+    /** Answers the request on stdin. The child enforces the timeout itself, since it may outlive its coordinator. */
+    public static void main(String[] arguments) throws IOException {
+        ModelValidator validator = REQUEST_CODEC.decode(System.in.readAllBytes());
+        CompletableFuture.delayedExecutor(TIMEOUT_SECONDS, TimeUnit.SECONDS, Runnable::run)
+                .execute(() -> Runtime.getRuntime().halt(TIMEOUT_EXIT_STATUS));
+        PrintStream output = System.out;
+        System.setOut(System.err);
+        Response response;
+        try {
+            response = new Response(Optional.of(validator.validateInThisProcess(new ShardedEngine())), "");
+        } catch (InvalidInputException exception) {
+            response = new Response(Optional.empty(), String.valueOf(exception.getMessage()));
+        } catch (Exception | Error failure) {
+            response = new Response(Optional.empty(), "Configuring the model threw " + failure);
+        }
+        output.write(RESPONSE_CODEC.encode(response));
+        output.flush();
+        Runtime.getRuntime().halt(0); // The model may have started threads or registered shutdown hooks.
+    }
+}
