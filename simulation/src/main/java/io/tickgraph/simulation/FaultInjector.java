@@ -174,7 +174,7 @@ final class FaultInjector {
     private void replaceDisk(Host host, NavigableMap<String, Inode> image) {
         host.cutPower();
         host.disk.restoreImage(image);
-        client.diskLossCount++;
+        client.diskLosses.add(host);
     }
 
     private void saveOrRestoreDisk(Host host) {
@@ -187,7 +187,7 @@ final class FaultInjector {
 
     private void damageFile(Host host) {
         world.recordPath("fault: damaged file", host.disk.damageFile());
-        client.diskLossCount++;
+        client.diskLosses.add(host);
         if (world.random.nextBoolean()) {
             host.kill();
         } else {

@@ -9,17 +9,20 @@ import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.storage.BlobFiles;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** A user who uploads the graph, submits a run and perhaps a fork and an export, and repeats each step until it is done. */
 final class SimulatedClient {
     private static final String RUN_REQUEST = "run";
     private static final String FORK_REQUEST = "fork";
 
-    /** The number of disks lost or damaged. Up to two must not lose the graph; up to one if there is one worker machine. */
-    int diskLossCount;
+    /** One element for each time that a disk was lost or damaged. */
+    final List<Host> diskLosses = new ArrayList<>();
 
     boolean pausesRun;
 
@@ -102,7 +105,8 @@ final class SimulatedClient {
         } else if (run.lifecycle().isPausedByUser() != pausesRun
                 && !run.lifecycle().phase().isTerminal()) {
             service.propose(new Command.SetPaused(run.id(), pausesRun), _ -> {});
-        } else if (diskLossCount > Math.min(2, run.submission().replicaCount())
+        } else if (exceedsToleratedLosses(run)
+                && isGraphLost()
                 && state.runs().stream()
                         .anyMatch(other -> other.lifecycle().getReason().contains("upload it again"))) {
             world.recordPath("recovery: graph uploaded again", "");
@@ -116,6 +120,23 @@ final class SimulatedClient {
                 && run.archive().findSnapshot(exportTick).isEmpty()) {
             service.propose(Command.Recompute.createForSnapshot(run.id(), exportTick), _ -> {});
         }
+    }
+
+    /** Two losses may destroy the graph only with one worker machine, and only if one of them is a coordinator's. */
+    private boolean exceedsToleratedLosses(RunRecord run) {
+        return diskLosses.size() > 2
+                || (run.submission().replicaCount() == 1
+                        && diskLosses.stream().anyMatch(cluster.workers::contains)
+                        && diskLosses.stream().anyMatch(cluster.coordinators::contains));
+    }
+
+    /** An upload while an intact copy exists on some disk would conceal a run that is stuck without cause. */
+    private boolean isGraphLost() {
+        return IntStream.range(0, workload.shardFiles.size())
+                .anyMatch(shard -> cluster.getHosts().stream()
+                        .noneMatch(host -> host.disk.hasFile(
+                                BlobFiles.getPath(workload.graph.shards().get(shard)),
+                                workload.shardFiles.get(shard))));
     }
 
     private void uploadGraph(ClusterService service, int shard) {

@@ -68,6 +68,12 @@ final class SimulatedDisk implements Disk {
         return image;
     }
 
+    boolean hasFile(String path, byte[] expectedContent) {
+        Inode inode = files.get(path);
+        return inode != null
+                && Arrays.equals(inode.content, 0, inode.sizeBytes, expectedContent, 0, expectedContent.length);
+    }
+
     void restoreImage(NavigableMap<String, Inode> image) {
         files = image;
         durableFiles = new TreeMap<>(image);
