@@ -94,7 +94,7 @@ final class PrimaryPlanner {
         int index = shard.index;
         return candidates.stream()
                 .sorted(Comparator.comparing(WorkerLink::isAvoided)
-                        .thenComparing(link -> !hasCurrentExecutor(link, index))
+                        .thenComparing(link -> getExecutorTick(link, index), Comparator.reverseOrder())
                         .thenComparing(link -> shard.findMember(member -> member.link.equals(link)) == null)
                         .thenComparing(link -> !planning.capacity().holdsTopology(link, index))
                         .thenComparing(link -> !link.isInPool)
@@ -202,9 +202,12 @@ final class PrimaryPlanner {
         return hasRefused;
     }
 
-    private boolean hasCurrentExecutor(WorkerLink link, int shard) {
+    /** A successor that is still replaying may be minutes behind a hot standby. */
+    private static int getExecutorTick(WorkerLink link, int shard) {
         Report.ReplicaStatus replica = link.findReplica(shard);
-        return replica != null && replica.executor().isPresent();
+        return replica == null
+                ? Integer.MIN_VALUE
+                : replica.executor().map(Report.ExecutorStatus::tick).orElse(Integer.MIN_VALUE);
     }
 
     private boolean holdsState(WorkerLink link, Assignments.Shard shard) {

@@ -35,16 +35,21 @@ final class StandbyPlanner {
         }
         boolean needsStandby =
                 ledger.spec.verifiesAll() || ledger.spec.stateBytes()[shard.index] >= MIN_HOT_STANDBY_BYTES;
+        Member retained = null;
         for (Member member : shard.members) {
-            if (member.role == Role.STANDBY && member.link.isAvailable) {
-                if (needsStandby && canFollow(member, primary)) {
-                    needsStandby = false;
-                } else {
-                    assignments.setRole(member, Role.STORAGE);
-                }
+            if (needsStandby
+                    && member.role == Role.STANDBY
+                    && canFollow(member, primary)
+                    && (retained == null || member.getExecutorTick() > retained.getExecutorTick())) {
+                retained = member;
             }
         }
-        if (!needsStandby) {
+        for (Member member : shard.members) {
+            if (member.role == Role.STANDBY && member.link.isAvailable && !member.equals(retained)) {
+                assignments.setRole(member, Role.STORAGE);
+            }
+        }
+        if (!needsStandby || retained != null) {
             return Optional.empty();
         }
         List<Member> followers = shard.members.stream()
