@@ -30,7 +30,7 @@ final class Directories {
 
     static void copyTree(Path source, Path target) throws IOException {
         for (Path path : listTree(source)) {
-            Files.copy(path, target.resolve(source.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+            Files.copy(path, target.resolve(source.relativize(path).toString()), StandardCopyOption.COPY_ATTRIBUTES);
         }
     }
 
