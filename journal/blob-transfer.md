@@ -37,5 +37,14 @@ the coordinator sent each blob; each row adds one change.
 
 The longer timeouts were harmful alone, but with one fetch per slow source the short ones gave 193 s (1.3).
 
-The test for this first used the harness's general timeout of 180 s, which the 2 Mbit/s case still misses. It now allows
-1.5 times the link limit: 216 s there, and 43 s and 4.3 s in the other two cases. Its bound on bytes sent is unchanged.
+The test for this first used the harness's general timeout of 180 s, which the 2 Mbit/s case missed. It was changed to
+1.5 times the link limit: 216 s there, and 43 s and 4.3 s in the other two cases. A review found that weaker for the
+failing case, so the test now requires both limits, and the transfer was changed to meet them:
+
+| Change to the last row above | 2 Mbit/s | 10 Mbit/s | 100 Mbit/s |
+|---|---|---|---|
+| Round robin again | 181.8 (1.17) | 33.7 | 3.7 |
+| Fall back after 13 s and ask another worker after 15 s | 192.2 (1.01) | 37.5 | 3.6 |
+| Both (chosen) | 178.7 (1.00) | 33.7 | 3.7 |
+
+The cost is 5 s more before a worker that answers but receives nothing is passed over.

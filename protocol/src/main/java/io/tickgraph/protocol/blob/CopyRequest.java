@@ -9,7 +9,7 @@ import io.tickgraph.storage.BlobRef;
 final class CopyRequest {
     private static final long RESEND_NANOS = MILLISECONDS.toNanos(300);
     private static final long RESPONSE_TIMEOUT_NANOS = SECONDS.toNanos(1);
-    private static final long PROGRESS_TIMEOUT_NANOS = SECONDS.toNanos(10);
+    private static final long PROGRESS_TIMEOUT_NANOS = SECONDS.toNanos(15);
 
     private final Holder worker;
     private final BlobRef blob;

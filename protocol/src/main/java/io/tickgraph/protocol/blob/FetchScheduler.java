@@ -122,6 +122,12 @@ final class FetchScheduler {
     }
 
     private void advanceFetches() {
+        for (BlobFetch fetch : activeFetches) {
+            // An interrupted fetch moves to the end of the queue; see journal/blob-transfer.md.
+            if (!fetch.isActive() && fetches.remove(fetch.getBlob(), fetch)) {
+                fetches.put(fetch.getBlob(), fetch);
+            }
+        }
         activeFetches.removeIf(fetch -> !fetch.isActive());
         activateFetches(required, MAX_ACTIVE_FETCHES);
         activateFetches(required.negate(), MAX_ACTIVE_BACKGROUND_FETCHES);

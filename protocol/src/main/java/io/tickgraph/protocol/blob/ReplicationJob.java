@@ -27,7 +27,7 @@ final class ReplicationJob {
     /** A coordinator that has just started or resumed sees too few machines until their heartbeats arrive. */
     private static final long STABLE_MACHINE_COUNT_NANOS = SECONDS.toNanos(1);
 
-    private static final long COORDINATOR_FALLBACK_NANOS = SECONDS.toNanos(8);
+    private static final long COORDINATOR_FALLBACK_NANOS = SECONDS.toNanos(13);
     private static final long MIN_STRAGGLER_NANOS = SECONDS.toNanos(3);
     private static final int MAX_RESPONSIVE_MACHINES = 2 * BlobIndex.REPLICA_COUNT;
 

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tickgraph.storage.BlobRef;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -93,7 +94,10 @@ class BlobTransferTest {
         cluster.coordinators.getLast().catalog.replicate(blobs, results::add);
         Duration linkLimit =
                 Duration.ofSeconds((long) blobs.size() * CONTENT.length).dividedBy(linkBytesPerSecond);
-        cluster.runUntil(() -> !results.isEmpty(), linkLimit.multipliedBy(3).dividedBy(2));
+        cluster.runUntil(
+                () -> !results.isEmpty(),
+                Collections.min(
+                        List.of(Duration.ofMinutes(3), linkLimit.multipliedBy(3).dividedBy(2))));
         assertEquals(List.of(true), results);
         long sentBytes = coordinator.sentBytes
                 + cluster.workers.stream().mapToLong(worker -> worker.sentBytes).sum();
