@@ -4,6 +4,7 @@ import io.tickgraph.storage.DiskFile;
 import io.tickgraph.storage.DiskStreams;
 import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.util.function.BooleanSupplier;
 
 /** Appends to a checkpoint file no faster than the budget allows. Used by one task. */
 final class CheckpointOutput extends FilterOutputStream {
@@ -12,12 +13,14 @@ final class CheckpointOutput extends FilterOutputStream {
 
     private final RunContext context;
     private final DiskFile file;
+    private final BooleanSupplier isCancelled;
     private long unsyncedBytes;
 
-    CheckpointOutput(RunContext context, DiskFile file) {
+    CheckpointOutput(RunContext context, DiskFile file, BooleanSupplier isCancelled) {
         super(DiskStreams.openOutput(file));
         this.context = context;
         this.file = file;
+        this.isCancelled = isCancelled;
     }
 
     @Override
@@ -38,8 +41,8 @@ final class CheckpointOutput extends FilterOutputStream {
     }
 
     private void awaitBudget(int sizeBytes) throws IOException {
-        if (context.scope.isClosed()) {
-            throw new IOException("The run was closed while a checkpoint was being written");
+        if (context.scope.isClosed() || isCancelled.getAsBoolean()) {
+            throw new IOException("The run or the executor was closed while a checkpoint was being written");
         }
         context.scope.pauseTask(context.worker.checkpointBudget.reserve(sizeBytes, context.scope.getNanos()));
     }

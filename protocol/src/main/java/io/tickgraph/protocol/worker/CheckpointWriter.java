@@ -46,6 +46,10 @@ final class CheckpointWriter {
     private final BitSet sealingShards = new BitSet();
     private final BitSet shardsWithUnusableBase = new BitSet();
     private boolean isWriting;
+    private int writingShard;
+
+    /** Read by the writing task. */
+    private volatile boolean isWriteCancelled;
 
     private record Written(
             int shard, String path, LogPosition position, DiskFile file, Optional<CheckpointLayout.Base> deltaBase) {
@@ -69,6 +73,10 @@ final class CheckpointWriter {
     /** Installs the checkpoints that have become committed, and starts the next one if a shard is due. */
     void advance() {
         uncommitted.values().removeIf(this::installIfCommitted);
+        if (isWriting && runners.apply(writingShard).slot.getLoaded() == null) {
+            // The capture would hold the memory of the discarded executor for as long as the paced write takes.
+            isWriteCancelled = true;
+        }
         if (isWriting || context.committedTick == context.spec.finalTick()) {
             return;
         }
@@ -83,6 +91,8 @@ final class CheckpointWriter {
         }
         if (mostOverdue != null) {
             isWriting = true;
+            isWriteCancelled = false;
+            writingShard = mostOverdue.shard;
             dirtySinceNanos.remove(mostOverdue.shard);
             mostOverdue.capture(false, this::writeCapture, () -> isWriting = false);
         }
@@ -153,6 +163,8 @@ final class CheckpointWriter {
                         shardsWithUnusableBase.set(shard);
                         isWriting = false;
                         advance();
+                    } else if (isWriteCancelled) {
+                        isWriting = false;
                     } else {
                         context.reportStorageError(failure);
                         context.scope.schedule(RETRY_DELAY_NANOS, () -> isWriting = false);
@@ -174,7 +186,7 @@ final class CheckpointWriter {
     private Written writeFile(Capture capture, String path, boolean isDelta) throws IOException {
         DiskFile file = context.worker.disk.create(path);
         try {
-            var output = new CheckpointOutput(context, file);
+            var output = new CheckpointOutput(context, file, () -> isWriteCancelled);
             CheckpointFile.Header header = capture.header();
             Optional<CheckpointLayout.Base> deltaBase = Optional.empty();
             if (isDelta) {
