@@ -104,6 +104,9 @@ final class ColumnarExecutor implements ShardExecutor {
         state.beginTick();
         long[] contributions = cursor.beginTick(view);
         IndexSet activeVertices = schedule.beginTick();
+        if (tick > lastTick + 1) {
+            signals.skipTicks();
+        }
         long appliedCount = signals.receiveSignals(plan.createPastView(tick - 1, globals), inbox, !startsFork);
         if (tick == 0) {
             visitAllVertices(tick, model.program()::initialize);

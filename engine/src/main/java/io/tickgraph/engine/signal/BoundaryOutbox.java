@@ -26,6 +26,11 @@ final class BoundaryOutbox {
     /** For each payload word, its values by slot. */
     private final NativeArray[] payloads;
 
+    /** The slots with a repeating broadcast, and their number for each destination shard. */
+    private final IndexSet repeatingSlots;
+
+    private final int[] repeatingCounts;
+
     private final boolean combinesFanIn;
     private @Nullable PartialResults partials;
 
@@ -38,6 +43,8 @@ final class BoundaryOutbox {
         format = new PayloadFormat(type);
         graph = topology.getGraph();
         Arrays.setAll(slotsByRole, _ -> new IndexSet(topology.getSlotCount()));
+        repeatingSlots = new IndexSet(topology.getSlotCount());
+        repeatingCounts = new int[graph.getShardCount()];
         payloads = format.createArrays(topology.getSlotCount(), arena);
         // Without a payload, a dense broadcast already costs at most one bit.
         combinesFanIn = PayloadFormat.combinesPayloads(type)
@@ -57,8 +64,14 @@ final class BoundaryOutbox {
         int[] slots = batch.targets;
         IndexSet roleSlots = slotsByRole[role];
         for (int position = 0; position < batch.targetCount; position++) {
-            slots[position] = topology.getSlot(slots[position]);
-            roleSlots.add(slots[position]);
+            int entry = slots[position];
+            int slot = topology.getSlot(entry);
+            slots[position] = slot;
+            roleSlots.add(slot);
+            if (role == SectionKind.TOGGLE || (role == SectionKind.START && !repeatingSlots.contains(slot))) {
+                repeatingSlots.toggle(slot);
+                repeatingCounts[graph.getDestinationShard(entry)] += 2 * repeatingSlots.getBit(slot) - 1;
+            }
         }
         if (role == SectionKind.TOGGLE || payloads.length == 0) {
             return;
@@ -73,23 +86,31 @@ final class BoundaryOutbox {
         }
     }
 
+    boolean hasRepeats() {
+        return !repeatingSlots.isEmpty();
+    }
+
     /** Returns whether there is anything to encode. */
     boolean beginEncoding() {
         Arrays.setAll(nextWords, role -> slotsByRole[role].findNextWord(0));
-        return Math.min(
-                        nextWords[SectionKind.ONCE],
-                        Math.min(nextWords[SectionKind.START], nextWords[SectionKind.TOGGLE]))
-                < slotsByRole[0].getWordCount();
+        return hasRepeats() || !Arrays.stream(slotsByRole).allMatch(IndexSet::isEmpty);
     }
 
     void encodeBatch(int destinationShard, ByteWriter output, IndexList boundaryIndexes) {
         int endWord = topology.getFirstSlot(destinationShard + 1) >>> IndexSet.WORD_SHIFT;
+        boolean repeats = repeatingCounts[destinationShard] > 0;
+        if (repeats && Math.min(nextWords[SectionKind.START], nextWords[SectionKind.TOGGLE]) >= endWord) {
+            SectionKind.writeHeader(
+                    output, type, SectionKind.TOGGLE * SectionKind.ENCODING_COUNT + SectionKind.GAPS, 0);
+        }
         for (int role = 0; role < SectionKind.ROLE_COUNT; role++) {
             if (nextWords[role] < endWord) {
                 slotsByRole[role].listWords(
                         nextWords[role], endWord, topology.getFirstSlot(destinationShard), boundaryIndexes);
                 nextWords[role] = slotsByRole[role].findNextWord(endWord);
-                writeSections(role, destinationShard, boundaryIndexes, output);
+                if (repeats || role == SectionKind.ONCE) {
+                    writeSections(role, destinationShard, boundaryIndexes, output);
+                }
             }
         }
     }

@@ -98,6 +98,7 @@ public final class BroadcastSender implements Sender {
         }
         changed.listMembers(workspace.senders);
         if (workspace.senders.getSize() == 0) {
+            hasBatches = outbox.hasRepeats() && outbox.beginEncoding();
             return signalCount;
         }
         changed.clear();

@@ -6,6 +6,9 @@ import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeArray;
+import io.tickgraph.graph.GraphShard;
+import java.util.Arrays;
+import java.util.BitSet;
 
 /** The repeating broadcasts of one type that other shards have started toward this one, by incoming group. */
 final class RemoteRepeats {
@@ -14,9 +17,18 @@ final class RemoteRepeats {
     private final IndexSet groups;
     private final NativeArray[] payloads;
 
-    RemoteRepeats(PayloadFormat format, int groupCount, NativeArena arena) {
+    private final GraphShard graph;
+
+    /** The source shards that may have members of {@link #groups}. */
+    private final BitSet repeatingSources = new BitSet();
+
+    /** The source shards whose batch of this tick continues their repeats. */
+    private final BitSet continuedSources = new BitSet();
+
+    RemoteRepeats(PayloadFormat format, GraphShard graph, NativeArena arena) {
         this.format = format;
-        this.groupCount = groupCount;
+        this.graph = graph;
+        groupCount = graph.getGroupCount();
         groups = new IndexSet(groupCount);
         payloads = format.createArrays(groupCount, arena);
     }
@@ -27,6 +39,28 @@ final class RemoteRepeats {
 
     NativeArray[] getPayloads() {
         return payloads;
+    }
+
+    void continueSource(int sourceShard) {
+        continuedSources.set(sourceShard);
+    }
+
+    /** Stops the broadcasts of every source shard that was not continued since the previous call. */
+    void stopSilentSources(IndexList scratch) {
+        repeatingSources.andNot(continuedSources);
+        for (int source = repeatingSources.nextSetBit(0);
+                source >= 0;
+                source = repeatingSources.nextSetBit(source + 1)) {
+            int start = graph.getGroupStart(source);
+            int end = graph.getGroupStart(source + 1);
+            groups.listWords(start >>> IndexSet.WORD_SHIFT, IndexSet.countWords(end), 0, scratch);
+            Arrays.stream(scratch.getValues(), 0, scratch.getSize())
+                    .filter(group -> group >= start && group < end)
+                    .forEach(groups::toggle);
+        }
+        repeatingSources.clear();
+        repeatingSources.or(continuedSources);
+        continuedSources.clear();
     }
 
     void toggleBroadcasts(int[] toggledGroups, int count) {
@@ -56,6 +90,7 @@ final class RemoteRepeats {
 
     void restoreState(ByteReader input, IndexList scratch) {
         int count = input.readCount(groupCount);
+        repeatingSources.set(0, graph.getShardCount(), count > 0);
         input.readGaps(0, groupCount, scratch.resize(count), count);
         startBroadcasts(scratch.getValues(), count, input);
     }

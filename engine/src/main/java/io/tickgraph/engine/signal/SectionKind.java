@@ -10,6 +10,9 @@ import io.tickgraph.engine.memory.ByteWriter;
  *
  * <p>A record names its sender by boundary index (see {@link io.tickgraph.graph.GraphShard}). The code of a list of
  * broadcasts is its role times {@link #ENCODING_COUNT} plus the encoding of its senders, which all payloads follow.
+ *
+ * <p>While a shard repeats broadcasts toward another, each of its batches has a {@link #START} or {@link #TOGGLE}
+ * section, if only an empty one. The absence of both stops them all, so the last stop does not wake the receiver.
  */
 final class SectionKind {
     static final int CODE_COUNT = 16;

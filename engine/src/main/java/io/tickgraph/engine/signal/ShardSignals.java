@@ -99,6 +99,13 @@ public final class ShardSignals {
         return appliedCount;
     }
 
+    /** Must precede {@link #receiveSignals} if the shard has slept since its last tick. */
+    public void skipTicks() {
+        for (SignalChannel channel : channels) {
+            channel.skipTicks(Workspace.getCurrent());
+        }
+    }
+
     /** Adds the vertices that the delivered signals wake to {@code activeVertices}. */
     public void wakeRecipients(int tick, IndexSet activeVertices) {
         for (Inbox inbox : inboxes) {
@@ -144,8 +151,8 @@ public final class ShardSignals {
     /** Returns whether the shard must execute the next tick to deliver or to repeat a signal. */
     public boolean needsNextTick() {
         boolean needed = false;
-        for (SignalChannel channel : channels) {
-            needed |= channel.needsNextTick();
+        for (Sender sender : senders) {
+            needed |= sender.needsNextTick();
         }
         return needed;
     }

@@ -39,7 +39,7 @@ final class SignalChannel {
         this.sender = sender;
         this.inbox = inbox;
         format = new PayloadFormat(type);
-        repeats = new RemoteRepeats(format, graph.getGroupCount(), arena);
+        repeats = new RemoteRepeats(format, graph, arena);
         evaluator = edgeLoop == null ? null : new EdgeEvaluator(type, edgeLoop, graph);
         boolean cacheable = PayloadFormat.isCountOnly(type) && !type.perEdge();
         localCache = cacheable ? new TargetCache(graph, false, arena) : null;
@@ -69,6 +69,7 @@ final class SignalChannel {
 
     /** Ends a delivery and returns the number of signals that it applied. */
     long finishDelivery(Workspace workspace) {
+        repeats.stopSilentSources(workspace.senders);
         deliverSenders(true, repeats.getGroups(), repeats.getPayloads(), workspace);
         deliveryStarted = false;
         return appliedCount;
@@ -79,9 +80,9 @@ final class SignalChannel {
         deliveryStarted = false;
     }
 
-    /** Returns whether the shard must execute the next tick to deliver or to repeat a signal. */
-    boolean needsNextTick() {
-        return sender.needsNextTick() || !repeats.getGroups().isEmpty();
+    /** Applies the ticks in which the shard slept, in which no batch continued a repeating broadcast. */
+    void skipTicks(Workspace workspace) {
+        repeats.stopSilentSources(workspace.senders);
     }
 
     /** Writes the state that is not in columns. */
@@ -192,6 +193,9 @@ final class SignalChannel {
                 groupCount,
                 senderCount,
                 workspace.senders);
+        if (role != SectionKind.ONCE) {
+            repeats.continueSource(sourceShard);
+        }
         if (role == SectionKind.TOGGLE) {
             repeats.toggleBroadcasts(groups, senderCount);
         } else if (role == SectionKind.START) {

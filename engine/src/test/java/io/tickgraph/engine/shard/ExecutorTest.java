@@ -78,7 +78,8 @@ final class ExecutorTest {
             for (TickTotals totals : executeTicks(graph, model, 5).subList(1, 5)) {
                 assertArrayEquals(new long[] {4000}, totals.counters());
                 assertEquals(4000, totals.signalsApplied());
-                assertEquals(0, totals.batchBytes());
+                // Only the empty section that continues the repeats is sent again.
+                assertEquals(2, totals.batchBytes());
             }
         }
     }
