@@ -36,10 +36,11 @@ public final class LogSegments {
         return records;
     }
 
-    public static LogRecord readRecord(DiskFile file, long offset, int sizeBytes, long runKey) throws IOException {
-        LogRecord record = readUnchecked(file, offset, sizeBytes);
-        if (!record.isValid(runKey)) {
-            throw new IOException("The log record at offset=" + offset + " is corrupt or belongs to another run");
+    /** Reads the record that was written or scanned as {@code expected}. */
+    public static LogRecord readRecord(DiskFile file, ScannedRecord expected, long runKey) throws IOException {
+        LogRecord record = readUnchecked(file, expected.offset(), expected.sizeBytes());
+        if (!record.isValid(runKey) || !record.decodeHeader().equals(expected.header())) {
+            throw new IOException("The log record at offset=" + expected.offset() + " is corrupt or was replaced");
         }
         return record;
     }

@@ -54,7 +54,9 @@ final class PoolPlanner {
         lastRoundNanos = nowNanos;
         poolNames.removeIf(this::hasDeparted);
         int missingCount = WorkerSelector.getUsefulMachineCount(ledger.graph) - poolNames.size();
-        if (missingCount > 0) {
+        connectPool();
+        // The machine of a worker that has sent this coordinator no heartbeat is unknown, and must not count twice.
+        if (missingCount > 0 && poolNames.stream().allMatch(name -> links.find(name) != null)) {
             Set<String> poolMachines = getMachines(link -> poolNames.contains(link.name));
             poolNames.addAll(selectWorkers(worker -> !poolMachines.contains(worker.machine()), missingCount));
         }

@@ -111,12 +111,21 @@ public final class RunCoordinator {
             commits.recordStatus(status);
             status.replicas().forEach(replica -> barrier.checkPosition(link, replica.shard(), replica.durable()));
             status.fault()
+                    .filter(fault -> concernsCommittedHistory(link, fault))
                     .ifPresent(fault -> ledger.reportFault(
                             fault.shard(),
                             fault.tick(),
                             planning.describeExecutors(link, fault.shard()),
                             fault.cause()));
         }
+    }
+
+    /** A former primary may hold its own version of a tick that others have committed. That replica gets replaced. */
+    private boolean concernsCommittedHistory(WorkerLink link, Report.Fault fault) {
+        Report.ReplicaStatus replica = link.findReplica(fault.shard());
+        return replica == null
+                || fault.tick() > planning.window().getRequired().tick()
+                || planning.window().contains(fault.shard(), replica.durable());
     }
 
     private boolean mayCommit() {

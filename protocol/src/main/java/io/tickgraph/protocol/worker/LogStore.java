@@ -110,7 +110,8 @@ final class LogStore {
                 Segment segment = Objects.requireNonNull(entry.segment);
                 segment.referenceCount++;
                 pinned.add(segment);
-                readers.add(() -> LogSegments.readRecord(segment.file, entry.offset, entry.sizeBytes, context.runKey));
+                var expected = new LogSegments.ScannedRecord(entry.header, entry.offset, entry.sizeBytes);
+                readers.add(() -> LogSegments.readRecord(segment.file, expected, context.runKey));
             }
         }
         return new PinnedRecords(readers, () -> pinned.forEach(this::releaseSegment));

@@ -25,6 +25,9 @@ final class Replica {
     /** Grows each time the replica is dropped, which invalidates operations in progress. */
     int dropCount;
 
+    /** Grows each time the replica's history is discarded instead of truncated. */
+    int resetCount;
+
     /** Renames and deletions of the checkpoint file; the first one is running. */
     final ArrayDeque<Runnable> fileOperations = new ArrayDeque<>();
 

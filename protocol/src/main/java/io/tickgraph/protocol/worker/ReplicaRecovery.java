@@ -1,6 +1,8 @@
 package io.tickgraph.protocol.worker;
 
 import io.tickgraph.storage.Disk;
+import io.tickgraph.storage.DiskFile;
+import io.tickgraph.storage.DiskStreams;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
 import io.tickgraph.storage.LogSegments;
@@ -69,6 +71,9 @@ final class ReplicaRecovery {
             }
         }
         segmentNames.sort(Comparator.comparingInt(SegmentName::number));
+        if (!segmentNames.isEmpty()) {
+            rewriteSegment(context.directory + "/" + segmentNames.getLast().name());
+        }
         segmentNames.forEach(this::scanSegment);
         for (Replica replica : replicas) {
             if (names.contains(RunFiles.CHECKPOINT_PREFIX + replica.shard)) {
@@ -77,6 +82,27 @@ final class ReplicaRecovery {
             followChain(replica);
         }
         return this;
+    }
+
+    /**
+     * The previous process may have died between a failed fsync of its last segment and marking it. Another fsync would
+     * then succeed without writing the lost pages, so the content is written again.
+     */
+    private void rewriteSegment(String path) throws IOException {
+        Disk disk = context.worker.disk;
+        String copyPath = context.directory + "/" + RunFiles.TEMPORARY_PREFIX + "segment";
+        try (DiskFile source = disk.open(path);
+                DiskFile copy = disk.create(copyPath)) {
+            DiskStreams.openInput(source).transferTo(DiskStreams.openOutput(copy));
+            copy.sync();
+        } catch (IOException exception) {
+            // A worker with a full disk must still serve its replicas to others.
+            LOGGER.warn("Cannot rewrite the log segment {}: {}", path, exception.toString());
+            disk.delete(copyPath);
+            return;
+        }
+        disk.rename(copyPath, path);
+        disk.syncDirectory(context.directory);
     }
 
     private void scanSegment(SegmentName name) {

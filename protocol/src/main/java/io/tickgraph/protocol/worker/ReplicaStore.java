@@ -138,6 +138,9 @@ final class ReplicaStore {
             log.remove(entry);
         }
         removed.clear();
+        if (lastRemovedTick == Integer.MAX_VALUE) {
+            replica.resetCount++;
+        }
         replica.checkpoint = checkpoint;
         replica.layout = layout;
         replica.isLayoutUncertain = false;

@@ -13,8 +13,11 @@ import io.tickgraph.protocol.state.Progress;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.storage.DiskFile;
 import io.tickgraph.storage.RunFiles;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,9 +43,10 @@ final class RunContext {
     String coordinatorAddress;
     int committedTick = -1;
     int sealedTick = -1;
-    Optional<Report.Fault> fault = Optional.empty();
+
     LocalPlacement placement;
 
+    private final Map<Integer, Report.Fault> faultsByShard = new TreeMap<>();
     private String storageError = "";
     private long storageErrorNanos;
 
@@ -101,12 +105,19 @@ final class RunContext {
         scope.send(coordinatorAddress, report);
     }
 
-    /** Keeps the earliest fault, which every later status repeats. */
+    /** Keeps the first fault of each shard. Every later status repeats the earliest. */
     void reportFault(int shard, int tick, String cause) {
         LOGGER.warn("Fault in runId={} shard={} tick={}: {}", generation.runId(), shard, tick, cause);
-        if (fault.isEmpty() || tick < fault.get().tick()) {
-            fault = Optional.of(new Report.Fault(shard, tick, cause));
-        }
+        faultsByShard.putIfAbsent(shard, new Report.Fault(shard, tick, cause));
+    }
+
+    void withdrawFault(int shard, int tick) {
+        faultsByShard.remove(shard);
+        reportCorruption(shard, tick, "A replica whose log could not be reproduced was replaced");
+    }
+
+    Optional<Report.Fault> findEarliestFault() {
+        return faultsByShard.values().stream().min(Comparator.comparingInt(Report.Fault::tick));
     }
 
     void reportCorruption(int shard, int tick, String detail) {

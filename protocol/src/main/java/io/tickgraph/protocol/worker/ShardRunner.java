@@ -43,6 +43,7 @@ final class ShardRunner {
     private final Host host;
     private final ArrayDeque<Operation> operations = new ArrayDeque<>();
     private int mismatchTick = -1;
+    private int mismatchResetCount;
     private boolean isFaulted;
     private boolean isCaptureRequested;
 
@@ -75,6 +76,12 @@ final class ShardRunner {
 
     /** Starts whatever the shard should do next. Called after every change that may enable something. */
     void advance() {
+        if (isFaulted && mismatchTick >= 0 && mismatchResetCount != replica.resetCount) {
+            // The record that could not be reproduced was not the committed one.
+            context.withdrawFault(shard, mismatchTick);
+            isFaulted = false;
+            mismatchTick = -1;
+        }
         LoadedShard loaded = slot.getLoaded();
         if (!context.placement.needsExecutor(shard) || isFaulted) {
             slot.discardExecutor();
@@ -290,6 +297,7 @@ final class ShardRunner {
                     shard, tick, cause + "; the model is not deterministic, or a worker's memory is faulty");
         }
         mismatchTick = tick;
+        mismatchResetCount = replica.resetCount;
         slot.discardSuspectExecutor();
     }
 

@@ -175,7 +175,7 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
                 store.log.getBacklogNanos(),
                 storageError,
                 peers.getUnreachableAddresses(),
-                context.fault));
+                context.findEarliestFault()));
         advanceAll();
         checkpointWriter.advance();
     }
