@@ -31,6 +31,7 @@ final class SimulatedClient {
     private final Workload workload;
     private final int forkTick;
     private final int exportTick;
+    private final int uploadMachineCount;
     private long checkedSequence = -1;
     private boolean isFinished;
 
@@ -41,6 +42,7 @@ final class SimulatedClient {
         this.exportTick = exportTick;
         world = cluster.world;
         workload = cluster.workload;
+        uploadMachineCount = countWorkerMachines();
     }
 
     void start() {
@@ -105,7 +107,7 @@ final class SimulatedClient {
         } else if (run.lifecycle().isPausedByUser() != pausesRun
                 && !run.lifecycle().phase().isTerminal()) {
             service.propose(new Command.SetPaused(run.id(), pausesRun), _ -> {});
-        } else if (exceedsToleratedLosses(run)
+        } else if (exceedsToleratedLosses()
                 && isGraphLost()
                 && state.runs().stream()
                         .anyMatch(other -> other.lifecycle().getReason().contains("upload it again"))) {
@@ -122,10 +124,13 @@ final class SimulatedClient {
         }
     }
 
-    /** Two losses may destroy the graph only with one worker machine, and only if one of them is a coordinator's. */
-    private boolean exceedsToleratedLosses(RunRecord run) {
+    /**
+     * Two losses may destroy the graph only if it was uploaded to one worker machine, and only if one of them is a
+     * coordinator's. A machine that joins later may not have been able to take a copy yet.
+     */
+    private boolean exceedsToleratedLosses() {
         return diskLosses.size() > 2
-                || (run.submission().replicaCount() == 1
+                || (uploadMachineCount == 1
                         && diskLosses.stream().anyMatch(cluster.workers::contains)
                         && diskLosses.stream().anyMatch(cluster.coordinators::contains));
     }
@@ -155,9 +160,13 @@ final class SimulatedClient {
         });
     }
 
-    private void submit(ClusterService service, String requestId, Optional<Command.ForkPoint> forkPoint) {
-        int machineCount = (int)
+    private int countWorkerMachines() {
+        return (int)
                 cluster.workers.stream().map(host -> host.machine).distinct().count();
+    }
+
+    private void submit(ClusterService service, String requestId, Optional<Command.ForkPoint> forkPoint) {
+        int machineCount = countWorkerMachines();
         service.propose(new Command.SubmitRun(requestId, 0, workload.spec, machineCount, forkPoint), _ -> {});
     }
 }
