@@ -1,0 +1,73 @@
+# Independent check
+
+A review of `protocol`, `storage` and the commit log against the documented promises, followed by recorded histories
+under faults. Each history was checked twice: by `tickgraph check`, and by a separate script that shares no code with it.
+
+## Histories
+
+| History | Build | Faults | Record |
+|---|---|---|---|
+| Local 1: 4 coordinators, 5 workers | 5353e19 | 8 rounds | 21,520 requests, 22,245 ticks |
+| Local 2 | b76942d | 13 rounds | 36,650 requests, 41,429 ticks |
+| Real: 4 coordinators, 16 machines with 3 workers each, 8 runs | Before the fixes below | About 215 | 83,887 requests, 200,008 ticks |
+
+A local round pauses, kills, empties or rolls back two workers and a coordinator. Some rounds instead kill the whole
+cluster, kill four workers, or destroy a shard's replicas (history 1) or every worker's disk (later ones). The load is a
+`signal-audit` run, an endemic run with a transition list, and two clients that submit, pause, fork and delete short
+runs. The script's own time limit interrupted history 2 during its last export. That export and the checks after it
+were completed on the same record and data directories.
+
+## Promises
+
+| Promise | Checked on | Outcome |
+|---|---|---|
+| P1: committed ticks equal the reference | Digest and counters of every tick; locally also exported states | Holds |
+| P2: each signal is applied once, in T+1 | Signal counts and `signal-audit` digests | Holds |
+| P3: committed ticks are durable | All; a reported tick is readable, unchanged, on other coordinators | Holds |
+| P4: the committed tick never decreases | All clients and coordinators, in real-time order | Holds |
+| P5: pauses without capacity, and resumes by itself | Four of five workers killed; one real pause | Holds |
+| Two workers and a coordinator may fail at once | Local: commits continue before any of them returns | Holds |
+| A coordinator with an old or empty disk rejoins; the whole cluster restarts | Local | Holds |
+| Lost replicas and output parts are recomputed; a coordinator keeps the graph | Local: all worker disks destroyed, 38 s without a commit | Holds |
+| Each output row appears once | Local: 256 MB of transitions and `rt.csv` equal the reference | Holds |
+| One run per request id; no commit after a pause; a fork without overrides equals its parent | Local | Holds |
+| A deleted run is gone, and its replicas are freed | Local | Holds |
+| No process exits by itself; no request gets status 500 | Local | Holds |
+| Healthy shards never roll back; power loss, one-way partitions, clock jumps, failed fsyncs; `verify = "all"`; two rolled-back coordinators; blob deletion | Not in these checks; reviewed in the code only | Not checked from outside |
+| Checkpoint budget, hub fan-in, stragglers' cost, TLS | Neither | Not checked |
+
+Two observations on real machines could not be matched with a fault log. The longest gaps, 13.5 and 15.4 s, coincide with
+failed requests to all four coordinators. One run paused for 5 s because three shards had no reachable current replica,
+then resumed with the correct tick. Three overlapping faults explain that, and so do two after a replica was passed over.
+
+## Defects found by reading
+
+| Defect | Evidence | Change |
+|---|---|---|
+| A chain of about 30 forks exceeds the codec's 64 levels, so no coordinator could load the commit log's snapshot | Code; `ClusterStateMachineTest` pins the fix | At most 25 ancestors |
+| A run of up to 10^9 ticks grows the commit log past its 1 GiB frame | Code; `PlanningTest` pins the cluster's limit | Size limits per run and cluster |
+| With many counters, a commit exceeds the command size and is repeated forever | Code; `PlanningTest` | The window is bounded in counters too |
+| One bit flip in an export's recomputation fails the healthy run | Code; `ClusterStateMachineTest` | A recomputation is repeated once |
+| `results` returns ticks that a replay did not reproduce | Code; `BitFlipTest` | `first_suspect_tick` |
+| One large allocation in a model ends every worker | Reproduced, `UserModelTest` | The run fails; workers survive an error inside a task |
+| An infinite loop in a model stops all other runs | Reproduced, `UserModelTest` | Overdue compute threads are replaced |
+| `configure` runs in the coordinator's JVM, and clients retry on each coordinator | Reproduced for a thrown `Error`, `UserModelTest` | A child JVM with a heap limit and a timeout |
+| With one of three disks full, a run with outputs never completes | Reproduced, `CapacityTest` | Two copies suffice for recomputable blobs |
+| A run that can never fit holds the memory that a later run needs | Reproduced, `CapacityTest` | It yields |
+| An intact checkpoint that cannot be restored is copied forever | Seen on real machines; `DamagedFileTest` | A reported fault |
+| A fork may change the columns of an ancestor's table | Code; `ArchiveTest` | Checked against all ancestors at submission |
+
+A wrong guess: that a checkpoint without an fsync before its commit is unsafe. It has a temporary name, is synced through
+the same descriptor before its rename, and the log is truncated only after the directory's fsync. No defect was found
+in the Raft code or in blob deletion.
+
+Instrumenting a jar's bytecode would let a worker stop a loop and intercept `System.exit`. It was not built;
+`docs/guarantees.md` lists what a defective model can still do.
+
+## Two test changes
+
+- `repeatsFewChunksOnSlowLink` had become weaker for the one case that failed (216 s instead of 180 s). It now requires
+  both limits, and the transfer takes 178.7 s; see [blob-transfer.md](blob-transfer.md).
+- The simulated client's new threshold is justified, since one machine and one coordinator hold two copies. But it also
+  accepted two losses that left a copy intact. It now needs a worker's and a coordinator's loss, and in every case that
+  no disk has an intact copy. Seeds 0 to 199 pass.
