@@ -9,6 +9,7 @@ under faults. Each history was checked twice: by `tickgraph check`, and by a sep
 |---|---|---|---|
 | Local 1: 4 coordinators, 5 workers | 5353e19 | 8 rounds | 21,520 requests, 22,245 ticks |
 | Local 2 | b76942d | 13 rounds | 36,650 requests, 41,429 ticks |
+| Local 3 | 4393061 | 6 rounds | 24,306 requests, 22,282 ticks |
 | Real: 4 coordinators, 16 machines with 3 workers each, 8 runs | Before the fixes below | About 215 | 83,887 requests, 200,008 ticks |
 
 A local round pauses, kills, empties or rolls back two workers and a coordinator. Some rounds instead kill the whole
@@ -28,7 +29,7 @@ were completed on the same record and data directories.
 | P5: pauses without capacity, and resumes by itself | Four of five workers killed; one real pause | Holds |
 | Two workers and a coordinator may fail at once | Local: commits continue before any of them returns | Holds |
 | A coordinator with an old or empty disk rejoins; the whole cluster restarts | Local | Holds |
-| Lost replicas and output parts are recomputed; a coordinator keeps the graph | Local: all worker disks destroyed, 38 s without a commit | Holds |
+| Lost replicas and output parts are recomputed; a coordinator keeps the graph | Local: all worker disks destroyed, 38 and 56 s without a commit | Holds |
 | Each output row appears once | Local: 256 MB of transitions and `rt.csv` equal the reference | Holds |
 | One run per request id; no commit after a pause; a fork without overrides equals its parent | Local | Holds |
 | A deleted run is gone, and its replicas are freed | Local | Holds |
@@ -71,3 +72,5 @@ Instrumenting a jar's bytecode would let a worker stop a loop and intercept `Sys
 - The simulated client's new threshold is justified, since one machine and one coordinator hold two copies. But it also
   accepted two losses that left a copy intact. It now needs a worker's and a coordinator's loss, and in every case that
   no disk has an intact copy. Seeds 0 to 199 pass.
+  A later change counts the machines at the upload, since a joining machine's disk may be full. That is correct, but
+  after exactly two losses this rule no longer notices a graph that was never copied to a healthy joining machine.
