@@ -1,0 +1,36 @@
+# What the simulation checks, and what it found
+
+## Decision
+
+Tasks run atomically at a random time, and the disk can cut the power inside one. An oracle parses the synced bytes of
+each disk and checks every durability claim when it is sent. Waiting for a power loss to expose a missing fsync would
+need the loss to hit two replicas within one commit, and recomputation would then hide it.
+
+Raft is a model. Running Ratis would need its threads and clock replaced.
+
+## Planted bugs
+
+| Bug | Caught by, of 60 seeds |
+|---|--:|
+| Skipped log fsync | 59 |
+| Skipped directory fsync | 47 |
+| Early truncation | 43 |
+| No duplicate check | 21 |
+| Commit before replication | 10 |
+| Ignored epoch | 4 |
+
+## Real bugs
+
+| Seeds run | Found |
+|--:|---|
+| 200 | Nothing started the recomputation that a fork waits for. A graph file was trusted after one verification |
+| 600 | An output part crossed a fork point, so replacing it lost rows. A nested recomputation never got memory |
+| 3,000 | A damaged snapshot was imported again and again |
+| 28,800 | An uncommitted checkpoint in the place of the installed one stalled the run |
+| 102,300 | 59 failures: one machine counted twice, which demanded a second copy forever (51); a valid record at the wrong offset was replayed (4); a kill just after a failed fsync (2); a former primary's own version of a committed tick failed the run (1); a wrong rule in the test about lost graphs (1) |
+
+The machine count came from a fix made an hour earlier, and about one seed in 2,000 showed it. With the four fixes, the
+same 102,300 seeds left only the test's own error, seed 80064.
+
+One seed with a bit flip gave two different traces with equal event counts. The suspect is the JIT compiler, which drops
+the messages of frequent exceptions; fault reports contain those messages. Tests now turn that optimization off.
