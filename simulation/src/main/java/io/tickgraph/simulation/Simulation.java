@@ -70,7 +70,7 @@ public final class Simulation {
                         + " of " + spec.getShardCount() + " shards, " + spec.scenarioJson());
     }
 
-    private static String describeRuns(ClusterState state) {
+    static String describeRuns(ClusterState state) {
         return state.runs().stream()
                 .map(run -> "run " + run.id()
                         + run.submission()
