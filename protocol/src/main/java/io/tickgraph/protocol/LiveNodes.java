@@ -9,8 +9,8 @@ public interface LiveNodes {
     /** Returns the live coordinators, including this one. */
     List<NodeIdentity> getCoordinators();
 
-    /** Returns whether a live worker is being emptied: it may serve data, but is given none and counts as no copy. */
-    default boolean isDrained(String workerName) {
-        return false;
+    /** Returns the workers that are being emptied: they may serve data, but are given none and count as no copy. */
+    default List<String> getDrainedNames() {
+        return List.of();
     }
 }

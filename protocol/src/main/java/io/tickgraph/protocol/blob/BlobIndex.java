@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The inventories that a catalog has received, joined with the liveness of their holders. */
@@ -31,7 +30,7 @@ final class BlobIndex {
     private List<NodeIdentity> coordinatorIdentities = List.of();
     private List<Holder> workers = List.of();
     private List<Holder> coordinators = List.of();
-    private Set<String> drainedNames = Set.of();
+    private List<String> drainedNames = List.of();
     private long machineCount;
     private long machineCountSinceNanos;
     private long livenessVersion;
@@ -106,10 +105,7 @@ final class BlobIndex {
     void refreshLiveness() {
         List<NodeIdentity> currentWorkers = liveNodes.getWorkers();
         List<NodeIdentity> currentCoordinators = liveNodes.getCoordinators();
-        Set<String> currentDrained = currentWorkers.stream()
-                .map(NodeIdentity::name)
-                .filter(liveNodes::isDrained)
-                .collect(Collectors.toSet());
+        List<String> currentDrained = liveNodes.getDrainedNames();
         if (currentWorkers.equals(workerIdentities)
                 && currentDrained.equals(drainedNames)
                 && currentCoordinators.equals(coordinatorIdentities)) {
@@ -122,7 +118,8 @@ final class BlobIndex {
                 holder.lastLiveNanos = nowNanos;
             }
         }
-        workerIdentities = List.copyOf(currentWorkers);
+        // While the directory returns this same instance, the comparison above takes constant time.
+        workerIdentities = currentWorkers;
         coordinatorIdentities = List.copyOf(currentCoordinators);
         drainedNames = currentDrained;
         workers = markLive(workerIdentities, true).stream()

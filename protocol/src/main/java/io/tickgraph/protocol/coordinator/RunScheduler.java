@@ -10,14 +10,15 @@ import io.tickgraph.protocol.message.ClusterMessage;
 import io.tickgraph.protocol.message.RunEpoch;
 import io.tickgraph.protocol.run.RunServices;
 import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.Command;
-import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.Submission;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,10 +35,14 @@ final class RunScheduler {
 
     private static final long RETRY_INTERVAL_NANOS = 300 * MILLISECOND_NANOS;
 
+    private static final ClusterStateMachine STATE_MACHINE = new ClusterStateMachine();
+
     private final RunServices services;
 
-    /** The time of the last proposal for each run and epoch; epoch -1 stands for admission. */
-    private final Map<RunEpoch, Long> proposalNanos = new HashMap<>();
+    /** The last proposal for each run and epoch, in the order of proposal; epoch -1 stands for admission. */
+    private final Map<RunEpoch, Proposal> proposals = new LinkedHashMap<>();
+
+    private record Proposal(Command command, long nanos) {}
 
     private record Room(long memoryBytes, long diskBytes, long runSlotCount) {}
 
@@ -46,26 +51,35 @@ final class RunScheduler {
     }
 
     void schedule(ClusterState state) {
-        proposalNanos.values().removeIf(nanos -> services.environment().getNanos() - nanos > RETRY_INTERVAL_NANOS);
-        List<RunRecord> liveRuns = state.getLiveRuns();
-        assignCoordinators(liveRuns);
+        proposals
+                .values()
+                .removeIf(proposal -> services.environment().getNanos() - proposal.nanos() > RETRY_INTERVAL_NANOS);
+        assignCoordinators(state);
         boolean isQueueBlocked = false;
         for (RunRecord run : state.runs()) {
             if (run.isAwaitingSnapshot()) {
                 var admission = new RunEpoch(run.id(), -1);
-                if (!proposalNanos.containsKey(admission)
+                if (!proposals.containsKey(admission)
                         && state.getRecomputations(run.id()).isEmpty()) {
                     propose(admission, Command.Recompute.createForSnapshot(run.id(), run.getCommittedTick()));
                 }
             } else if (run.lifecycle().getState() == RunState.QUEUED && (run.isInternal() || !isQueueBlocked)) {
                 // A recomputation bypasses the queue, because a user or a paused run is waiting for it.
-                isQueueBlocked |= !run.isInternal();
-                admitIfPossible(run, state.findGraph(run.getSpec().graphId()).orElseThrow(), liveRuns);
+                isQueueBlocked |= !admitIfPossible(run, state);
             }
         }
     }
 
-    private void assignCoordinators(List<RunRecord> liveRuns) {
+    /** Returns the runs that are live once the proposals in flight are applied. */
+    private List<RunRecord> predictLiveRuns(ClusterState state) {
+        ClusterState predicted = state;
+        for (Proposal proposal : proposals.values()) {
+            predicted = STATE_MACHINE.apply(predicted, proposal.command());
+        }
+        return predicted.getLiveRuns();
+    }
+
+    private void assignCoordinators(ClusterState state) {
         List<ClusterMessage.CoordinatorHeartbeat> heartbeats =
                 services.directory().getCoordinatorHeartbeats();
         int maxWorkerCount = heartbeats.stream()
@@ -73,21 +87,29 @@ final class RunScheduler {
                 .max()
                 .orElse(0);
         var runCounts = new HashMap<NodeIdentity, Integer>();
-        liveRuns.forEach(
-                run -> run.ownership().coordinator().ifPresent(owner -> runCounts.merge(owner, 1, Integer::sum)));
-        for (RunRecord run : liveRuns) {
+        predictLiveRuns(state)
+                .forEach(run ->
+                        run.ownership().coordinator().ifPresent(owner -> runCounts.merge(owner, 1, Integer::sum)));
+        // For further runs the leader is the last choice, because it serves the commit log to all coordinators.
+        Comparator<NodeIdentity> preference = Comparator.<NodeIdentity>comparingInt(
+                        coordinator -> runCounts.getOrDefault(coordinator, 0))
+                .thenComparing(coordinator -> !runCounts.isEmpty()
+                        && services.commitLog().getLeaderName().equals(Optional.of(coordinator.name())));
+        for (RunRecord run : state.getLiveRuns()) {
             // An owner that is cut off from workers which another coordinator reaches gives the run up.
-            int minWorkerCount = run.lifecycle().stall().isPresent() ? maxWorkerCount : Math.ceilDiv(maxWorkerCount, 2);
+            int minWorkerCount = run.lifecycle().stall().isPresent()
+                    ? maxWorkerCount - maxWorkerCount / 100
+                    : Math.ceilDiv(maxWorkerCount, 2);
             boolean hasOwner = heartbeats.stream()
                     .anyMatch(heartbeat -> heartbeat.liveWorkerCount() >= minWorkerCount
                             && run.ownership().coordinator().equals(Optional.of(heartbeat.coordinator())));
             var epoch = new RunEpoch(run.id(), run.ownership().epoch());
-            if (!hasOwner && !proposalNanos.containsKey(epoch)) {
+            if (!hasOwner && !proposals.containsKey(epoch)) {
                 heartbeats.stream()
                         .filter(heartbeat -> heartbeat.liveWorkerCount()
                                 >= Math.max(minWorkerCount, maxWorkerCount - maxWorkerCount / 20))
                         .map(ClusterMessage.CoordinatorHeartbeat::coordinator)
-                        .min(Comparator.comparingInt(coordinator -> runCounts.getOrDefault(coordinator, 0)))
+                        .min(preference)
                         .ifPresent(coordinator -> {
                             runCounts.merge(coordinator, 1, Integer::sum);
                             propose(epoch, new Command.AssignRun(run.id(), epoch.epoch(), coordinator));
@@ -96,11 +118,13 @@ final class RunScheduler {
         }
     }
 
-    private void admitIfPossible(RunRecord run, GraphRecord graph, List<RunRecord> liveRuns) {
+    /** Returns whether the admission of {@code run} is proposed. */
+    private boolean admitIfPossible(RunRecord run, ClusterState state) {
         var admission = new RunEpoch(run.id(), -1);
-        if (proposalNanos.containsKey(admission)) {
-            return;
+        if (proposals.containsKey(admission)) {
+            return true;
         }
+        List<RunRecord> liveRuns = predictLiveRuns(state);
         List<WorkerView> workers = services.directory().getUsableWorkers();
         // A run that is paused for lack of capacity must not keep smaller runs waiting.
         List<RunRecord> placedRuns = liveRuns.stream()
@@ -111,17 +135,12 @@ final class RunScheduler {
                 && (run.isInternal()
                         || placedRuns.isEmpty()
                         || fits(run.getSpec(), placedRuns, measureRoom(workers)))) {
-            propose(
-                    admission,
-                    new Command.AdmitRun(
-                            run.id(),
-                            WorkerSelector.selectWorkers(
-                                    workers,
-                                    WorkerSelector.getUsefulMachineCount(graph),
-                                    graph,
-                                    liveRuns,
-                                    services.blobs())));
+            List<String> workerNames = new WorkerSelector(services.directory(), services.blobs(), liveRuns)
+                    .extendPool(run, state.findGraph(run.getSpec().graphId()).orElseThrow(), List.of());
+            propose(admission, new Command.AdmitRun(run.id(), workerNames));
+            return true;
         }
+        return false;
     }
 
     private static boolean fits(RunSpec spec, List<RunRecord> placedRuns, Room room) {
@@ -162,7 +181,7 @@ final class RunScheduler {
     }
 
     private void propose(RunEpoch key, Command command) {
-        proposalNanos.put(key, services.environment().getNanos());
+        proposals.put(key, new Proposal(command, services.environment().getNanos()));
         services.commitLog().propose(command, _ -> {});
     }
 }

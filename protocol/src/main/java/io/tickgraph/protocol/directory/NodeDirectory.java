@@ -8,6 +8,7 @@ import io.tickgraph.protocol.LiveNodes;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.WorkerCapacity;
 import io.tickgraph.protocol.message.ClusterMessage;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,20 +33,31 @@ public final class NodeDirectory implements LiveNodes {
     private final Set<String> disconnectedAddresses = new HashSet<>();
     private List<String> drainedWorkerNames = List.of();
 
+    private List<NodeIdentity> liveWorkers = List.of();
+
+    /** Until this time, no worker in {@link #liveWorkers} can time out. */
+    private long liveWorkersExpiryNanos;
+
     private record Heard<T>(T heartbeat, long nanos) {}
 
     public NodeDirectory(Environment environment, NodeIdentity self) {
         this.environment = environment;
         this.self = self;
+        liveWorkersExpiryNanos = environment.getNanos();
     }
 
     public void handleHeartbeat(ClusterMessage.WorkerHeartbeat heartbeat) {
         NodeIdentity worker = heartbeat.worker();
-        workers.put(worker.name(), new Heard<>(heartbeat, environment.getNanos()));
-        workerNamesByMachine
-                .computeIfAbsent(worker.machine(), _ -> new TreeSet<>())
-                .add(worker.name());
-        disconnectedAddresses.remove(worker.address());
+        var previous = workers.put(worker.name(), new Heard<>(heartbeat, environment.getNanos()));
+        if (previous == null
+                || !previous.heartbeat().worker().equals(worker)
+                || !isLive(worker, previous.nanos(), WORKER_TIMEOUT_NANOS)) {
+            workerNamesByMachine
+                    .computeIfAbsent(worker.machine(), _ -> new TreeSet<>())
+                    .add(worker.name());
+            disconnectedAddresses.remove(worker.address());
+            liveWorkersExpiryNanos = environment.getNanos();
+        }
     }
 
     public void handleHeartbeat(ClusterMessage.CoordinatorHeartbeat heartbeat) {
@@ -54,7 +66,9 @@ public final class NodeDirectory implements LiveNodes {
     }
 
     public void handleDisconnect(String address) {
-        disconnectedAddresses.add(address);
+        if (disconnectedAddresses.add(address)) {
+            liveWorkersExpiryNanos = environment.getNanos();
+        }
     }
 
     public void setDrainedWorkerNames(List<String> names) {
@@ -108,12 +122,24 @@ public final class NodeDirectory implements LiveNodes {
                 .toList();
     }
 
+    /** Returns the same instance for as long as the live workers stay the same. */
     @Override
     public List<NodeIdentity> getWorkers() {
-        return getWorkerViews().stream()
-                .filter(WorkerView::isLive)
-                .map(WorkerView::identity)
-                .toList();
+        if (environment.getNanos() - liveWorkersExpiryNanos >= 0) {
+            liveWorkersExpiryNanos = environment.getNanos() + WORKER_TIMEOUT_NANOS;
+            var current = new ArrayList<NodeIdentity>();
+            for (var heard : workers.values()) {
+                if (isLive(heard.heartbeat().worker(), heard.nanos(), WORKER_TIMEOUT_NANOS)) {
+                    current.add(heard.heartbeat().worker());
+                    liveWorkersExpiryNanos +=
+                            Math.min(0, heard.nanos() + WORKER_TIMEOUT_NANOS - liveWorkersExpiryNanos);
+                }
+            }
+            if (!current.equals(liveWorkers)) {
+                liveWorkers = List.copyOf(current);
+            }
+        }
+        return liveWorkers;
     }
 
     @Override
@@ -124,6 +150,10 @@ public final class NodeDirectory implements LiveNodes {
     }
 
     @Override
+    public List<String> getDrainedNames() {
+        return drainedWorkerNames;
+    }
+
     public boolean isDrained(String workerName) {
         return drainedWorkerNames.contains(workerName);
     }

@@ -6,17 +6,21 @@ import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.storage.BlobRef;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Chooses the workers of a run: one per machine, because a worker uses all of its machine's cores and each further
- * process only adds frames to the exchange.
+ * Chooses the workers of runs: one per machine, because a worker uses all of its machine's cores and each further
+ * process only adds frames to the exchange. An instance counts its earlier choices as load.
  */
 public final class WorkerSelector {
     /**
@@ -27,7 +31,24 @@ public final class WorkerSelector {
 
     private static final int MIN_MACHINE_COUNT = 8;
 
-    private WorkerSelector() {}
+    /** With this fraction of the useful machine count, a tick takes 8% longer by the formula above. */
+    private static final double SUFFICIENT_FRACTION = 2.0 / 3;
+
+    private final NodeDirectory directory;
+    private final BlobLocations blobs;
+    private final List<WorkerView> usableWorkers;
+
+    /** The number of runs per core. */
+    private final Map<String, Double> machineLoads = new HashMap<>();
+
+    private record Candidate(NodeIdentity worker, double machineLoad) {}
+
+    public WorkerSelector(NodeDirectory directory, BlobLocations blobs, List<RunRecord> liveRuns) {
+        this.directory = directory;
+        this.blobs = blobs;
+        usableWorkers = directory.getUsableWorkers();
+        liveRuns.forEach(run -> addLoad(run.activity().workerNames(), 1));
+    }
 
     /** Returns the number of machines beyond which a run on {@code graph} gets no faster. */
     public static int getUsefulMachineCount(GraphRecord graph) {
@@ -37,35 +58,74 @@ public final class WorkerSelector {
         return Math.min(optimum, Math.max(graph.shards().size(), Submission.FULL_REPLICA_COUNT + 1));
     }
 
-    /** Returns up to {@code count} workers on distinct machines, preferring idle machines, then holders of the graph. */
-    public static List<String> selectWorkers(
-            List<WorkerView> candidates, int count, GraphRecord graph, List<RunRecord> liveRuns, BlobLocations blobs) {
-        if (candidates.isEmpty() || count <= 0) {
+    /**
+     * Returns the workers that {@code run} should add to {@code poolNames}. Once the pool has sufficient machines, it
+     * takes none that is busier than those: every run on a shared machine would wait for it in each tick.
+     */
+    public List<String> extendPool(RunRecord run, GraphRecord graph, Collection<String> poolNames) {
+        int usefulCount = getUsefulMachineCount(graph);
+        if (poolNames.size() >= usefulCount) {
             return List.of();
         }
-        Map<String, Long> shardCounts =
-                countNames(graph.shards().stream().flatMap(blob -> blobs.getHolderNames(blob).stream()));
-        Map<String, Long> runCounts =
-                countNames(liveRuns.stream().flatMap(run -> run.activity().workerNames().stream()));
-        Map<String, Double> machineLoads = candidates.stream()
-                .collect(Collectors.groupingBy(
-                        worker -> worker.identity().machine(),
-                        Collectors.summingDouble(worker -> (double)
-                                        runCounts.getOrDefault(worker.identity().name(), 0L)
-                                / worker.capacity().coreCount())));
+        addLoad(run.activity().workerNames(), -1);
+        Set<String> poolMachines = findWorkers(poolNames)
+                .map(worker -> worker.identity().machine())
+                .collect(Collectors.toSet());
+        var machines = new HashSet<>(poolMachines);
+        usableWorkers.forEach(worker -> machines.add(worker.identity().machine()));
+        double maxLoad = machines.stream()
+                .mapToDouble(this::getLoad)
+                .sorted()
+                .limit(Math.max(MIN_MACHINE_COUNT, (long) (SUFFICIENT_FRACTION * usefulCount)))
+                .max()
+                .orElse(0);
+        List<String> addedNames = selectWorkers(
+                graph,
+                worker -> !poolMachines.contains(worker.machine()) && getLoad(worker.machine()) <= maxLoad + 1e-9,
+                usefulCount - poolNames.size());
+        addLoad(poolNames, 1);
+        addLoad(addedNames, 1);
+        return addedNames;
+    }
+
+    /** Returns up to {@code count} workers on distinct machines, preferring idle machines, then holders of the graph. */
+    public List<String> selectWorkers(GraphRecord graph, Predicate<NodeIdentity> isEligible, int count) {
+        List<Candidate> candidates = usableWorkers.stream()
+                .map(WorkerView::identity)
+                .filter(isEligible)
+                .map(worker -> new Candidate(worker, getLoad(worker.machine())))
+                .toList();
+        if (candidates.isEmpty()) {
+            return List.of();
+        }
+        Map<String, Long> shardCounts = graph.shards().stream()
+                .flatMap(blob -> blobs.getHolderNames(blob).stream())
+                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
         var chosenMachines = new HashSet<String>();
         return candidates.stream()
-                .map(WorkerView::identity)
-                .sorted(Comparator.<NodeIdentity>comparingDouble(
-                                worker -> machineLoads.getOrDefault(worker.machine(), 0.0))
-                        .thenComparingLong(worker -> -shardCounts.getOrDefault(worker.name(), 0L)))
+                .sorted(Comparator.comparingDouble(Candidate::machineLoad)
+                        .thenComparingLong(candidate ->
+                                -shardCounts.getOrDefault(candidate.worker().name(), 0L)))
+                .map(Candidate::worker)
                 .filter(worker -> chosenMachines.add(worker.machine()))
                 .limit(count)
                 .map(NodeIdentity::name)
                 .toList();
     }
 
-    private static Map<String, Long> countNames(Stream<String> names) {
-        return names.collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+    private double getLoad(String machine) {
+        return machineLoads.getOrDefault(machine, 0.0);
+    }
+
+    private void addLoad(Collection<String> workerNames, double runCount) {
+        findWorkers(workerNames)
+                .forEach(worker -> machineLoads.merge(
+                        worker.identity().machine(),
+                        runCount / worker.capacity().coreCount(),
+                        Double::sum));
+    }
+
+    private Stream<WorkerView> findWorkers(Collection<String> names) {
+        return names.stream().flatMap(name -> directory.findWorker(name).stream());
     }
 }

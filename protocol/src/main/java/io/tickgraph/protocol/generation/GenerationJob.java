@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Assigns the shards of one graph to one worker per machine, then replicates them. The job learns from the workers what
@@ -26,6 +27,7 @@ final class GenerationJob {
     private static final long RESPONSE_TIMEOUT_NANOS = 5 * SECOND_NANOS;
     private static final long MIN_STRAGGLER_NANOS = 10 * SECOND_NANOS;
     private static final int STRAGGLER_FACTOR = 3;
+    private static final int MIN_MACHINE_LIMIT = 64;
     private static final int MAX_REPLICATION_FAILURES = 3;
 
     private final Environment environment;
@@ -84,9 +86,7 @@ final class GenerationJob {
     }
 
     void pollWorkers() {
-        List<NodeIdentity> workers = nodes.getWorkers().stream()
-                .filter(worker -> !nodes.isDrained(worker.name()))
-                .toList();
+        List<NodeIdentity> workers = selectParticipants();
         participants.keySet().retainAll(Set.copyOf(workers));
         workers.forEach(worker -> participants.computeIfAbsent(worker, Participant::new));
         statistics.forEach((shard, entry) ->
@@ -107,6 +107,21 @@ final class GenerationJob {
                         replicationFailureCount = succeeded ? 0 : replicationFailureCount + 1;
                     });
         }
+    }
+
+    /** Further machines would get no shard, and only add to the requests of each round. */
+    private List<NodeIdentity> selectParticipants() {
+        List<NodeIdentity> workers = nodes.getWorkers().stream()
+                .filter(worker -> !nodes.getDrainedNames().contains(worker.name()))
+                .toList();
+        Set<String> machines = workers.stream()
+                .map(NodeIdentity::machine)
+                .distinct()
+                .limit(Math.max(MIN_MACHINE_LIMIT, spec.shardCount()))
+                .collect(Collectors.toSet());
+        return workers.stream()
+                .filter(worker -> machines.contains(worker.machine()))
+                .toList();
     }
 
     void handleStatus(GenerationMessage.Status status) {

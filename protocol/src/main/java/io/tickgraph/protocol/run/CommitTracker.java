@@ -1,5 +1,7 @@
 package io.tickgraph.protocol.run;
 
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.TickTimings;
@@ -12,6 +14,12 @@ import java.util.function.ToIntFunction;
  * is passed over, and thereby leaves the in-sync set until it has caught up.
  */
 final class CommitTracker {
+    private static final long MIN_INTERVAL_NANOS = 70 * MILLISECOND_NANOS;
+    private static final long MAX_INTERVAL_NANOS = 250 * MILLISECOND_NANOS;
+
+    /** Every commit carries a frontier to every coordinator, so all runs together commit about 125 times a second. */
+    private static final long INTERVAL_PER_RUN_NANOS = 8 * MILLISECOND_NANOS;
+
     private final Planning planning;
     private final RunLedger ledger;
     private final TickWindow window;
@@ -24,11 +32,17 @@ final class CommitTracker {
     private int proposedTickCount;
     private long commitNanos;
     private long executorNanos;
+    private long intervalNanos = MIN_INTERVAL_NANOS;
 
     CommitTracker(Planning planning) {
         this.planning = planning;
         ledger = planning.ledger();
         window = planning.window();
+    }
+
+    /** Returns the least time between two commits of a run whose window is not filling up. */
+    long getIntervalNanos() {
+        return intervalNanos;
     }
 
     void recordStatus(Report.Status status) {
@@ -52,6 +66,8 @@ final class CommitTracker {
         List<TickWindow.CompletedTick> ticks = window.markProposed(tick);
         proposalNanos = ledger.getNanos();
         proposedTickCount = ticks.size();
+        intervalNanos = Math.clamp(
+                INTERVAL_PER_RUN_NANOS * ledger.cluster.getLiveRuns().size(), MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
         long logNanos = ticks.stream()
                 .mapToLong(completed -> proposalNanos - completed.completionNanos())
                 .sum();

@@ -3,9 +3,8 @@ package io.tickgraph.protocol.run;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
-import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.directory.WorkerSelector;
-import io.tickgraph.protocol.directory.WorkerView;
+import io.tickgraph.protocol.state.RunRecord;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -53,18 +52,19 @@ final class PoolPlanner {
         }
         lastRoundNanos = nowNanos;
         poolNames.removeIf(this::hasDeparted);
-        int missingCount = WorkerSelector.getUsefulMachineCount(ledger.graph) - poolNames.size();
         connectPool();
         // The machine of a worker that has sent this coordinator no heartbeat is unknown, and must not count twice.
-        if (missingCount > 0 && poolNames.stream().allMatch(name -> links.find(name) != null)) {
-            Set<String> poolMachines = getMachines(link -> poolNames.contains(link.name));
-            poolNames.addAll(selectWorkers(worker -> !poolMachines.contains(worker.machine()), missingCount));
+        if (poolNames.size() < WorkerSelector.getUsefulMachineCount(ledger.graph)
+                && poolNames.stream().allMatch(name -> links.find(name) != null)) {
+            extendPool();
         }
         connectPool();
         if (isStalled || isUnderReplicated) {
             lastShortageNanos = nowNanos;
             Set<String> excludedMachines = isStalled ? Set.of() : getMachines(WorkerLink::isHealthy);
-            selectWorkers(
+            createSelector()
+                    .selectWorkers(
+                            ledger.graph,
                             worker -> links.find(worker.name()) == null && !excludedMachines.contains(worker.machine()),
                             RESERVES_PER_ROUND)
                     .forEach(links::connect);
@@ -96,11 +96,21 @@ final class PoolPlanner {
                 .collect(Collectors.toSet());
     }
 
-    private List<String> selectWorkers(Predicate<NodeIdentity> condition, int count) {
-        List<WorkerView> candidates = ledger.services.directory().getUsableWorkers().stream()
-                .filter(worker -> condition.test(worker.identity()))
-                .toList();
-        return WorkerSelector.selectWorkers(
-                candidates, count, ledger.graph, ledger.cluster.getLiveRuns(), ledger.services.blobs());
+    /** Repeats the choices of the older runs first, so that several runs do not take the same idle machine. */
+    private void extendPool() {
+        WorkerSelector selector = createSelector();
+        for (RunRecord run : ledger.cluster.getLiveRuns()) {
+            if (run.id() < ledger.run.id()) {
+                selector.extendPool(
+                        run,
+                        ledger.cluster.findGraph(run.getSpec().graphId()).orElseThrow(),
+                        run.activity().workerNames());
+            }
+        }
+        poolNames.addAll(selector.extendPool(ledger.run, ledger.graph, poolNames));
+    }
+
+    private WorkerSelector createSelector() {
+        return new WorkerSelector(ledger.services.directory(), ledger.services.blobs(), ledger.cluster.getLiveRuns());
     }
 }

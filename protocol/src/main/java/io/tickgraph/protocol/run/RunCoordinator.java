@@ -19,7 +19,7 @@ import java.util.List;
  */
 public final class RunCoordinator {
     private static final long STEP_INTERVAL_NANOS = 10 * MILLISECOND_NANOS;
-    private static final long COMMIT_INTERVAL_NANOS = 70 * MILLISECOND_NANOS;
+
     private static final long LAYOUT_INTERVAL_NANOS = 500 * MILLISECOND_NANOS;
 
     private final RunLedger ledger;
@@ -175,7 +175,7 @@ public final class RunCoordinator {
             }
             archiver.advance();
         }
-        boolean isCommitDue = nowNanos - lastCommitNanos >= COMMIT_INTERVAL_NANOS
+        boolean isCommitDue = nowNanos - lastCommitNanos >= commits.getIntervalNanos()
                 || getWindowFill() > 0.5
                 || planning.window().getCompleted().tick() == ledger.spec.finalTick();
         if (isCommitDue && !raisesReplicaCount && mayCommit() && commits.addCommit()) {

@@ -98,8 +98,8 @@ final class BlobCluster implements LiveNodes {
     }
 
     @Override
-    public boolean isDrained(String workerName) {
-        return drainedNames.contains(workerName);
+    public List<String> getDrainedNames() {
+        return drainedNames.stream().sorted().toList();
     }
 
     void runFor(Duration duration) {
