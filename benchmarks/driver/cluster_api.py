@@ -25,16 +25,21 @@ class Coordinator:
             context = ssl.create_default_context(cadata=cluster["ca_certificate"])
             self._connection = http.client.HTTPSConnection(address.netloc, timeout=timeout_seconds, context=context)
 
-    def get_json(self, path: str) -> Any:
+    def send_request(self, method: str, path: str, body: str | None = None) -> bytes | None:
         """Returns the response body, or None if the coordinator gives no current answer."""
         try:
-            self._connection.request("GET", f"/api/v1/{path}", headers=self._headers)
+            self._connection.request(method, path, body, self._headers)
             response = self._connection.getresponse()
-            body = response.read()
+            content = response.read()
         except (OSError, http.client.HTTPException):
             self._connection.close()
             return None
-        return json.loads(body) if response.status == http.client.OK else None
+        if response.status == http.client.BAD_REQUEST:
+            raise ValueError(f"{method} {path}: {content.decode()}")
+        return content if response.status == http.client.OK else None
+
+    def get_json(self, path: str) -> Any:
+        return json.loads(self.send_request("GET", f"/api/v1/{path}") or "null")
 
 
 def read_cluster(cluster_path: Path) -> dict[str, Any]:
@@ -42,14 +47,18 @@ def read_cluster(cluster_path: Path) -> dict[str, Any]:
     return cluster
 
 
-def get_json(cluster: dict[str, Any], path: str) -> Any:
+def call_api(cluster: dict[str, Any], method: str, path: str, body: str | None = None) -> Any:
     """Returns the answer of the first coordinator that gives one."""
     for url in cluster["api_urls"] * 20:
-        body = Coordinator(cluster, url, timeout_seconds=5).get_json(path)
-        if body is not None:
-            return body
+        content = Coordinator(cluster, url, timeout_seconds=5).send_request(method, f"/api/v1/{path}", body)
+        if content is not None:
+            return json.loads(content)
         time.sleep(0.1)
-    raise ConnectionError(f"No coordinator answered GET {path}")
+    raise ConnectionError(f"No coordinator answered {method} {path}")
+
+
+def get_json(cluster: dict[str, Any], path: str) -> Any:
+    return call_api(cluster, "GET", path)
 
 
 def watch_run(cluster: dict[str, Any], run_id: str, interval_seconds: float) -> Iterator[tuple[float, dict[str, Any]]]:
