@@ -10,10 +10,11 @@ from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
-from cluster_api import Coordinator, get_json, read_cluster, watch_run
+from cluster_api import Coordinator, read_cluster, watch_run
 from measure import WARM_UP_TICKS
 
 POLL_SECONDS = 0.1
+COMMIT_POLL_SECONDS = 0.03
 HEARTBEAT_SECONDS = 0.5
 
 
@@ -22,20 +23,28 @@ class TickTrace:
 
     def __init__(self) -> None:
         self._ticks: dict[int, dict[str, int]] = {}
+        self._commits: list[tuple[float, int]] = []
         # For each worker, (time, bytes written since the previous heartbeat) where those are not zero.
         self._writes: dict[str, list[tuple[float, int]]] = defaultdict(list)
         self._budget_bytes_per_second = 0
         self._is_finished = threading.Event()
 
-    def record_run(self, cluster_path: Path, run_id: str) -> None:
+    def record_run(self, cluster_path: Path, run_id: str, duration_seconds: float = math.inf) -> None:
         cluster = read_cluster(cluster_path)
+        deadline = time.monotonic() + duration_seconds
         threading.Thread(target=self._poll_workers, args=(cluster,), daemon=True).start()
         for url in cluster["api_urls"]:
             coordinator = Coordinator(cluster, url, timeout_seconds=2)
             threading.Thread(target=self._poll_ticks, args=(coordinator, run_id), daemon=True).start()
-        for _ in watch_run(cluster, run_id, POLL_SECONDS):
-            pass
+        for commit_time, status in watch_run(cluster, run_id, COMMIT_POLL_SECONDS):
+            self._commits.append((time.time(), status["committed_tick"]))
+            if commit_time > deadline:
+                break
         self._is_finished.set()
+
+    def write_samples(self, path: Path) -> None:
+        samples = {"ticks": list(self._ticks.values()), "commits": self._commits, "writes": dict(self._writes)}
+        path.write_text(json.dumps(samples))
 
     def summarize_run(self, period: int) -> dict[str, Any]:
         """With a period above 1, adds the times of the ticks with each remainder of tick / period."""
@@ -69,8 +78,10 @@ class TickTrace:
 
     def _poll_workers(self, cluster: dict[str, Any]) -> None:
         previous_totals: dict[str, int] = {}
+        coordinators = [Coordinator(cluster, url, timeout_seconds=2) for url in cluster["api_urls"]]
         while not self._is_finished.wait(POLL_SECONDS):
-            for worker in get_json(cluster, "cluster")["workers"]:
+            statuses = (coordinator.get_json("cluster") for coordinator in coordinators)
+            for worker in next((status["workers"] for status in statuses if status), ()):
                 total_bytes = worker["capacity"]["checkpoint_bytes_written"]
                 written_bytes = total_bytes - previous_totals.get(worker["name"], total_bytes)
                 previous_totals[worker["name"]] = total_bytes
@@ -100,9 +111,13 @@ def main() -> None:
     parser.add_argument("run_id", help="may be the id that the next submission will get")
     parser.add_argument("--cluster", type=Path, required=True)
     parser.add_argument("--period", type=int, default=1, help="also group the ticks by their remainder; 10 for hub")
+    parser.add_argument("--seconds", type=float, default=math.inf, help="stop at the first commit after this time")
+    parser.add_argument("--samples", type=Path, help="write every tick time, commit and checkpoint write here as JSON")
     arguments = parser.parse_args()
     trace = TickTrace()
-    trace.record_run(arguments.cluster, arguments.run_id)
+    trace.record_run(arguments.cluster, arguments.run_id, arguments.seconds)
+    if arguments.samples:
+        trace.write_samples(arguments.samples)
     print(json.dumps(trace.summarize_run(arguments.period)))
 
 

@@ -86,8 +86,8 @@ public final class BlobCatalog implements BlobLocations {
     }
 
     @Override
-    public void replicate(List<BlobRef> blobs, Consumer<Boolean> callback) {
-        replicator.startJob(blobs, _ -> true, callback);
+    public void replicate(List<BlobRef> blobs, boolean isPaced, Consumer<Boolean> callback) {
+        replicator.startJob(blobs, _ -> true, isPaced, callback);
     }
 
     /**
@@ -100,6 +100,7 @@ public final class BlobCatalog implements BlobLocations {
         replicator.startJob(
                 new BlobPlacement.Group(listKey, blobCount, blob.sizeBytes() * blobCount, List.of()),
                 new TreeMap<>(Map.of(blobIndex, blob)),
+                false,
                 _ -> {});
     }
 
@@ -127,8 +128,8 @@ public final class BlobCatalog implements BlobLocations {
         if (nowNanos - startNanos >= STARTUP_NANOS
                 && (nowNanos - scanAtNanos >= 0 || scannedIndexVersion != index.getVersion())) {
             scannedIndexVersion = index.getVersion();
-            repairer.repairGroups(currentInputGroups);
-            repairer.repairGroups(currentDerivedGroups);
+            repairer.repairGroups(currentInputGroups, false);
+            repairer.repairGroups(currentDerivedGroups, true);
             scanAtNanos = repairer.requestBackups(inputs) ? nowNanos : nowNanos + IDLE_SCAN_INTERVAL_NANOS;
             collector.deleteUnreferenced(stateSequence, lastReadNanos);
             collector.trimSurplus(inputs);

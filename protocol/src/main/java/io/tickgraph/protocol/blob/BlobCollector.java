@@ -97,7 +97,10 @@ final class BlobCollector {
         }
         trimming = true;
         replicator.startJob(
-                dispensable.stream().map(held -> held.copy().blob()).distinct().toList(), _ -> true, confirmed -> {
+                dispensable.stream().map(held -> held.copy().blob()).distinct().toList(),
+                _ -> true,
+                false,
+                confirmed -> {
                     trimming = false;
                     if (confirmed && index.getTargetMachineCount() == BlobIndex.REPLICA_COUNT) {
                         sendDeletes(dispensable);

@@ -3,6 +3,7 @@ package io.tickgraph.protocol.blob;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tickgraph.protocol.CheckpointBudget;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.storage.BlobRef;
 import java.util.LinkedHashSet;
@@ -29,6 +30,7 @@ final class BlobFetch {
     private final Set<String> contributingAddresses = new LinkedHashSet<>();
     private ChunkAssembler assembler;
     private @Nullable String sourceAddress;
+    private @Nullable CheckpointBudget budget;
     private int windowChunks;
     private long requestedBytes;
     private long waitingSinceNanos;
@@ -43,6 +45,10 @@ final class BlobFetch {
         this.monitor = monitor;
         restartAtNanos = environment.getNanos();
         assembler = new ChunkAssembler(environment, target, blob, this::handleAssemblerEvent);
+    }
+
+    void setBudget(CheckpointBudget checkpointBudget) {
+        budget = checkpointBudget;
     }
 
     BlobRef getBlob() {
@@ -106,6 +112,7 @@ final class BlobFetch {
         if (address.equals(sourceAddress)) {
             windowChunks = Math.clamp(windowChunks + (monitor.hasSpareCapacity(address) ? 1L : -1L), 1, WINDOW_CHUNKS);
         }
+        assembler.setBudget(budget);
         assembler.addChunk(offset, chunk.content());
         requestChunks();
         return restartDelayNanos == 0;

@@ -38,8 +38,12 @@ public sealed interface BlobMessage extends Message {
     /** Catalog to node: the addresses of holders, in the order in which to try them. */
     record Sources(BlobRef blob, List<String> addresses) implements BlobMessage {}
 
-    /** Catalog to node: fetch the blob if necessary and confirm a durable copy. Repeated until confirmed. */
-    record Retain(long jobId, BlobRef blob, List<String> sourceAddresses) implements BlobMessage {}
+    /**
+     * Catalog to node: fetch the blob if necessary and confirm a durable copy. Repeated until confirmed.
+     *
+     * @param isPaced whether the copy counts toward the checkpoint budget
+     */
+    record Retain(long jobId, BlobRef blob, List<String> sourceAddresses, boolean isPaced) implements BlobMessage {}
 
     /**
      * Node to catalog: answers {@link Retain}.

@@ -2,6 +2,7 @@ package io.tickgraph.protocol.blob;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tickgraph.protocol.CheckpointBudget;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.Environment.Lane;
 import io.tickgraph.protocol.NodeIdentity;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -42,6 +44,7 @@ public final class BlobNode implements LocalBlobs {
 
     private long highestStateSequence = Long.MIN_VALUE;
     private boolean ready;
+    private Optional<CheckpointBudget> budget = Optional.empty();
 
     private record Requirement(Set<BlobRef> blobs, Runnable onStored) {}
 
@@ -64,6 +67,11 @@ public final class BlobNode implements LocalBlobs {
                 new ChunkAssembler.Target(disk, files, store),
                 ownerCounts::containsKey,
                 identity.incarnation());
+    }
+
+    /** Sets the budget of paced copies. Without one, they are written as fast as they arrive. */
+    public void setBudget(CheckpointBudget checkpointBudget) {
+        budget = Optional.of(checkpointBudget);
     }
 
     /** Reads the list of stored blobs, then calls {@code onReady}. Messages that arrive before that are dropped. */
@@ -190,6 +198,9 @@ public final class BlobNode implements LocalBlobs {
         } else {
             fetcher.startFetch(blob);
             fetcher.setSources(blob, retain.sourceAddresses());
+            if (retain.isPaced()) {
+                fetcher.findFetch(blob).ifPresent(fetch -> budget.ifPresent(fetch::setBudget));
+            }
         }
         boolean failed =
                 fetcher.findFetch(blob).filter(BlobFetch::hasDiskFailed).isPresent();

@@ -35,7 +35,7 @@ final class BlobRepairer {
         this.replicator = replicator;
     }
 
-    void repairGroups(List<List<BlobRef>> groups) {
+    void repairGroups(List<List<BlobRef>> groups, boolean isPaced) {
         // An earlier incarnation of one of these workers is not paused: it will not return.
         Set<String> reportingNames = index.getWorkers().stream()
                 .filter(worker -> worker.sequence > 0)
@@ -47,7 +47,7 @@ final class BlobRepairer {
                     .collect(Collectors.toSet());
             if (!deficient.isEmpty()) {
                 blobsInRepair.addAll(deficient);
-                replicator.startJob(group, deficient::contains, _ -> blobsInRepair.removeAll(deficient));
+                replicator.startJob(group, deficient::contains, isPaced, _ -> blobsInRepair.removeAll(deficient));
             }
         }
     }
@@ -70,7 +70,8 @@ final class BlobRepairer {
                     .min(Comparator.comparingLong(coordinator -> coordinator.computeRank(blob)));
             if (target.isPresent()) {
                 String address = target.get().identity.address();
-                environment.send(address, new BlobMessage.Retain(0, blob, index.findSources(blob, address, false)));
+                environment.send(
+                        address, new BlobMessage.Retain(0, blob, index.findSources(blob, address, false), false));
                 requestedBytes += Math.max(MIN_BACKUP_COST_BYTES, blob.sizeBytes());
             }
         }

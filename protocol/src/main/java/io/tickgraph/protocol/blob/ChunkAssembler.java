@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.blob;
 
+import io.tickgraph.protocol.CheckpointBudget;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.Environment.Lane;
 import io.tickgraph.storage.BlobFiles;
@@ -27,6 +28,7 @@ final class ChunkAssembler {
     private final Consumer<Event> listener;
     private final Map<Long, byte[]> unwrittenChunks = new HashMap<>();
     private @Nullable BlobWriter writer;
+    private @Nullable CheckpointBudget budget;
     private long contiguousBytes;
     private long writtenBytes;
     private boolean taskRunning;
@@ -46,6 +48,10 @@ final class ChunkAssembler {
         this.target = target;
         this.blob = blob;
         this.listener = listener;
+    }
+
+    void setBudget(@Nullable CheckpointBudget checkpointBudget) {
+        budget = checkpointBudget;
     }
 
     long getWrittenBytes() {
@@ -86,8 +92,10 @@ final class ChunkAssembler {
             }
         } else if (output == null) {
             submitTask(this::createWriter, created -> writer = created);
+        } else if (writtenBytes < contiguousBytes && budget != null) {
+            writePacedChunk(output, budget);
         } else if (writtenBytes < contiguousBytes) {
-            writeChunks(output);
+            writeChunks(output, contiguousBytes);
         } else if (writtenBytes == blob.sizeBytes()) {
             submitTask(output::finish, actual -> publishCopy(output, actual));
         }
@@ -101,9 +109,17 @@ final class ChunkAssembler {
         return target.files().createWriter();
     }
 
-    private void writeChunks(BlobWriter output) {
+    private void writePacedChunk(BlobWriter output, CheckpointBudget checkpointBudget) {
+        int sizeBytes = BlobMessage.Chunk.getSizeBytes(blob, writtenBytes);
+        taskRunning = true;
+        environment.schedule(checkpointBudget.reserve(sizeBytes, environment.getNanos()), () -> {
+            checkpointBudget.recordWrite(sizeBytes);
+            writeChunks(output, writtenBytes + sizeBytes);
+        });
+    }
+
+    private void writeChunks(BlobWriter output, long endOffset) {
         List<byte[]> chunks = new ArrayList<>();
-        long endOffset = contiguousBytes;
         for (long offset = writtenBytes; offset < endOffset; offset += BlobMessage.Chunk.SIZE_BYTES) {
             chunks.add(unwrittenChunks.remove(offset));
         }

@@ -35,6 +35,7 @@ final class ReplicationJob {
     private final BlobIndex index;
     private final long jobId;
     private final BlobPlacement.Group group;
+    private final boolean isPaced;
     private final Map<BlobRef, Item> items = new LinkedHashMap<>();
     private BlobPlacement placement;
     private long livenessVersion;
@@ -71,11 +72,13 @@ final class ReplicationJob {
             BlobIndex index,
             long jobId,
             BlobPlacement.Group group,
-            SortedMap<Integer, BlobRef> blobsByIndex) {
+            SortedMap<Integer, BlobRef> blobsByIndex,
+            boolean isPaced) {
         this.environment = environment;
         this.index = index;
         this.jobId = jobId;
         this.group = group;
+        this.isPaced = isPaced;
         blobsByIndex.forEach(
                 (blobIndex, blob) -> items.putIfAbsent(blob, new Item(blob, blobIndex, new ArrayList<>())));
         placement = new BlobPlacement(index, group);
@@ -151,7 +154,8 @@ final class ReplicationJob {
                 boolean includeCoordinators = !onWorker || request.getIdleNanos(nowNanos) > COORDINATOR_FALLBACK_NANOS;
                 environment.send(
                         address,
-                        new BlobMessage.Retain(jobId, blob, index.findSources(blob, address, includeCoordinators)));
+                        new BlobMessage.Retain(
+                                jobId, blob, index.findSources(blob, address, includeCoordinators), isPaced));
             }
         }
     }

@@ -35,21 +35,26 @@ final class Replicator {
     }
 
     /** Replicates the blobs of {@code blobs} that pass {@code filter}, placed as members of the whole list. */
-    void startJob(List<BlobRef> blobs, Predicate<BlobRef> filter, Consumer<Boolean> callback) {
+    void startJob(List<BlobRef> blobs, Predicate<BlobRef> filter, boolean isPaced, Consumer<Boolean> callback) {
         SortedMap<Integer, BlobRef> blobsByIndex = new TreeMap<>();
         for (int blobIndex = 0; blobIndex < blobs.size(); blobIndex++) {
             if (filter.test(blobs.get(blobIndex))) {
                 blobsByIndex.put(blobIndex, blobs.get(blobIndex));
             }
         }
-        startJob(BlobPlacement.Group.create(blobs), blobsByIndex, callback);
+        startJob(BlobPlacement.Group.create(blobs), blobsByIndex, isPaced, callback);
     }
 
-    void startJob(BlobPlacement.Group group, SortedMap<Integer, BlobRef> blobsByIndex, Consumer<Boolean> callback) {
+    void startJob(
+            BlobPlacement.Group group,
+            SortedMap<Integer, BlobRef> blobsByIndex,
+            boolean isPaced,
+            Consumer<Boolean> callback) {
         long jobId = nextJobId++;
         jobs.put(
                 jobId,
-                new RunningJob(jobId, new ReplicationJob(environment, index, jobId, group, blobsByIndex), callback));
+                new RunningJob(
+                        jobId, new ReplicationJob(environment, index, jobId, group, blobsByIndex, isPaced), callback));
         scheduleAdvance();
     }
 

@@ -4,8 +4,10 @@ import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.blob.BlobLocations;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.storage.BlobRef;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -63,7 +65,9 @@ public final class WorkerSelector {
      * takes none that is busier than those: every run on a shared machine would wait for it in each tick.
      */
     public List<String> extendPool(RunRecord run, GraphRecord graph, Collection<String> poolNames) {
-        int usefulCount = getUsefulMachineCount(graph);
+        int usefulCount = Math.max(
+                getUsefulMachineCount(graph),
+                countMachinesForStandbys(run.submission().spec()));
         if (poolNames.size() >= usefulCount) {
             return List.of();
         }
@@ -111,6 +115,16 @@ public final class WorkerSelector {
                 .limit(count)
                 .map(NodeIdentity::name)
                 .toList();
+    }
+
+    /** Returns how many machines have the memory for a primary and a hot standby of each heavy shard. */
+    private int countMachinesForStandbys(RunSpec spec) {
+        long workerBytes = usableWorkers.stream()
+                .mapToLong(worker -> worker.capacity().memoryLimitBytes())
+                .min()
+                .orElse(0);
+        long executorBytes = Arrays.stream(spec.memoryBytes()).reduce(1, Math::max);
+        return (int) Math.ceilDiv(2L * spec.countHeavyShards(), Math.max(1, workerBytes / executorBytes));
     }
 
     private double getLoad(String machine) {

@@ -53,7 +53,7 @@ final class Archiver {
                 List<BlobRef> blobs = results.stream()
                         .flatMap(result -> result.blob().stream())
                         .toList();
-                ledger.services.blobs().replicate(blobs, isReplicated -> {
+                ledger.services.blobs().replicate(blobs, job instanceof Job.StoreSnapshot, isReplicated -> {
                     isRunning = false;
                     if (isReplicated || blobs.stream().allMatch(Archiver.this::hasRequiredCopies)) {
                         toChange.apply(blobs).ifPresent(change -> updateSequence = ledger.addChange(change));

@@ -6,8 +6,11 @@ import io.tickgraph.protocol.message.Role;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Starts migrations away from avoided workers, and from those that hold up the barrier. */
 final class LoadBalancer {
@@ -22,13 +25,17 @@ final class LoadBalancer {
     private static final double MIN_REQUIRED_GAIN = 0.03;
     private static final double MAX_REQUIRED_GAIN = 0.3;
     private static final double RECENT_MOVE_DECAY = 0.97;
+    private static final int STANDBY_COST_DIVISOR = 10;
 
     private final Planning planning;
     private final CostModel costs;
     private int lastCompletedTick = -1;
     private double recentMoveCount;
 
-    private record Move(int shard, WorkerLink target, double score) {}
+    /** For each worker whose move has been deferred in every recent round, the run time that this has cost. */
+    private final Map<String, Double> lostNanosByWorker = new HashMap<>();
+
+    private record Move(int shard, WorkerLink target, double score, long costNanos) {}
 
     LoadBalancer(Planning planning) {
         this.planning = planning;
@@ -67,6 +74,8 @@ final class LoadBalancer {
                 .count();
         long remainingCount = Math.max(4, planning.assignments().shards.size() / 16) - pendingCount;
         var sources = new ArrayList<>(workers);
+        Map<String, Double> previousLostNanos = Map.copyOf(lostNanosByWorker);
+        lostNanosByWorker.clear();
         while (remainingCount > 0 && !sources.isEmpty()) {
             WorkerLink source = Collections.max(sources, Comparator.comparingDouble(costs::estimateTime));
             double sourceTime = costs.estimateTime(source);
@@ -85,9 +94,8 @@ final class LoadBalancer {
                     // Moving a sleeping shard gains nothing.
                     .filter(shard -> costs.estimateTimeWithout(source, shard) < 0.997 * sourceTime)
                     .flatMap(shard -> findTarget(shard, faster, timeLimit).stream())
-                    .min(Comparator.comparingDouble(
-                            move -> Math.max(move.score(), costs.estimateTimeWithout(source, move.shard()))));
-            if (best.isPresent()) {
+                    .min(Comparator.comparingDouble(move -> estimateTimeAfter(move, source)));
+            if (best.isPresent() && !deferMove(best.get(), source, previousLostNanos.getOrDefault(source.name, 0.0))) {
                 startMove(best.get());
                 remainingCount--;
                 recentMoveCount++;
@@ -95,6 +103,27 @@ final class LoadBalancer {
                 sources.remove(source);
             }
         }
+    }
+
+    private double estimateTimeAfter(Move move, WorkerLink source) {
+        return Math.max(move.score(), costs.estimateTimeWithout(source, move.shard()));
+    }
+
+    /** Returns whether {@code move} waits, which it does until the imbalance has cost as much time as the move will. */
+    private boolean deferMove(Move move, WorkerLink source, double previousLostNanos) {
+        double lostNanos =
+                previousLostNanos + INTERVAL_NANOS * (1 - estimateTimeAfter(move, source) / costs.estimateTime(source));
+        if (lostNanos >= move.costNanos()) {
+            return false;
+        }
+        lostNanosByWorker.put(source.name, lostNanos);
+        return true;
+    }
+
+    /** A state that is copied within one round is free to move, and a hot standby needs no copy. */
+    private long estimateCostNanos(int shard, @Nullable Member target) {
+        long copyNanos = Math.max(0, planning.getCopyNanos(shard) - INTERVAL_NANOS);
+        return target != null && target.role == Role.STANDBY ? copyNanos / STANDBY_COST_DIVISOR : copyNanos;
     }
 
     private double getRequiredGain() {
@@ -118,11 +147,16 @@ final class LoadBalancer {
         return targets.stream()
                 .map(target -> {
                     // A move must gain more if the replica has to be copied first.
-                    double penalty = shard.findMember(member -> member.link.equals(target)) == null ? 1.05 : 1;
-                    return new Move(shardIndex, target, penalty * costs.estimateTimeWith(target, shardIndex));
+                    Member replica = shard.findMember(member -> member.link.equals(target));
+                    double penalty = replica == null ? 1.05 : 1;
+                    return new Move(
+                            shardIndex,
+                            target,
+                            penalty * costs.estimateTimeWith(target, shardIndex),
+                            estimateCostNanos(shardIndex, replica));
                 })
                 .filter(move -> move.score() < timeLimit)
-                .sorted(Comparator.comparingDouble(Move::score))
+                .sorted(Comparator.comparingLong(Move::costNanos).thenComparingDouble(Move::score))
                 .filter(move -> planning.capacity().hasSpareMemory(move.target(), shardIndex)
                         && planning.canHostReplica(move.target(), shard))
                 .findFirst();

@@ -71,6 +71,7 @@ final class PlacementPlanner {
             return false;
         }
         planning.capacity().startRound();
+        standbys.startRound();
         grayFailures.checkWorkers(hasShortage);
         var shortages = new EnumMap<Stall.Resource, List<Integer>>(Stall.Resource.class);
         boolean isUnderReplicated = false;

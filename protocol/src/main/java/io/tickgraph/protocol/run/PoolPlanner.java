@@ -54,7 +54,9 @@ final class PoolPlanner {
         poolNames.removeIf(this::hasDeparted);
         connectPool();
         // The machine of a worker that has sent this coordinator no heartbeat is unknown, and must not count twice.
-        if (poolNames.size() < WorkerSelector.getUsefulMachineCount(ledger.graph)
+        if (poolNames.size()
+                        < Math.max(
+                                WorkerSelector.getUsefulMachineCount(ledger.graph), 2 * ledger.spec.countHeavyShards())
                 && poolNames.stream().allMatch(name -> links.find(name) != null)) {
             extendPool();
         }

@@ -11,14 +11,15 @@ import java.util.Optional;
 
 /** Manages the executors that follow a primary: successors of migrations, hot standbys and verifiers. */
 final class StandbyPlanner {
-    /** A larger state takes seconds to restore and replay, so it gets a hot standby where memory permits. */
-    private static final long MIN_HOT_STANDBY_BYTES = 256L << 20;
 
     private static final long MIN_SUCCESSION_TIMEOUT_NANOS = 30 * SECOND_NANOS;
 
     private final Planning planning;
     private final RunLedger ledger;
     private final Assignments assignments;
+
+    /** The smallest executor for which this round has found no worker. */
+    private long unavailableMemoryBytes = Long.MAX_VALUE;
 
     StandbyPlanner(Planning planning) {
         this.planning = planning;
@@ -33,8 +34,7 @@ final class StandbyPlanner {
             advanceSuccession(primary, successor);
             return Optional.empty();
         }
-        boolean needsStandby =
-                ledger.spec.verifiesAll() || ledger.spec.stateBytes()[shard.index] >= MIN_HOT_STANDBY_BYTES;
+        boolean needsStandby = ledger.spec.verifiesAll() || ledger.spec.isHeavy(shard.index);
         Member retained = null;
         for (Member member : shard.members) {
             if (needsStandby
@@ -60,20 +60,45 @@ final class StandbyPlanner {
                 .min(Comparator.comparingLong(member -> member.link.members.stream()
                         .filter(other -> other.role.hasExecutor())
                         .count()));
+        if (standby.isEmpty() && (ledger.spec.verifiesAll() || !isExecutorExpectedBack(shard))) {
+            standby = addMemberWithMemory(shard, primary);
+        }
         if (standby.isEmpty() && ledger.spec.verifiesAll()) {
-            standby = planning.links().getAll().stream()
-                    .filter(link -> link.isHealthy()
-                            && !link.getMachine().equals(primary.link.getMachine())
-                            && planning.capacity().hasSpareMemory(link, shard.index)
-                            && planning.canHostReplica(link, shard))
-                    .findFirst()
-                    .map(link -> assignments.ensureMember(shard, link));
-            if (standby.isEmpty()) {
-                return Optional.of(followers.isEmpty() ? Stall.Resource.MACHINE : Stall.Resource.MEMORY);
-            }
+            return Optional.of(followers.isEmpty() ? Stall.Resource.MACHINE : Stall.Resource.MEMORY);
         }
         standby.ifPresent(member -> assignments.setRole(member, Role.STANDBY));
         return Optional.empty();
+    }
+
+    /** Returns whether a member with an executor has been absent for less time than copying the state takes. */
+    private boolean isExecutorExpectedBack(Assignments.Shard shard) {
+        return shard.findMember(member -> member.role.hasExecutor()
+                        && !member.link.isAvailable
+                        && ledger.getNanos() - member.link.availabilityChangeNanos < planning.getCopyNanos(shard.index))
+                != null;
+    }
+
+    private Optional<Member> addMemberWithMemory(Assignments.Shard shard, Member primary) {
+        // A failed search is not repeated for each further shard, which would make a round cubic in the cluster size.
+        long memoryBytes = ledger.spec.memoryBytes()[shard.index];
+        if (memoryBytes >= unavailableMemoryBytes && !ledger.spec.verifiesAll()) {
+            return Optional.empty();
+        }
+        Optional<Member> added = planning.links().getAll().stream()
+                .filter(link -> link.isHealthy()
+                        && !link.getMachine().equals(primary.link.getMachine())
+                        && planning.capacity().hasSpareMemory(link, shard.index)
+                        && planning.canHostReplica(link, shard))
+                .findFirst()
+                .map(link -> assignments.ensureMember(shard, link));
+        if (added.isEmpty()) {
+            unavailableMemoryBytes = memoryBytes;
+        }
+        return added;
+    }
+
+    void startRound() {
+        unavailableMemoryBytes = Long.MAX_VALUE;
     }
 
     private static boolean canFollow(Member member, Member primary) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * The immutable inputs of a run.
@@ -30,6 +31,8 @@ public record RunSpec(
 
     /** Each ancestor nests two records, and {@code RecordCodec} decodes at most 64 levels. */
     public static final int MAX_ANCESTOR_COUNT = 25;
+
+    private static final long MIN_HEAVY_STATE_BYTES = 64L << 20;
 
     /** Ticks up to {@code tick} inclusive were executed under {@code spec}. */
     public record Origin(RunSpec spec, int tick) {}
@@ -70,6 +73,18 @@ public record RunSpec(
     /** Returns the memory without which the run cannot advance. */
     public long getRequiredMemoryBytes() {
         return Arrays.stream(memoryBytes).sum() * (verifiesAll ? 2 : 1);
+    }
+
+    /**
+     * Returns whether restoring and replaying the shard takes seconds. Such a shard gets a hot standby where memory
+     * permits, and its checkpoints are copied slowly; see journal/heavy-state.md.
+     */
+    public boolean isHeavy(int shard) {
+        return stateBytes[shard] >= MIN_HEAVY_STATE_BYTES;
+    }
+
+    public int countHeavyShards() {
+        return (int) IntStream.range(0, getShardCount()).filter(this::isHeavy).count();
     }
 
     /** Returns the log size at which a shard is due for a checkpoint, however fast its replay is. */

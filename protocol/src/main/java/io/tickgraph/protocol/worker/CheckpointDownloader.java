@@ -11,7 +11,8 @@ import io.tickgraph.storage.DiskFile;
 import io.tickgraph.storage.StoredCheckpoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Collections;
+import java.util.LongSummaryStatistics;
+import java.util.stream.Stream;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,9 +22,19 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Copies the checkpoints that sources offer, within the byte budget. Replicas that cannot follow the log go first. */
+/**
+ * Copies the checkpoints that sources offer, within the byte budget. Replicas that cannot follow the log go first. The
+ * refresh of a heavy replica is throttled further, because its network traffic slows every tick.
+ */
 final class CheckpointDownloader {
-    private static final int CHUNK_BYTES = 512 << 10;
+private static final int CHUNK_BYTES = 512 << 10;
+private static final int THROTTLED_CHUNK_BYTES = 128 << 10;
+
+/** A throttled download gets 1/16 of the budget up to the log limit, and all of it at twice that limit. */
+private static final int THROTTLE_EXPONENT = 4;
+
+/** Well below the lease of {@link CheckpointServer}. */
+private static final long MAX_THROTTLE_NANOS = 500 * MILLISECOND_NANOS;
     private static final int MAX_CONCURRENT_DOWNLOADS = 4;
 
     /** Larger downloads run one at a time: they share the budget anyway, and each needs disk for a second copy. */
@@ -70,9 +81,7 @@ final class CheckpointDownloader {
     void handleOffer(String address, PeerMessage.CheckpointOffer offer) {
         Download current = running.get(offer.shard());
         var download = new Download(address, offer, store.createTemporaryPath());
-        if (!isUseful(download)
-                || (current != null
-                        && current.offer.position().tick() >= offer.position().tick())) {
+        if (!isUseful(download) || !isFromSource(download) || (current != null && !isSuperseded(current, offer))) {
             return;
         }
         if (current != null) {
@@ -103,24 +112,36 @@ final class CheckpointDownloader {
         boolean checkpointsItself =
                 context.placement.hasRole(shard, Role.STANDBY) && executor != null && executor.position.tick() >= tick;
         return context.placement.isMember(shard)
-                && download.address.equals(context.placement.findRemoteSource(shard))
+                && (isFromSource(download)
+                        || (download.file != null
+                                && isRefresh(download)
+                                && context.placement.hasMemberAt(shard, download.address)))
                 && tick > store.getReplica(shard).checkpoint.tick()
                 && !checkpointsItself;
     }
 
+    private boolean isFromSource(Download download) {
+        return download.address.equals(context.placement.findRemoteSource(download.offer.shard()));
+    }
+
+    /** Returns whether the replica already has the offered position, so that the download only shortens its log. */
+    private boolean isRefresh(Download download) {
+        return store.getReplica(download.offer.shard()).contains(download.offer.position());
+    }
+
+    /** A refresh from a former source continues, or frequent takeovers would let the log grow without bound. */
+    private boolean isSuperseded(Download download, PeerMessage.CheckpointOffer offer) {
+        return isFromSource(download)
+                && download.offer.position().tick() < offer.position().tick();
+    }
+
     private void startDownloads() {
         waiting.values().removeIf(download -> !isUseful(download));
-        while (running.size() < MAX_CONCURRENT_DOWNLOADS
-                && !waiting.isEmpty()
-                && running.values().stream()
-                                .mapToLong(download -> download.offer.layout().sizeBytes())
-                                .sum()
-                        < MAX_CONCURRENT_BYTES) {
-            Download next = Collections.min(
-                    waiting.values(),
-                    Comparator.comparing(
-                            download -> store.getReplica(download.offer.shard()).contains(download.offer.position())));
-            waiting.remove(next.offer.shard());
+        for (Download next : waiting.values().stream().sorted(Comparator.comparing(this::isRefresh)).toList()) {
+if (!canStart(next)) {
+continue;
+}
+waiting.remove(next.offer.shard());
             running.put(next.offer.shard(), next);
             CheckpointLayout.Base base = next.offer.layout().base();
             next.isDelta = next.offer.layout().hasDelta()
@@ -130,9 +151,42 @@ final class CheckpointDownloader {
         }
     }
 
-    private void reserveNextChunk(Download download) {
+    /** Throttled downloads run one at a time, and never delay the others. */
+private boolean canStart(Download download) {
+    boolean isThrottled = isThrottled(download);
+    LongSummaryStatistics sizes = running.values().stream()
+        .filter(other -> isThrottled(other) == isThrottled)
+        .mapToLong(other -> other.offer.layout().sizeBytes())
+        .summaryStatistics();
+    return sizes.getCount() < (isThrottled ? 1 : MAX_CONCURRENT_DOWNLOADS) && sizes.getSum() < MAX_CONCURRENT_BYTES;
+}
+
+private boolean isThrottled(Download download) {
+    return context.spec.isHeavy(download.offer.shard()) && isRefresh(download);
+}
+
+/** Returns the delay between two chunks. The longest log decides, since its refresh may be waiting for this one. */
+private long computeThrottleNanos(Download download) {
+    double logFraction = Stream.concat(Stream.of(download), waiting.values().stream().filter(this::isThrottled))
+        .mapToInt(other -> other.offer.shard())
+        .mapToDouble(shard -> store.getReplica(shard).logBytes / context.computeLogLimitBytes(shard))
+        .reduce(1, Math::max);
+    double slowdown = Math.pow(2 / logFraction, THROTTLE_EXPONENT);
+    long chunkNanos = context.worker.checkpointBudget.computeDurationNanos(THROTTLED_CHUNK_BYTES);
+    return Math.clamp((long) ((slowdown - 1) * (double) chunkNanos), 0, MAX_THROTTLE_NANOS);
+}
+
+private void continueDownload(Download download) {
+    if (isThrottled(download)) {
+        context.scope.schedule(computeThrottleNanos(download), () -> reserveNextChunk(download));
+    } else {
+        reserveNextChunk(download);
+    }
+}
+
+private void reserveNextChunk(Download download) {
         PeerMessage.CheckpointOffer offer = download.offer;
-        int sizeBytes = (int) Math.min(CHUNK_BYTES, offer.layout().sizeBytes() - download.offset);
+        int sizeBytes = (int) Math.min(isThrottled(download) && computeThrottleNanos(download) > 0 ? THROTTLED_CHUNK_BYTES : CHUNK_BYTES, offer.layout().sizeBytes() - download.offset);
         var request = new PeerMessage.ChunkRequest(
                 context.generation, offer.shard(), offer.position(), download.offset, sizeBytes);
         long delayNanos = context.worker.checkpointBudget.reserve(sizeBytes, context.scope.getNanos());
@@ -169,7 +223,7 @@ final class CheckpointDownloader {
                 () -> storeChunk(download, chunk, isLast),
                 isIntact -> {
                     download.isInTask = false;
-                    if (download.isCancelled || !isIntact) {
+                    if (download.isCancelled || !isIntact || (!isLast && !isUseful(download))) {
                         cancel(download);
                     } else if (isLast) {
                         running.remove(chunk.shard());
@@ -180,8 +234,8 @@ final class CheckpointDownloader {
                                 chunk.position(),
                                 download.offer.layout(),
                                 download.isDelta);
-                    } else {
-                        reserveNextChunk(download);
+} else {
+continueDownload(download);
                     }
                     startDownloads();
                 },

@@ -4,23 +4,38 @@ import io.tickgraph.storage.DiskFile;
 import io.tickgraph.storage.DiskStreams;
 import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.function.BooleanSupplier;
 
-/** Appends to a checkpoint file no faster than the budget allows. Used by one task. */
+/** Writes a checkpoint or a snapshot no faster than the budget allows. Used by one task. */
 final class CheckpointOutput extends FilterOutputStream {
     /** Data is synced in steps of this size, so that the log's fsync never queues behind a whole checkpoint. */
     static final long SYNC_INTERVAL_BYTES = 8L << 20;
 
     private final RunContext context;
-    private final DiskFile file;
     private final BooleanSupplier isCancelled;
-    private long unsyncedBytes;
 
-    CheckpointOutput(RunContext context, DiskFile file, BooleanSupplier isCancelled) {
-        super(DiskStreams.openOutput(file));
+    CheckpointOutput(RunContext context, OutputStream target, BooleanSupplier isCancelled) {
+        super(target);
         this.context = context;
-        this.file = file;
         this.isCancelled = isCancelled;
+    }
+
+    /** Returns a stream that appends to {@code file} and syncs it after every {@code SYNC_INTERVAL_BYTES}. */
+    static OutputStream openSyncingStream(DiskFile file) {
+        return new FilterOutputStream(DiskStreams.openOutput(file)) {
+            private long unsyncedBytes;
+
+            @Override
+            public void write(byte[] source, int offset, int length) throws IOException {
+                out.write(source, offset, length);
+                unsyncedBytes += length;
+                if (unsyncedBytes >= SYNC_INTERVAL_BYTES) {
+                    file.sync();
+                    unsyncedBytes = 0;
+                }
+            }
+        };
     }
 
     @Override
@@ -28,11 +43,6 @@ final class CheckpointOutput extends FilterOutputStream {
         awaitBudget(length);
         out.write(source, offset, length);
         context.worker.checkpointBudget.recordWrite(length);
-        unsyncedBytes += length;
-        if (unsyncedBytes >= SYNC_INTERVAL_BYTES) {
-            file.sync();
-            unsyncedBytes = 0;
-        }
     }
 
     /** Charges a byte that is captured and compared with the base, but not written, at half price. */

@@ -35,6 +35,8 @@ final class CheckpointWriter {
     /** Bounds how long a shard that has gone to sleep keeps segments alive, and how long a bit flip stays unnoticed. */
     private static final long MAX_AGE_NANOS = 5 * SECOND_NANOS;
 
+    private static final double MAX_STAGGER_FRACTION = 0.9;
+    private static final double GOLDEN_RATIO = 1.618033988749895;
     private static final long RETRY_DELAY_NANOS = SECOND_NANOS;
 
     private final RunContext context;
@@ -126,12 +128,16 @@ final class CheckpointWriter {
         double targetNanos =
                 Math.max(TARGET_REPLAY_NANOS, context.spec.stateBytes()[shard] * MIN_REPLAY_NANOS_PER_STATE_BYTE);
         long ageNanos = nowNanos - dirtySinceNanos.computeIfAbsent(shard, _ -> nowNanos);
-        double logLimitBytes = Math.min(
-                context.spec.getLogLimitBytes(shard),
-                1 + context.worker.freeDiskBytes / (2L * context.placement.memberShards.size()));
+        double logLimitBytes = context.computeLogLimitBytes(shard);
         return Math.max(
-                Math.max(loaded.busyNanosSinceCapture / targetNanos, replica.logBytes / logLimitBytes),
-                ageNanos / (MAX_AGE_NANOS * targetNanos / TARGET_REPLAY_NANOS));
+                        Math.max(loaded.busyNanosSinceCapture / targetNanos, replica.logBytes / logLimitBytes),
+                        ageNanos / (MAX_AGE_NANOS * targetNanos / TARGET_REPLAY_NANOS))
+                / computeIntervalFraction(replica);
+    }
+
+    /** Shortens the first interval by the golden-ratio sequence, so that equal shards are not due at the same tick. */
+    private static double computeIntervalFraction(Replica replica) {
+        return replica.checkpoint.tick() >= 0 ? 1 : 1 - MAX_STAGGER_FRACTION * (replica.shard * GOLDEN_RATIO % 1);
     }
 
     private void writeCapture(Capture capture) {
@@ -186,7 +192,8 @@ final class CheckpointWriter {
     private Written writeFile(Capture capture, String path, boolean isDelta) throws IOException {
         DiskFile file = context.worker.disk.create(path);
         try {
-            var output = new CheckpointOutput(context, file, () -> isWriteCancelled);
+            var output =
+                    new CheckpointOutput(context, CheckpointOutput.openSyncingStream(file), () -> isWriteCancelled);
             CheckpointFile.Header header = capture.header();
             Optional<CheckpointLayout.Base> deltaBase = Optional.empty();
             if (isDelta) {

@@ -106,8 +106,12 @@ final class ExecutorSlot {
 
     /** Runs {@code task} on the loaded executor. The callbacks run even if the executor is discarded meanwhile. */
     <T> void run(Task<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-        ShardExecutor executor = Objects.requireNonNull(loaded).executor;
-        submit(Environment.Lane.COMPUTE, () -> task.run(executor), onSuccess, onFailure);
+        run(Environment.Lane.COMPUTE, task, onSuccess, onFailure);
+}
+
+<T> void run(Environment.Lane lane, Task<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+ShardExecutor executor = Objects.requireNonNull(loaded).executor;
+submit(lane, () -> task.run(executor), onSuccess, onFailure);
     }
 
     /** Opens the capture that {@link #closeCapture} closes. Runs in a task. */

@@ -29,6 +29,9 @@ final class JobRunner {
     /** A coordinator runs at most two jobs at a time, one of which may outlast several of the other kind. */
     private static final int REMEMBERED_JOB_COUNT = 8;
 
+    /** A paced snapshot occupies a disk thread while it waits, so large ones are written one at a time. */
+    private static final long MAX_CONCURRENT_SNAPSHOT_BYTES = 32L << 20;
+
     private static final long[] NO_VALUES = {};
 
     private final RunContext context;
@@ -36,6 +39,8 @@ final class JobRunner {
 
     /** The value is empty while the request is being served. */
     private final Map<Key, Optional<Report.JobResult>> results = new HashMap<>();
+
+    private long snapshotBytesInProgress;
 
     private record Key(RunEpoch run, long jobId, List<Integer> shards) {}
 
@@ -84,23 +89,33 @@ final class JobRunner {
     }
 
     private void storeSnapshot(Key key, ShardRunner runner, int positionTick) {
-        if (!runner.canCapture()) {
+        if (!runner.canCapture() || snapshotBytesInProgress >= MAX_CONCURRENT_SNAPSHOT_BYTES) {
             results.remove(key);
             return;
         }
+        long stateBytes = context.spec.stateBytes()[runner.shard];
+        snapshotBytesInProgress += stateBytes;
         runner.capture(
                 true,
                 capture -> {
+                    Consumer<Optional<Throwable>> release =
+                            capture.release().andThen(_ -> snapshotBytesInProgress -= stateBytes);
                     if (capture.header().position().tick() == positionTick) {
-                        storeBlob(key, capture::writeTo, capture.release());
+                        storeBlob(
+                                key,
+                                target -> capture.writeTo(new CheckpointOutput(context, target, () -> false)),
+                                release);
                     } else {
                         // An earlier coordinator has released later ticks, so only a recomputation can produce this
                         // snapshot.
-                        capture.release().accept(Optional.empty());
+                        release.accept(Optional.empty());
                         finish(key, NO_VALUES, Optional.empty());
                     }
                 },
-                () -> results.remove(key));
+                () -> {
+                    snapshotBytesInProgress -= stateBytes;
+                    results.remove(key);
+                });
     }
 
     private void storeOutputs(Key key, List<LoadedShard> executors, Job.StoreOutputs range) {

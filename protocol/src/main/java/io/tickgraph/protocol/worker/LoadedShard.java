@@ -130,8 +130,12 @@ final class LoadedShard {
 
     Report.ExecutorStatus takeStatus() {
         var status = new Report.ExecutorStatus(loadedTick, position.tick(), busyNanos, workUnits);
-        busyNanos = 0;
-        workUnits = 0;
-        return status;
+        resetSpeedMeasurement();
+return status;
+}
+
+void resetSpeedMeasurement() {
+busyNanos = 0;
+workUnits = 0;
     }
 }

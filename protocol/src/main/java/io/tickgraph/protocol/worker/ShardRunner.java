@@ -5,6 +5,7 @@ import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.Role;
 import io.tickgraph.storage.CheckpointFile;
 import io.tickgraph.storage.LogPosition;
@@ -183,8 +184,11 @@ final class ShardRunner {
         var verified = new ArrayList<ExecutedTick>();
         IntSupplier failedTick =
                 () -> entries.get(verified.size()).header.position().tick();
-        slot.run(
-                executor -> replayRecords(executor, pinned, sliceNanos, verified),
+        // No commit waits for a hot standby, so it runs in the CPU time that the ticks leave idle.
+boolean isBackground = context.spec.isHeavy(shard) && !context.placement.hasRole(shard, Role.PRIMARY) && !context.spec.verifiesAll();
+slot.run(
+isBackground ? Environment.Lane.BACKGROUND : Environment.Lane.COMPUTE,
+executor -> replayRecords(executor, pinned, sliceNanos, verified),
                 isMatching -> {
                     pinned.release().run();
                     if (!isMatching) {
@@ -192,6 +196,10 @@ final class ShardRunner {
                                 failedTick.getAsInt(), "a replay produced another result than the recorded execution");
                     } else if (slot.getLoaded() != null) {
                         verified.forEach(executed -> acceptTick(loaded, executed));
+if (isBackground) {
+    // The elapsed time of a low-priority thread does not measure the worker's speed.
+    loaded.resetSpeedMeasurement();
+}
                     }
                 },
                 failure -> {

@@ -44,6 +44,7 @@ public final class Worker implements Node {
         this.settings = settings;
         blobs = new BlobNode(environment, disk, settings.identity(), settings.coordinatorAddresses());
         resources = new WorkerResources(environment, disk, engine, blobs, settings);
+        blobs.setBudget(resources.checkpointBudget);
         witness = new SequenceWitness(environment, disk);
         generation = new GenerationWorker(
                 environment, blobs, settings.identity(), settings.coreCount(), GraphGenerator.getUsableHeapBytes());
@@ -93,7 +94,7 @@ public final class Worker implements Node {
             generation.handleRequest(senderAddress, request);
         } else if (message instanceof ClusterMessage.HeartbeatReply reply && isStarted) {
             witness.observe(reply.sequence());
-            resources.checkpointBudget.setSharingWorkerCount(reply.busyWorkerCount());
+            resources.checkpointBudget.setSharingWorkerCount(reply.busyWorkerCount(), environment.getNanos());
             reply.obsoleteRunIds().stream()
                     .filter(runs::containsKey)
                     .forEach(runId -> getSlot(runId).delete());

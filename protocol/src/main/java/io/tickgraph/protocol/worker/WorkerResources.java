@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.worker;
 
 import io.tickgraph.engine.Engine;
+import io.tickgraph.protocol.CheckpointBudget;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.blob.LocalBlobs;
 import io.tickgraph.storage.Disk;

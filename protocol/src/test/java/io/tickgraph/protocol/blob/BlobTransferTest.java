@@ -1,5 +1,7 @@
 package io.tickgraph.protocol.blob;
 
+import io.tickgraph.protocol.CheckpointBudget;
+import io.tickgraph.protocol.CheckpointBudget;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -104,8 +106,26 @@ class BlobTransferTest {
         assertTrue(sentBytes < 4L * blobs.size() * CONTENT.length, "sentBytes=" + sentBytes);
     }
 
-    @Test
-    void replicationFailsWithoutHolder() {
+    @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void chargesOnlyPacedCopiesToCheckpointBudget(boolean isPaced) {
+    var coordinator = cluster.coordinators.getFirst();
+    var budget = new CheckpointBudget(CONTENT.length / 2, coordinator.getNanos());
+    cluster.workers.forEach(worker -> worker.node.setBudget(budget));
+    BlobRef blob = coordinator.storeBlob(CONTENT);
+    List<Boolean> results = new ArrayList<>();
+    long startNanos = coordinator.getNanos();
+
+    coordinator.catalog.replicate(List.of(blob), isPaced, results::add);
+    cluster.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(30));
+
+    assertEquals(List.of(true), results);
+    assertEquals(isPaced ? 3L * CONTENT.length : 0, budget.getWrittenBytes());
+    assertEquals(isPaced, coordinator.getNanos() - startNanos > Duration.ofSeconds(5).toNanos());
+}
+
+@Test
+void replicationFailsWithoutHolder() {
         assertFalse(cluster.replicateBlobs(List.of(new BlobRef("0".repeat(64), 5))));
     }
 
