@@ -8,10 +8,13 @@ import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.Stall;
+import io.tickgraph.protocol.state.TickHistory;
 import io.tickgraph.protocol.state.TickSummary;
 import io.tickgraph.storage.LogPosition;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -23,6 +26,9 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
     private final World world;
     private final Workload workload;
     private final DurabilityOracle durability;
+
+    /** For the first tick of a fork, whose predecessor may be in a stored segment. */
+    private final Map<Integer, Long> signalsSentByTick = new HashMap<>();
 
     PromiseChecker(World world, Workload workload, DurabilityOracle durability) {
         this.world = world;
@@ -50,9 +56,20 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
             if (run.ownership().epoch() > Math.max(1, previous.ownership().epoch())) {
                 world.recordPath("recovery: new run epoch", run.id() + " " + run.ownership());
             }
+            checkStoredSegments(previous, run);
             if (command instanceof Command.UpdateRun update && update.runId() == run.id()) {
                 checkUpdate(previous, update, run);
             }
+        }
+    }
+
+    private void checkStoredSegments(RunRecord previous, RunRecord run) {
+        TickHistory history = run.progress().history();
+        int addedCount = history.storedSegments().size()
+                - previous.progress().history().storedSegments().size();
+        if (addedCount != 0) {
+            world.recordPath(addedCount > 0 ? "observed: history stored" : "recovery: history restored", run.id());
+            checkTicks(run, history.getFirstResidentTick() + 1);
         }
     }
 
@@ -90,7 +107,7 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
     }
 
     private void checkTicks(RunRecord run, int firstTick) {
-        long signalsSent = 0;
+        long signalsSent = signalsSentByTick.getOrDefault(firstTick - 1, 0L);
         for (TickSummary summary : run.progress().history().getRange(firstTick - 1, run.getCommittedTick())) {
             int tick = summary.tick();
             world.checkInvariant(
@@ -101,6 +118,7 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
                     tick < firstTick || summary.signalsApplied() == signalsSent,
                     () -> "P2: tick " + tick + " applied other signals than were sent");
             signalsSent = summary.signalsSent();
+            signalsSentByTick.putIfAbsent(tick, signalsSent);
         }
     }
 

@@ -32,6 +32,10 @@ final class SimulatedClient {
     private final int forkTick;
     private final int exportTick;
     private final int uploadMachineCount;
+
+    /** Whether the fork and the export are requested only once the run's history has left the commit log. */
+    private final boolean waitsForStoredHistory;
+
     private long checkedSequence = -1;
     private boolean isFinished;
 
@@ -43,6 +47,7 @@ final class SimulatedClient {
         world = cluster.world;
         workload = cluster.workload;
         uploadMachineCount = countWorkerMachines();
+        waitsForStoredHistory = Math.max(forkTick, exportTick) % 4 == 1;
     }
 
     void start() {
@@ -113,7 +118,14 @@ final class SimulatedClient {
                         .anyMatch(other -> other.lifecycle().getReason().contains("upload it again"))) {
             world.recordPath("recovery: graph uploaded again", "");
             uploadGraph(service, 0);
-        } else if (forkTick >= 0
+        } else if (!waitsForStoredHistory
+                || run.progress().history().findLastSegment().isPresent()) {
+            requestForkOrExport(service, state, run);
+        }
+    }
+
+    private void requestForkOrExport(ClusterService service, ClusterState state, RunRecord run) {
+        if (forkTick >= 0
                 && run.getCommittedTick() >= forkTick
                 && state.findRunByRequest(FORK_REQUEST).isEmpty()) {
             submit(service, FORK_REQUEST, Optional.of(new Command.ForkPoint(run.id(), forkTick)));

@@ -56,7 +56,7 @@ final class SimulatedCluster implements AutoCloseable {
                             host.disk,
                             engine,
                             commitLog.createView(process),
-                            new CoordinatorSettings(process.identity, listCoordinatorAddresses())));
+                            new CoordinatorSettings(process.identity, listCoordinatorAddresses(), 0)));
         }
     }
 

@@ -25,6 +25,7 @@ class SimulationTest {
                 "event: REPLAY from a checkpoint",
                 "observed: delta file",
                 "observed: delta downloaded with its base",
+                "recovery: history restored",
                 "recovery: new run epoch",
                 "recovery: stale coordinator fenced",
                 "recovery: pause for MEMORY",

@@ -7,7 +7,6 @@ import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.LiveNodes;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.storage.BlobRef;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +77,14 @@ public final class BlobCatalog implements BlobLocations {
                 .toList();
     }
 
+    /** Returns the blobs that were referenced in the last {@link #maintain} call and have no live holder. */
+    public List<BlobRef> listMissingBlobs() {
+        index.refreshLiveness();
+        return index.getUnsettledBlobs().stream()
+                .filter(blob -> index.isReferenced(blob) && index.countMachines(blob, holder -> holder.live) == 0)
+                .toList();
+    }
+
     /** Returns whether each blob has its full count of copies on live workers that are not drained. */
     public boolean isFullyReplicated(List<BlobRef> blobs) {
         index.refreshLiveness();
@@ -141,9 +148,9 @@ public final class BlobCatalog implements BlobLocations {
         currentDerivedGroups = derivedGroups.stream().map(List::copyOf).toList();
         inputs = new LinkedHashSet<>();
         inputGroups.forEach(inputs::addAll);
-        Set<BlobRef> referenced = new HashSet<>(inputs);
-        derivedGroups.forEach(referenced::addAll);
-        collector.setReferenced(referenced, lastReadNanos);
+        var groups = new LinkedHashSet<>(currentInputGroups);
+        groups.addAll(currentDerivedGroups);
+        collector.recordReleased(index.setReferencedGroups(groups), lastReadNanos);
     }
 
     private void sendSources(String readerAddress, List<BlobRef> blobs) {

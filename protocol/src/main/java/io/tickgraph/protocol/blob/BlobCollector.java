@@ -39,7 +39,6 @@ final class BlobCollector {
     /** For each blob that is no longer referenced, a time that precedes a state that referenced it. */
     private final Map<BlobRef, Long> lastReferencedNanos = new HashMap<>();
 
-    private Set<BlobRef> referenced = Set.of();
     private long stateSequence;
     private long trimAtNanos;
     private boolean trimming;
@@ -51,17 +50,13 @@ final class BlobCollector {
         trimAtNanos = environment.getNanos();
     }
 
-    /** Replaces the referenced blobs. The previous set is from a state read after {@code previousReadNanos}. */
-    void setReferenced(Set<BlobRef> blobs, long previousReadNanos) {
-        for (BlobRef blob : referenced) {
-            if (!blobs.contains(blob)) {
-                lastReferencedNanos.put(blob, previousReadNanos);
-            }
-        }
+    /** Records that {@code blobs} are no longer referenced, as they were in a state read after {@code previousReadNanos}. */
+    void recordReleased(List<BlobRef> blobs, long previousReadNanos) {
+        blobs.forEach(blob -> lastReferencedNanos.put(blob, previousReadNanos));
         lastReferencedNanos
                 .keySet()
-                .removeIf(blob -> blobs.contains(blob) || index.getCopies(blob).isEmpty());
-        referenced = blobs;
+                .removeIf(blob ->
+                        index.isReferenced(blob) || index.getCopies(blob).isEmpty());
     }
 
     /**
@@ -70,8 +65,8 @@ final class BlobCollector {
      */
     void deleteUnreferenced(long currentStateSequence, long readNanos) {
         stateSequence = currentStateSequence;
-        sendDeletes(index.getBlobs().stream()
-                .filter(blob -> !referenced.contains(blob))
+        sendDeletes(index.getUnsettledBlobs().stream()
+                .filter(blob -> !index.isReferenced(blob))
                 .flatMap(blob -> index.getCopies(blob).stream())
                 .filter(held -> !held.copy().required() && isExpired(held, readNanos))
                 .toList());
@@ -86,7 +81,7 @@ final class BlobCollector {
             return;
         }
         trimAtNanos = environment.getNanos() + TRIM_INTERVAL_NANOS;
-        List<HeldCopy> dispensable = index.getBlobs().stream()
+        List<HeldCopy> dispensable = index.getUnsettledBlobs().stream()
                 .map(blob -> findDispensableCopies(blob, inputs.contains(blob)))
                 .filter(copies -> !copies.isEmpty())
                 .limit(MAX_TRIMMED_BLOBS)
@@ -157,7 +152,7 @@ final class BlobCollector {
     private boolean isIdle(HeldCopy held) {
         return !held.copy().required()
                 && (held.holder().isUnderDiskPressure()
-                        || (referenced.contains(held.copy().blob())
+                        || (index.isReferenced(held.copy().blob())
                                 && environment.getNanos() - held.changeNanos() > SURPLUS_RETENTION_NANOS));
     }
 

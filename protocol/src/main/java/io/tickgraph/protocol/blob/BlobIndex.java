@@ -8,6 +8,7 @@ import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.storage.BlobRef;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +27,11 @@ final class BlobIndex {
     private final LiveNodes liveNodes;
     private final Map<NodeIdentity, Holder> holders = new LinkedHashMap<>();
     private final Map<BlobRef, List<HeldCopy>> copiesByBlob = new LinkedHashMap<>();
+    /** The number of times that each referenced blob occurs in {@link #referencedGroups}. */
+    private final Map<BlobRef, Integer> referenceCounts = new HashMap<>();
+
+    private final Set<BlobRef> unsettledBlobs = new LinkedHashSet<>();
+    private Set<List<BlobRef>> referencedGroups = Set.of();
     private List<NodeIdentity> workerIdentities = List.of();
     private List<NodeIdentity> coordinatorIdentities = List.of();
     private List<Holder> workers = List.of();
@@ -49,8 +55,26 @@ final class BlobIndex {
         return coordinators;
     }
 
-    Set<BlobRef> getBlobs() {
-        return copiesByBlob.keySet();
+    /**
+     * Returns the blobs that may need maintenance. The others, which are nearly all, are referenced and have exactly three copies, on
+     * active workers of distinct machines.
+     */
+    Set<BlobRef> getUnsettledBlobs() {
+        return unsettledBlobs;
+    }
+
+    boolean isReferenced(BlobRef blob) {
+        return referenceCounts.containsKey(blob);
+    }
+
+    /** Replaces the referenced lists of blobs, and returns the blobs that have lost their last reference. */
+    List<BlobRef> setReferencedGroups(Set<List<BlobRef>> groups) {
+        List<BlobRef> added = listBlobsOfOtherGroups(groups, referencedGroups);
+        List<BlobRef> removed = listBlobsOfOtherGroups(referencedGroups, groups);
+        referencedGroups = groups;
+        added.forEach(blob -> changeReferenceCount(blob, 1));
+        removed.forEach(blob -> changeReferenceCount(blob, -1));
+        return removed.stream().filter(blob -> !isReferenced(blob)).toList();
     }
 
     /** Returns the known copies of {@code blob}, including those of holders that are not live. */
@@ -112,6 +136,7 @@ final class BlobIndex {
             return;
         }
         long nowNanos = environment.getNanos();
+        Set<Holder> previousWorkers = Set.copyOf(workers);
         for (Holder holder : holders.values()) {
             if (holder.live) {
                 holder.live = false;
@@ -126,6 +151,9 @@ final class BlobIndex {
                 .filter(Holder::isActiveWorker)
                 .toList();
         coordinators = markLive(coordinatorIdentities, false);
+        holders.values().stream()
+                .filter(holder -> holder.isActiveWorker() != previousWorkers.contains(holder))
+                .forEach(holder -> holder.copies.keySet().forEach(this::classifyBlob));
         long currentMachineCount =
                 workers.stream().map(Holder::getMachine).distinct().count();
         if (currentMachineCount != machineCount) {
@@ -195,6 +223,7 @@ final class BlobIndex {
         copiesByBlob
                 .computeIfAbsent(copy.blob(), _ -> new ArrayList<>(REPLICA_COUNT + 1))
                 .add(held);
+        classifyBlob(copy.blob());
     }
 
     private void removeCopy(Holder holder, BlobRef blob) {
@@ -203,6 +232,32 @@ final class BlobIndex {
             holder.heldBytes -= blob.sizeBytes();
             getCopies(blob).remove(held);
             copiesByBlob.remove(blob, List.<HeldCopy>of());
+            classifyBlob(blob);
+        }
+    }
+
+    private static List<BlobRef> listBlobsOfOtherGroups(Set<List<BlobRef>> groups, Set<List<BlobRef>> excludedGroups) {
+        return groups.stream()
+                .filter(group -> !excludedGroups.contains(group))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private void changeReferenceCount(BlobRef blob, int delta) {
+        referenceCounts.merge(blob, delta, Integer::sum);
+        referenceCounts.remove(blob, 0);
+        classifyBlob(blob);
+    }
+
+    private void classifyBlob(BlobRef blob) {
+        int copyCount = getCopies(blob).size();
+        boolean isSettled = isReferenced(blob)
+                ? copyCount == REPLICA_COUNT && countMachines(blob, Holder::isActiveWorker) == REPLICA_COUNT
+                : copyCount == 0;
+        if (isSettled) {
+            unsettledBlobs.remove(blob);
+        } else {
+            unsettledBlobs.add(blob);
         }
     }
 }

@@ -41,9 +41,15 @@ final class BlobRepairer {
                 .filter(worker -> worker.sequence > 0)
                 .map(worker -> worker.identity.name())
                 .collect(Collectors.toSet());
+        Set<BlobRef> candidates = index.getUnsettledBlobs().stream()
+                .filter(blob -> index.isReferenced(blob) && needsRepair(blob, reportingNames))
+                .collect(Collectors.toCollection(HashSet::new));
+        if (candidates.isEmpty()) {
+            return;
+        }
         for (List<BlobRef> group : groups) {
             Set<BlobRef> deficient = group.stream()
-                    .filter(blob -> needsRepair(blob, reportingNames))
+                    .filter(blob -> candidates.contains(blob) && !blobsInRepair.contains(blob))
                     .collect(Collectors.toSet());
             if (!deficient.isEmpty()) {
                 blobsInRepair.addAll(deficient);

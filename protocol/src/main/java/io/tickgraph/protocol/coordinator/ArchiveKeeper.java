@@ -45,14 +45,10 @@ final class ArchiveKeeper {
     }
 
     private void maintainBlobs(ClusterState state) {
-        List<List<BlobRef>> derived = state.getDerivedBlobGroups();
-        catalog.maintain(state.sequence(), state.getInputBlobGroups(), derived);
+        catalog.maintain(state.sequence(), state.getInputBlobGroups(), state.getDerivedBlobGroups());
         long nowNanos = services.environment().getNanos();
         Map<BlobRef, Long> previous = services.directory().getWorkers().isEmpty() ? Map.of() : missingSinceNanos;
-        missingSinceNanos = derived.stream()
-                .flatMap(List::stream)
-                .filter(blob -> catalog.getHolderNames(blob).isEmpty())
-                .distinct()
+        missingSinceNanos = catalog.listMissingBlobs().stream()
                 .collect(Collectors.toMap(Function.identity(), blob -> previous.getOrDefault(blob, nowNanos)));
         state.runs()
                 .forEach(run -> findRepair(state, run)

@@ -88,7 +88,8 @@ public final class Coordinator implements Node, ClusterService {
         lastHeartbeatNanos = environment.getNanos();
         awakeSinceNanos = lastHeartbeatNanos;
         sendHeartbeats();
-        blobs.start(() -> {});
+        var historyKeeper = new HistoryKeeper(services, blobs, settings.residentHistoryBytes());
+        blobs.start(() -> environment.scheduleRepeatedly(SECOND_NANOS, () -> historyKeeper.maintain(isActingLeader())));
         catalog.start();
         log.setListener(this::handleState);
         environment.scheduleRepeatedly(HEARTBEAT_INTERVAL_NANOS, () -> {

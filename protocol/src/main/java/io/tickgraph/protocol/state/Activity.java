@@ -35,6 +35,10 @@ public record Activity(
         return new Activity(newWorkerNames, newShards, recoveryCounts, events, timings);
     }
 
+    Activity withEvents(List<RunEvent> newEvents) {
+        return new Activity(workerNames, shards, recoveryCounts, newEvents, timings);
+    }
+
     Activity addTimings(TickTimings added) {
         return new Activity(workerNames, shards, recoveryCounts, events, timings.add(added));
     }

@@ -57,10 +57,32 @@ public record ClusterState(
         return runs.stream().filter(run -> run.lifecycle().isLive()).toList();
     }
 
-    /** Returns the referenced blobs that cannot be recomputed: graphs and model jars. */
+    /** Returns whether a recomputation is, or at any time may have to be, verified against the history of {@code run}. */
+    public boolean needsResidentHistory(RunRecord run) {
+        return !run.lifecycle().isRetired() || !getRecomputations(run.id()).isEmpty();
+    }
+
+    /** Returns whether {@code run} is a recomputation that cannot start until the history of its target is restored. */
+    public boolean isAwaitingHistory(RunRecord run) {
+        return run.submission()
+                .recomputation()
+                .flatMap(purpose -> findRun(purpose.targetRunId()))
+                .flatMap(target -> target.progress().history().findLastSegment())
+                .isPresent();
+    }
+
+    public List<BlobRef> getHistoryBlobs() {
+        return runs.stream()
+                .flatMap(run -> run.progress().history().storedSegments().stream())
+                .map(TickHistory.Segment::blob)
+                .toList();
+    }
+
+    /** Returns the referenced blobs that cannot be recomputed: graphs, histories and model jars. */
     public List<List<BlobRef>> getInputBlobGroups() {
         var groups = new LinkedHashSet<List<BlobRef>>();
         graphs.forEach(graph -> groups.add(graph.shards()));
+        getHistoryBlobs().forEach(blob -> groups.add(List.of(blob)));
         for (RunRecord run : runs) {
             for (RunSpec spec : run.getSpec().listLineage()) {
                 spec.modelJar().ifPresent(jar -> groups.add(List.of(jar)));

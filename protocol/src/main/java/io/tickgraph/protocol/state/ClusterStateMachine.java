@@ -42,8 +42,11 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
             case Command.Recompute recompute -> Recomputations.start(state, recompute.purpose(), recompute.tick());
             case Command.DropSnapshot(long runId, int tick) ->
                 changeRun(state, runId, run -> run.withArchive(run.archive().removeSnapshot(tick)));
+            case Command.StoreHistory store -> StoredHistories.store(state, store);
+            case Command.RestoreHistory restore -> StoredHistories.restore(state, restore);
             case Command.SetDrained drain -> setDrained(state, drain).advanceFence();
-            case Command.AdmitRun admit -> changeRun(state, admit.runId(), run -> admitRun(run, admit));
+            case Command.AdmitRun admit ->
+                changeRun(state, admit.runId(), run -> state.isAwaitingHistory(run) ? run : admitRun(run, admit));
             case Command.AssignRun assign -> changeRun(state, assign.runId(), run -> assignRun(run, assign));
             case Command.UpdateRun update ->
                 Recomputations.settle(
@@ -159,14 +162,14 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
         return COMMAND_CODEC.decode(removeVersion(encoded));
     }
 
-    private static byte[] prependVersion(byte[] body) {
+    static byte[] prependVersion(byte[] body) {
         return ByteBuffer.allocate(body.length + 1)
                 .put(FORMAT_VERSION)
                 .put(body)
                 .array();
     }
 
-    private static byte[] removeVersion(byte[] encoded) {
+    static byte[] removeVersion(byte[] encoded) {
         if (encoded.length == 0 || encoded[0] != FORMAT_VERSION) {
             throw new IllegalStateException("The commit log does not have format version " + FORMAT_VERSION
                     + ". Start this coordinator with the release that wrote it, or a later one.");

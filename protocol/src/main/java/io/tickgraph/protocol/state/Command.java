@@ -54,6 +54,15 @@ public sealed interface Command {
     /** Unregisters a snapshot of which a blob is lost. */
     record DropSnapshot(long runId, int tick) implements Command {}
 
+    /**
+     * Replaces the resident summaries and the events of a finished run by a replicated blob, if its stored segments are still
+     * {@code earlierSegments}.
+     */
+    record StoreHistory(List<TickHistory.Segment> earlierSegments, TickHistory.Segment segment) implements Command {}
+
+    /** Makes {@code segment} resident, if it is the run's last stored one. */
+    record RestoreHistory(long runId, TickHistory.Segment segment, HistoryFile content) implements Command {}
+
     /** Moves all work off a worker, or lets it take work again. */
     record SetDrained(String workerName, boolean isDrained) implements Command {}
 

@@ -32,16 +32,23 @@ public record RunRecord(
 
     /** Returns the approximate encoded size. */
     public long estimateSizeBytes() {
-        long entryCount = (long) activity.events().size()
-                + archive.outputParts().size()
+        long entryCount = archive.outputParts().size()
                 + (2L + archive.snapshots().size()) * getSpec().getShardCount();
         return entryCount * BYTES_PER_EVENT_OR_SHARD
-                + progress.history().chunks().stream()
-                        .mapToLong(chunk -> chunk.length)
-                        .sum()
+                + estimateHistoryBytes()
                 + getSpec().listLineage().stream()
                         .mapToLong(spec -> (long) spec.scenarioJson().length() + spec.globalPlan().length)
                         .sum();
+    }
+
+    /** Returns the approximate encoded size of the events and the resident tick summaries. */
+    public long estimateHistoryBytes() {
+        TickHistory history = progress.history();
+        int counterCount =
+                history.tail().isEmpty() ? 0 : history.tail().getFirst().counters().length;
+        return activity.events().size() * BYTES_PER_EVENT_OR_SHARD
+                + history.tail().size() * (counterCount + 3L) * Long.BYTES
+                + history.chunks().stream().mapToLong(chunk -> chunk.length).sum();
     }
 
     /** Returns the last committed tick, or -1. */

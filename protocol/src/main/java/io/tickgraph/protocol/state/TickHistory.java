@@ -1,12 +1,18 @@
 package io.tickgraph.protocol.state;
 
+import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
-/** The summaries of ticks 0 to {@link #getLastTick}. Full chunks are kept encoded, at about 50 bytes per tick. */
-public record TickHistory(List<byte[]> chunks, List<TickSummary> tail) {
-    public static final TickHistory EMPTY = new TickHistory(List.of(), List.of());
+/**
+ * The summaries of ticks 0 to {@link #getLastTick}. Full chunks are kept encoded, at about 50 bytes per tick.
+ *
+ * @param storedSegments the ticks before those of {@code chunks} and {@code tail}, which are called resident
+ */
+public record TickHistory(List<byte[]> chunks, List<TickSummary> tail, List<Segment> storedSegments) {
+    public static final TickHistory EMPTY = new TickHistory(List.of(), List.of(), List.of());
 
     private static final int CHUNK_TICKS = 256;
     private static final RecordCodec<Chunk> CODEC = RecordCodec.create(Chunk.class);
@@ -14,22 +20,38 @@ public record TickHistory(List<byte[]> chunks, List<TickSummary> tail) {
     /** The stored form of {@code CHUNK_TICKS} consecutive summaries. */
     public record Chunk(List<TickSummary> ticks) {}
 
-    public int getLastTick() {
-        return chunks.size() * CHUNK_TICKS + tail.size() - 1;
+    /** The ticks after the previous segment up to {@code lastTick}, in the {@link HistoryFile} of run {@code runId}. */
+    public record Segment(long runId, BlobRef blob, int lastTick) {}
+
+    public int getFirstResidentTick() {
+        return storedSegments.isEmpty() ? 0 : storedSegments.getLast().lastTick() + 1;
     }
 
-    /** Returns the summaries that exist in {@code firstTick..lastTick} inclusive. */
+    public int getLastTick() {
+        return getFirstResidentTick() + chunks.size() * CHUNK_TICKS + tail.size() - 1;
+    }
+
+    public Optional<Segment> findLastSegment() {
+        return storedSegments.reversed().stream().findFirst();
+    }
+
+    /** Returns the resident summaries in {@code firstTick..lastTick} inclusive. */
     public List<TickSummary> getRange(int firstTick, int lastTick) {
         var range = new ArrayList<TickSummary>();
-        int endTick = Math.min(lastTick, getLastTick()) + 1;
-        int tick = Math.max(0, firstTick);
-        while (tick < endTick) {
-            int offset = tick % CHUNK_TICKS;
-            int count = Math.min(CHUNK_TICKS - offset, endTick - tick);
-            range.addAll(decodeChunk(tick / CHUNK_TICKS).subList(offset, offset + count));
-            tick += count;
+        int endIndex = Math.min(lastTick, getLastTick()) + 1 - getFirstResidentTick();
+        int index = Math.max(0, firstTick - getFirstResidentTick());
+        while (index < endIndex) {
+            int offset = index % CHUNK_TICKS;
+            int count = Math.min(CHUNK_TICKS - offset, endIndex - index);
+            range.addAll(decodeChunk(index / CHUNK_TICKS).subList(offset, offset + count));
+            index += count;
         }
         return range;
+    }
+
+    /** Makes the last stored segment resident, given the {@code content} of its blob. */
+    public TickHistory restoreLastSegment(HistoryFile content) {
+        return content.history().truncateAfter(getFirstResidentTick() - 1).append(getRange(0, getLastTick()));
     }
 
     TickHistory append(List<TickSummary> ticks) {
@@ -42,13 +64,26 @@ public record TickHistory(List<byte[]> chunks, List<TickSummary> tail) {
                 newTail.clear();
             }
         }
-        return new TickHistory(newChunks, newTail);
+        return new TickHistory(newChunks, newTail, storedSegments);
     }
 
     TickHistory truncateAfter(int lastTick) {
-        int chunkCount = (lastTick + 1) / CHUNK_TICKS;
-        return new TickHistory(
-                List.copyOf(chunks.subList(0, chunkCount)), getRange(chunkCount * CHUNK_TICKS, lastTick));
+        int residentCount = lastTick + 1 - getFirstResidentTick();
+        if (residentCount > 0) {
+            return new TickHistory(
+                    List.copyOf(chunks.subList(0, residentCount / CHUNK_TICKS)),
+                    getRange(lastTick + 1 - residentCount % CHUNK_TICKS, lastTick),
+                    storedSegments);
+        }
+        var segments = new ArrayList<Segment>();
+        int firstTick = 0;
+        for (Segment segment : storedSegments) {
+            if (firstTick <= lastTick) {
+                segments.add(new Segment(segment.runId(), segment.blob(), Math.min(lastTick, segment.lastTick())));
+            }
+            firstTick = segment.lastTick() + 1;
+        }
+        return new TickHistory(List.of(), List.of(), segments);
     }
 
     private List<TickSummary> decodeChunk(int index) {

@@ -158,7 +158,9 @@ class PlanningTest {
 
         RunRecord run = planning.ledger().run;
         var history = new TickHistory(
-                Collections.nCopies((int) (ClusterState.MAX_SIZE_BYTES >> 20), new byte[1 << 20]), List.of());
+                Collections.nCopies((int) (ClusterState.MAX_SIZE_BYTES >> 20), new byte[1 << 20]),
+                List.of(),
+                List.of());
         var large = new RunRecord(
                 2,
                 run.submission(),

@@ -66,7 +66,7 @@ public final class HttpApi implements AutoCloseable {
             new BlobRoutes(blobs).registerRoutes(config.routes);
             new GraphRoutes(cluster, blobs).registerRoutes(config.routes);
             new SubmissionRoutes(cluster, blobs, engine).registerRoutes(config.routes);
-            new RunRoutes(cluster, engine).registerRoutes(config.routes);
+            new RunRoutes(cluster, blobs, engine).registerRoutes(config.routes);
             new ArchiveRoutes(cluster, blobs).registerRoutes(config.routes);
         }));
     }

@@ -7,16 +7,22 @@ import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.Engine;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.HistoryFile;
 import io.tickgraph.protocol.state.Lifecycle;
+import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.TickHistory;
+import java.util.List;
 import java.util.function.Function;
 
 /** Status and control of existing runs. */
 final class RunRoutes {
     private final ClusterGateway cluster;
+    private final ClusterBlobs blobs;
     private final Engine engine;
 
-    RunRoutes(ClusterGateway cluster, Engine engine) {
+    RunRoutes(ClusterGateway cluster, ClusterBlobs blobs, Engine engine) {
+        this.blobs = blobs;
         this.cluster = cluster;
         this.engine = engine;
     }
@@ -26,7 +32,7 @@ final class RunRoutes {
         registerView(routes, "", RunViews::describeRun);
         registerView(routes, "/inputs", RunViews::describeInputs);
         registerView(routes, "/shards", RunViews::describeShards);
-        registerView(routes, "/events", RunViews::describeEvents);
+        registerView(routes, "/events", run -> RunViews.describeEvents(readEvents(run)));
         registerView(routes, "/timings", run -> run.activity().timings());
         routes.get(Requests.RUN_PATH + "/tick-times", this::listTickTimes);
         routes.get(Requests.RUN_PATH + "/ticks", this::listTicks);
@@ -62,7 +68,26 @@ final class RunRoutes {
         int fromTick =
                 Requests.clampToInt(Requests.findQueryLong(context, "from").orElse(0));
         int toTick = Requests.clampToInt(Requests.findQueryLong(context, "to").orElse(Long.MAX_VALUE));
-        context.writeJsonStream(RunViews.streamTicks(readRun(context), engine, fromTick, toTick));
+        RunRecord run = readRun(context);
+        TickHistory history = run.progress().history();
+        while (history.getFirstResidentTick() > Math.max(0, fromTick)) {
+            history = history.restoreLastSegment(
+                    readSegment(history.storedSegments().getLast()));
+        }
+        context.writeJsonStream(RunViews.streamTicks(run, history, engine, fromTick, toTick));
+    }
+
+    private List<RunEvent> readEvents(RunRecord run) {
+        return run.progress()
+                .history()
+                .findLastSegment()
+                .filter(segment -> segment.runId() == run.id())
+                .map(segment -> readSegment(segment).events())
+                .orElse(run.activity().events());
+    }
+
+    private HistoryFile readSegment(TickHistory.Segment segment) {
+        return HistoryFile.decode(blobs.readBlob(segment.blob()));
     }
 
     private void setPaused(Context context, boolean isPaused) {

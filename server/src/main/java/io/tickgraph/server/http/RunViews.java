@@ -4,9 +4,11 @@ import io.tickgraph.engine.Engine;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.state.Activity;
 import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Submission;
+import io.tickgraph.protocol.state.TickHistory;
 import io.tickgraph.protocol.state.TickSummary;
 import io.tickgraph.server.api.CommittedTick;
 import io.tickgraph.server.api.EventStatus;
@@ -87,8 +89,8 @@ final class RunViews {
                 .toList();
     }
 
-    static List<EventStatus> describeEvents(RunRecord run) {
-        return run.activity().events().stream()
+    static List<EventStatus> describeEvents(List<RunEvent> events) {
+        return events.stream()
                 .map(event -> new EventStatus(
                         Instant.ofEpochMilli(event.epochMillis()).toString(),
                         event.type().name().toLowerCase(Locale.ROOT),
@@ -101,15 +103,15 @@ final class RunViews {
     }
 
     /** Returns the committed ticks in {@code fromTick..toTick} inclusive, which it decodes one page at a time. */
-    static Stream<CommittedTick> streamTicks(RunRecord run, Engine engine, int fromTick, int toTick) {
+    static Stream<CommittedTick> streamTicks(
+            RunRecord run, TickHistory history, Engine engine, int fromTick, int toTick) {
         NavigableMap<Integer, List<String>> counterNames = new TreeMap<>();
         indexSpecsByFirstTick(run)
                 .forEach((firstTick, spec) -> counterNames.put(
                         firstTick, engine.decodeGlobalPlan(spec.globalPlan()).getCounterNames()));
         int lastTick = Math.min(toTick, run.getCommittedTick());
         return Stream.iterate(Math.max(0, fromTick), tick -> tick <= lastTick, tick -> tick + TICKS_PER_PAGE)
-                .flatMap(tick ->
-                        run.progress().history().getRange(tick, Math.min(lastTick, tick + TICKS_PER_PAGE - 1)).stream())
+                .flatMap(tick -> history.getRange(tick, Math.min(lastTick, tick + TICKS_PER_PAGE - 1)).stream())
                 .map(summary -> describeTick(
                         summary,
                         Objects.requireNonNull(counterNames.floorEntry(summary.tick()))

@@ -113,6 +113,27 @@ class HttpApiTest {
     }
 
     @Test
+    void servesAndRecomputesRunWhoseHistoryLeftTheCommitLog() throws Exception {
+        String run = completeRun("stored");
+        JsonNode expectedTicks = api.assertStatus(200, "GET", run + "/ticks?from=2");
+        api.waitUntil(
+                "GET",
+                run,
+                _ -> api.getCommitLog()
+                                .getLocalState()
+                                .findRunByRequest("stored")
+                                .orElseThrow()
+                                .estimateHistoryBytes()
+                        == 0);
+
+        assertEquals(9, expectedTicks.size());
+        assertEquals(expectedTicks, api.assertStatus(200, "GET", run + "/ticks?from=2"));
+        assertTrue(api.assertStatus(200, "GET", run + "/events").isArray());
+        api.waitUntil(
+                "POST", run + "/snapshots/5", snapshot -> snapshot.path("ready").asBoolean());
+    }
+
+    @Test
     void returns503WithoutQuorum() throws Exception {
         String run = completeRun("quorum");
         assertTrue(readMetrics().contains("tickgraph_quorum 1.0"));

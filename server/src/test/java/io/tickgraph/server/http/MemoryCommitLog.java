@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 final class MemoryCommitLog implements CommitLog<ClusterState, Command> {
     private final ClusterStateMachine stateMachine = new ClusterStateMachine();
     private final Executor eventLoop;
-    private ClusterState state = ClusterState.INITIAL;
+    private volatile ClusterState state = ClusterState.INITIAL;
     private Runnable listener = () -> {};
     private volatile boolean hasQuorum = true;
 

@@ -1,0 +1,121 @@
+package io.tickgraph.protocol.coordinator;
+
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.blob.LocalBlobs;
+import io.tickgraph.protocol.run.RunServices;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.HistoryFile;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.TickHistory;
+import io.tickgraph.storage.BlobRef;
+import java.lang.foreign.ValueLayout;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the commit log small. The leader moves the histories of the oldest finished runs to blobs, and restores one when
+ * a fork or recomputation needs it. Every coordinator keeps a copy of these blobs, as it does of the commit log.
+ */
+final class HistoryKeeper {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HistoryKeeper.class);
+
+    /** A larger history stays resident, because its restoration would exceed the size limit of a command. */
+    private static final long MAX_FILE_BYTES = 12 << 20;
+
+    private final RunServices services;
+    private final LocalBlobs blobs;
+    private final long maxResidentBytes;
+    private Set<BlobRef> requiredBlobs = Set.of();
+    private boolean isStoring;
+    private boolean isRestoring;
+
+    HistoryKeeper(RunServices services, LocalBlobs blobs, long maxResidentBytes) {
+        this.services = services;
+        this.blobs = blobs;
+        this.maxResidentBytes = maxResidentBytes;
+    }
+
+    void maintain(boolean isLeader) {
+        ClusterState state = services.commitLog().getLocalState();
+        Set<BlobRef> historyBlobs = Set.copyOf(state.getHistoryBlobs());
+        if (!historyBlobs.equals(requiredBlobs)) {
+            requiredBlobs = historyBlobs;
+            blobs.require("histories", historyBlobs, () -> {});
+        }
+        if (isLeader && !isRestoring) {
+            state.runs().stream()
+                    .filter(run -> run.progress()
+                            .history()
+                            .findLastSegment()
+                            .filter(segment -> blobs.contains(segment.blob()))
+                            .isPresent())
+                    .filter(state::needsResidentHistory)
+                    .findFirst()
+                    .ifPresent(this::restoreHistory);
+        }
+        if (isLeader && !isStoring) {
+            List<RunRecord> candidates = state.runs().stream()
+                    .filter(run -> run.estimateHistoryBytes() > 0 && run.estimateHistoryBytes() <= MAX_FILE_BYTES)
+                    .filter(run -> !run.isInternal() && !state.needsResidentHistory(run))
+                    .toList();
+            if (candidates.stream().mapToLong(RunRecord::estimateHistoryBytes).sum() > maxResidentBytes) {
+                storeHistory(candidates.getFirst(), state.sequence());
+            }
+        }
+    }
+
+    private void storeHistory(RunRecord run, long readSequence) {
+        isStoring = true;
+        TickHistory history = run.progress().history();
+        blobs.store(
+                output -> output.write(new HistoryFile(history, run.activity().events()).encode()),
+                blob -> services.blobs().replicate(List.of(blob), isReplicated -> {
+                    // Replication also succeeds with fewer copies while most machines are down.
+                    if (!isReplicated
+                            || services.blobs().getHolderNames(blob).size()
+                                    <= run.submission().getRequiredCopyCount()) {
+                        isStoring = false;
+                        return;
+                    }
+                    var command = new Command.StoreHistory(
+                            history.storedSegments(), new TickHistory.Segment(run.id(), blob, history.getLastTick()));
+                    services.commitLog()
+                            .propose(new Command.UnlessDeletedSince(readSequence, command), _ -> isStoring = false);
+                }),
+                failure -> {
+                    LOGGER.warn("Cannot store the history of runId={}: {}", run.id(), failure.toString());
+                    isStoring = false;
+                });
+    }
+
+    private void restoreHistory(RunRecord run) {
+        isRestoring = true;
+        TickHistory.Segment segment = run.progress().history().findLastSegment().orElseThrow();
+        Consumer<Throwable> onFailure = failure -> {
+            LOGGER.warn("Cannot read the history of runId={}: {}", run.id(), failure.toString());
+            isRestoring = false;
+        };
+        blobs.invalidateVerification(segment.blob());
+        blobs.map(
+                segment.blob(),
+                mapping -> services.environment()
+                        .submit(
+                                Environment.Lane.DISK,
+                                () -> {
+                                    try (mapping) {
+                                        return HistoryFile.decode(
+                                                mapping.getSegment().toArray(ValueLayout.JAVA_BYTE));
+                                    }
+                                },
+                                content -> services.commitLog()
+                                        .propose(
+                                                new Command.RestoreHistory(run.id(), segment, content),
+                                                _ -> isRestoring = false),
+                                onFailure),
+                onFailure);
+    }
+}

@@ -1,0 +1,43 @@
+package io.tickgraph.protocol.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Applies the commands that move a run's tick summaries and events out of the commit log and back. */
+final class StoredHistories {
+    private StoredHistories() {}
+
+    static ClusterState store(ClusterState state, Command.StoreHistory command) {
+        RunRecord run = state.findRun(command.segment().runId()).orElse(null);
+        if (run == null
+                || state.needsResidentHistory(run)
+                || run.getCommittedTick() != command.segment().lastTick()
+                || !run.progress().history().storedSegments().equals(command.earlierSegments())) {
+            return state;
+        }
+        var segments = new ArrayList<>(command.earlierSegments());
+        segments.add(command.segment());
+        return state.putRun(replaceHistory(run, new TickHistory(List.of(), List.of(), segments), List.of()));
+    }
+
+    /** Advances the fence, because a delayed {@code StoreHistory} must not refer to the blob once it is collected. */
+    static ClusterState restore(ClusterState state, Command.RestoreHistory command) {
+        RunRecord run = state.findRun(command.runId()).orElse(null);
+        TickHistory.Segment segment = command.segment();
+        if (run == null || !run.progress().history().findLastSegment().equals(Optional.of(segment))) {
+            return state;
+        }
+        TickHistory history = run.progress().history().restoreLastSegment(command.content());
+        List<RunEvent> events = segment.runId() == run.id()
+                ? command.content().events()
+                : run.activity().events();
+        return state.putRun(replaceHistory(run, history, events)).advanceFence();
+    }
+
+    private static RunRecord replaceHistory(RunRecord run, TickHistory history, List<RunEvent> events) {
+        return run.withProgress(new Progress(
+                        history, run.progress().frontier(), run.progress().discards()))
+                .withActivity(run.activity().withEvents(events));
+    }
+}
