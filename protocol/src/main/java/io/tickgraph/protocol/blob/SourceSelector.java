@@ -10,11 +10,13 @@ import java.util.function.Predicate;
 
 /** Rotates one fetch through the holders of its blob. */
 final class SourceSelector {
-    private static final long BUSY_RETRY_NANOS = MILLISECONDS.toNanos(25);
+    private static final long MIN_BUSY_RETRY_NANOS = MILLISECONDS.toNanos(25);
+    private static final long MAX_BUSY_RETRY_NANOS = MILLISECONDS.toNanos(2000);
     private static final long MISSING_RETRY_NANOS = MILLISECONDS.toNanos(500);
 
     private final Map<String, Long> retryAtNanos = new HashMap<>();
     private List<String> addresses = List.of();
+    private long busyRetryNanos = MIN_BUSY_RETRY_NANOS;
     private int firstIndex;
     private boolean outdated = true;
 
@@ -43,7 +45,11 @@ final class SourceSelector {
     }
 
     void recordRefusal(String address, boolean busy, long nowNanos) {
-        retryAtNanos.put(address, nowNanos + (busy ? BUSY_RETRY_NANOS : MISSING_RETRY_NANOS));
+        retryAtNanos.put(address, nowNanos + (busy ? busyRetryNanos : MISSING_RETRY_NANOS));
+        if (busy) {
+            // At a fixed interval, hundreds of waiting readers would occupy a source with refusals.
+            busyRetryNanos = Math.min(MAX_BUSY_RETRY_NANOS, busyRetryNanos + busyRetryNanos / 8);
+        }
         outdated = true;
     }
 
