@@ -36,6 +36,7 @@ final class Assignments {
         Member source;
 
         boolean isFullyReplicated;
+        boolean defersTopology;
         Optional<BlobRef> snapshot = Optional.empty();
 
         Shard(int index) {
@@ -122,6 +123,11 @@ final class Assignments {
         shard.isFullyReplicated = isFullyReplicated;
     }
 
+    void setDefersTopology(Shard shard, boolean defersTopology) {
+        isChanged |= shard.defersTopology != defersTopology;
+        shard.defersTopology = defersTopology;
+    }
+
     void setSnapshot(Shard shard, Optional<BlobRef> snapshot) {
         isChanged |= snapshot.isPresent() && !shard.snapshot.equals(snapshot);
         shard.snapshot = snapshot;
@@ -186,8 +192,7 @@ final class Assignments {
                                 .toList(),
                         shard.source == null ? -1 : indexes.getOrDefault(shard.source.link.name, -1),
                         committed.getPosition(shard.index),
-                        shard.isFullyReplicated,
-                        shard.snapshot))
+                        shard.isFullyReplicated, shard.defersTopology, shard.snapshot))
                 .toList();
         return new Order.Placement(ledger.epoch, ++version, committed.tick(), workers, placements);
     }

@@ -35,7 +35,7 @@ final class LocalPlacement {
         roles = new Role[shardCount];
         workers = List.of();
         shards = Collections.nCopies(
-                shardCount, new Order.ShardPlacement(List.of(), -1, LogPosition.INITIAL, false, Optional.empty()));
+                shardCount, new Order.ShardPlacement(List.of(), -1, LogPosition.INITIAL, false, false, Optional.empty()));
         ownIndex = 0;
     }
 
@@ -80,6 +80,10 @@ final class LocalPlacement {
     boolean needsExecutor(int shard) {
         Role role = roles[shard];
         return role != null && role.hasExecutor();
+    }
+
+    boolean needsTopology(int shard) {
+        return needsExecutor(shard) || !shards.get(shard).defersTopology();
     }
 
     boolean isSource(int shard) {

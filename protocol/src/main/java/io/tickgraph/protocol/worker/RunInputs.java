@@ -67,8 +67,12 @@ final class RunInputs {
                 }
             }
         }
-        context.placement.memberShards.forEach(
-                shard -> needed.add(context.graph.shards().get(shard)));
+        for (int shard : context.placement.memberShards) {
+            BlobRef topology = context.graph.shards().get(shard);
+            if (context.placement.needsTopology(shard) || context.worker.blobs.contains(topology)) {
+                needed.add(topology);
+            }
+        }
         if (!needed.equals(required)) {
             required = needed;
             context.worker.blobs.require(context.directory, needed, context.scope.guard(onChange));
