@@ -48,6 +48,9 @@ public interface Environment {
     enum Lane {
         /** Ticks. One thread per core; tasks start in submission order. */
         COMPUTE,
+        /** Replays that no tick waits for. One thread per core, at the priority of {@link #BACKGROUND}. */
+        BACKGROUND_COMPUTE,
+
         /** Work that nothing waits for, at a priority so low that it mostly runs between ticks. */
         BACKGROUND,
         /** Log appends and their fsync. */

@@ -98,7 +98,7 @@ final class SimulatedProcess implements Environment {
 
     @Override
     public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-        boolean isCompute = lane == Lane.COMPUTE;
+        boolean isCompute = lane == Lane.COMPUTE || lane == Lane.BACKGROUND_COMPUTE;
         long durationNanos = (long)
                 (isCompute
                         ? host.computeSlowness * world.drawNanos(8, 30)

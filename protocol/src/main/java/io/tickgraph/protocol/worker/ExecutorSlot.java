@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.worker;
 
+import io.tickgraph.protocol.message.Role;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.engine.ShardExecutor;
@@ -27,6 +28,9 @@ final class ExecutorSlot {
     /** A larger state is restored on a disk thread, so that it does not hold up the ticks of other shards. */
     private static final long MAX_URGENT_RESTORE_BYTES = 64L << 20;
 
+    /** A standby or auditor that has not caught up in this time stops yielding the CPU to ticks. */
+    private static final long MAX_BACKGROUND_NANOS = 3 * SECOND_NANOS;
+
     private final RunContext context;
     private final int shard;
     private final Runnable onIdle;
@@ -38,6 +42,7 @@ final class ExecutorSlot {
     private volatile @Nullable MappedFile topology;
     private volatile @Nullable StateCapture capture;
     private @Nullable LoadedShard loaded;
+    private long loadStartNanos;
     private boolean isBusy;
     private boolean hasMemory;
 
@@ -86,9 +91,10 @@ final class ExecutorSlot {
                 context.generation.runId(), context.spec.memoryBytes()[shard]);
         lacksMemory = !hasMemory;
         if (hasMemory) {
+            loadStartNanos = context.scope.getNanos();
             boolean isUrgent = context.spec.stateBytes()[shard] <= MAX_URGENT_RESTORE_BYTES;
             submit(
-                    isUrgent ? Environment.Lane.COMPUTE : Environment.Lane.DISK,
+                    isUrgent ? selectComputeLane() : Environment.Lane.DISK,
                     () -> {
                         MappedFile content = context.worker.topologies.load(topologyBlob);
                         topology = content;
@@ -106,12 +112,14 @@ final class ExecutorSlot {
 
     /** Runs {@code task} on the loaded executor. The callbacks run even if the executor is discarded meanwhile. */
     <T> void run(Task<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-        run(Environment.Lane.COMPUTE, task, onSuccess, onFailure);
-}
+        ShardExecutor executor = Objects.requireNonNull(loaded).executor;
+        submit(selectComputeLane(), () -> task.run(executor), onSuccess, onFailure); }
 
-<T> void run(Environment.Lane lane, Task<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-ShardExecutor executor = Objects.requireNonNull(loaded).executor;
-submit(lane, () -> task.run(executor), onSuccess, onFailure);
+    private Environment.Lane selectComputeLane() {
+        boolean isAwaited = context.placement.hasRole(shard, Role.PRIMARY) || context.spec.verifiesAll();
+        return isAwaited || context.scope.getNanos() - loadStartNanos > MAX_BACKGROUND_NANOS
+                ? Environment.Lane.COMPUTE
+                : Environment.Lane.BACKGROUND_COMPUTE;
     }
 
     /** Opens the capture that {@link #closeCapture} closes. Runs in a task. */

@@ -180,14 +180,12 @@ final class ShardRunner {
     private void replay(LoadedShard loaded) {
         List<LogEntry> entries = replica.getEntriesAfter(loaded.position.tick(), MAX_SLICE_RECORDS, MAX_SLICE_BYTES);
         LogStore.PinnedRecords pinned = store.log.pinRecords(entries);
-        long sliceNanos = context.placement.hasRole(shard, Role.PRIMARY) ? PRIMARY_SLICE_NANOS : BACKGROUND_SLICE_NANOS;
+        boolean isPrimary = context.placement.hasRole(shard, Role.PRIMARY);
+long sliceNanos = isPrimary ? PRIMARY_SLICE_NANOS : BACKGROUND_SLICE_NANOS;
         var verified = new ArrayList<ExecutedTick>();
         IntSupplier failedTick =
                 () -> entries.get(verified.size()).header.position().tick();
-        // No commit waits for a hot standby, so it runs in the CPU time that the ticks leave idle.
-boolean isBackground = context.spec.isHeavy(shard) && !context.placement.hasRole(shard, Role.PRIMARY) && !context.spec.verifiesAll();
-slot.run(
-isBackground ? Environment.Lane.BACKGROUND : Environment.Lane.COMPUTE,
+        slot.run(
 executor -> replayRecords(executor, pinned, sliceNanos, verified),
                 isMatching -> {
                     pinned.release().run();
@@ -196,7 +194,7 @@ executor -> replayRecords(executor, pinned, sliceNanos, verified),
                                 failedTick.getAsInt(), "a replay produced another result than the recorded execution");
                     } else if (slot.getLoaded() != null) {
                         verified.forEach(executed -> acceptTick(loaded, executed));
-if (isBackground) {
+if (!isPrimary) {
     // The elapsed time of a low-priority thread does not measure the worker's speed.
     loaded.resetSpeedMeasurement();
 }

@@ -26,6 +26,7 @@ final class LaneExecutors implements AutoCloseable {
     private static final Duration COMPUTE_TASK_TIMEOUT = Duration.ofSeconds(10);
 
     private final ComputePool computePool;
+    private final ComputePool backgroundComputePool;
     private final ExecutorService logPool = createElasticPool(LOG_THREAD_COUNT, createThreadFactory("log-", 0));
     private final ExecutorService diskPool;
     private final ExecutorService backgroundPool =
@@ -34,6 +35,8 @@ final class LaneExecutors implements AutoCloseable {
     LaneExecutors(int computeThreadCount) {
         computePool = new ComputePool(
                 computeThreadCount, createThreadFactory("compute-", COMPUTE_NICE_INCREMENT), COMPUTE_TASK_TIMEOUT);
+        backgroundComputePool = new ComputePool(
+                computeThreadCount, createThreadFactory("replay-", BACKGROUND_NICE_INCREMENT), COMPUTE_TASK_TIMEOUT);
         diskPool = createElasticPool(
                 Math.max(DISK_THREAD_COUNT, computeThreadCount), createThreadFactory("disk-", DISK_NICE_INCREMENT));
     }
@@ -49,6 +52,7 @@ final class LaneExecutors implements AutoCloseable {
     void executeTask(Lane lane, Runnable task) {
         switch (lane) {
             case COMPUTE -> computePool.executeTask(task);
+            case BACKGROUND_COMPUTE -> backgroundComputePool.executeTask(task);
             case BACKGROUND -> backgroundPool.execute(task);
             case LOG -> logPool.execute(task);
             case DISK -> diskPool.execute(task);
@@ -59,6 +63,7 @@ final class LaneExecutors implements AutoCloseable {
     @Override
     public void close() {
         computePool.close();
+        backgroundComputePool.close();
         List<ExecutorService> pools = List.of(logPool, diskPool, backgroundPool);
         pools.forEach(ExecutorService::shutdownNow);
         try {
