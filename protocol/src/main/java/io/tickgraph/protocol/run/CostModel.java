@@ -17,10 +17,14 @@ final class CostModel {
     /** The part of a shard's work that runs on the worker's event loop, however many cores are idle. */
     private static final double SERIAL_FRACTION = 0.05;
 
+    /** The CPU time of exchanging one tick's frames with one peer. Only a worker without primaries is spared it. */
+    private static final double EXCHANGE_NANOS_PER_PEER = 0.4 * MILLISECOND_NANOS;
+
     private final Assignments assignments;
     private final WorkerLinks links;
     private final double[] shardWork;
     private double medianNanosPerWorkUnit = 1;
+    private double exchangeWork;
 
     CostModel(GraphRecord graph, Assignments assignments, WorkerLinks links) {
         this.assignments = assignments;
@@ -43,6 +47,7 @@ final class CostModel {
                 .toArray();
         if (rates.length > 0) {
             medianNanosPerWorkUnit = rates[(rates.length - 1) / 2];
+            exchangeWork = (rates.length - 1) * EXCHANGE_NANOS_PER_PEER / medianNanosPerWorkUnit;
         }
         for (WorkerLink link : links.getAll()) {
             // The speed of a worker without executors cannot be measured, so it is forgotten slowly.
@@ -54,30 +59,30 @@ final class CostModel {
 
     /** Returns the relative tick time of {@code link} once the pending migrations are done. */
     double estimateTime(WorkerLink link) {
-        return estimateTime(link, -1, -1);
+        return estimateTimeWith(link, -1);
     }
 
-    double estimateTimeWith(WorkerLink link, int shard) {
-        return estimateTime(link, shard, shard);
+    
+
+    /** Returns whether {@code shard} has at least half the mean work of the primaries on {@code link}. */
+    boolean isSignificant(WorkerLink link, int shard) {
+        return 2 * shardWork[shard] >= link.members.stream().filter(this::isFuturePrimary).mapToDouble(member -> shardWork[member.shard]).average().orElse(0);
     }
 
-    double estimateTimeWithout(WorkerLink link, int shard) {
-        return estimateTime(link, -1, shard);
-    }
-
-    private double estimateTime(WorkerLink link, int addedShard, int removedShard) {
+    /** Returns that time if {@code addedShard}, unless it is -1, also runs on {@code link}. */
+    double estimateTimeWith(WorkerLink link, int addedShard) {
         double totalWork = addedShard < 0 ? 0 : shardWork[addedShard];
         double largestWork = totalWork;
         for (Member member : link.members) {
-            if (member.shard != removedShard && isFuturePrimary(member)) {
+            if (member.shard != addedShard && isFuturePrimary(member)) {
                 totalWork += shardWork[member.shard];
                 largestWork = Math.max(largestWork, shardWork[member.shard]);
             }
         }
         double slowness =
                 (link.busyNanos + PRIOR_BUSY_NANOS) / (link.workUnits * medianNanosPerWorkUnit + PRIOR_BUSY_NANOS);
-        return slowness
-                * (Math.max(totalWork / link.view.capacity().coreCount(), largestWork) + SERIAL_FRACTION * totalWork);
+        int coreCount = link.view.capacity().coreCount();
+        return totalWork == 0 ? 0 : slowness * (Math.max(totalWork / coreCount, largestWork) + SERIAL_FRACTION * totalWork + exchangeWork / coreCount);
     }
 
     boolean isFuturePrimary(Member member) {
