@@ -22,7 +22,9 @@ class CheckpointBudgetTest {
         while (budget.reserve(WRITE_BYTES, 100 * SECOND_NANOS) <= SECOND_NANOS) {
             machineBytes += (long) WRITE_BYTES * workerCount;
         }
-        assertTrue(machineBytes <= BYTES_PER_SECOND && machineBytes > BYTES_PER_SECOND * 3 / 4, "machineBytes=" + machineBytes);
+        assertTrue(
+                machineBytes <= BYTES_PER_SECOND && machineBytes > BYTES_PER_SECOND * 3 / 4,
+                "machineBytes=" + machineBytes);
     }
 
     @Test

@@ -42,7 +42,8 @@ public sealed interface Order extends Message {
             List<Member> members,
             int sourceIndex,
             LogPosition committed,
-            boolean isFullyReplicated, boolean defersTopology,
+            boolean isFullyReplicated,
+            boolean defersTopology,
             Optional<BlobRef> snapshot) {}
 
     /** A worker that keeps a replica. */

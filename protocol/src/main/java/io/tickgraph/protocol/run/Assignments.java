@@ -192,7 +192,9 @@ final class Assignments {
                                 .toList(),
                         shard.source == null ? -1 : indexes.getOrDefault(shard.source.link.name, -1),
                         committed.getPosition(shard.index),
-                        shard.isFullyReplicated, shard.defersTopology, shard.snapshot))
+                        shard.isFullyReplicated,
+                        shard.defersTopology,
+                        shard.snapshot))
                 .toList();
         return new Order.Placement(ledger.epoch, ++version, committed.tick(), workers, placements);
     }

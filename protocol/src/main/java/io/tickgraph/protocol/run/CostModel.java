@@ -62,11 +62,14 @@ final class CostModel {
         return estimateTimeWith(link, -1);
     }
 
-    
-
     /** Returns whether {@code shard} has at least half the mean work of the primaries on {@code link}. */
     boolean isSignificant(WorkerLink link, int shard) {
-        return 2 * shardWork[shard] >= link.members.stream().filter(this::isFuturePrimary).mapToDouble(member -> shardWork[member.shard]).average().orElse(0);
+        return 2 * shardWork[shard]
+                >= link.members.stream()
+                        .filter(this::isFuturePrimary)
+                        .mapToDouble(member -> shardWork[member.shard])
+                        .average()
+                        .orElse(0);
     }
 
     /** Returns that time if {@code addedShard}, unless it is -1, also runs on {@code link}. */
@@ -82,7 +85,12 @@ final class CostModel {
         double slowness =
                 (link.busyNanos + PRIOR_BUSY_NANOS) / (link.workUnits * medianNanosPerWorkUnit + PRIOR_BUSY_NANOS);
         int coreCount = link.view.capacity().coreCount();
-        return totalWork == 0 ? 0 : slowness * (Math.max(totalWork / coreCount, largestWork) + SERIAL_FRACTION * totalWork + exchangeWork / coreCount);
+        return totalWork == 0
+                ? 0
+                : slowness
+                        * (Math.max(totalWork / coreCount, largestWork)
+                                + SERIAL_FRACTION * totalWork
+                                + exchangeWork / coreCount);
     }
 
     boolean isFuturePrimary(Member member) {

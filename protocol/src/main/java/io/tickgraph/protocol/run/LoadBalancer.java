@@ -1,5 +1,8 @@
 package io.tickgraph.protocol.run;
 
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
 import io.tickgraph.protocol.message.Role;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,8 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
-import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 /**
  * Starts migrations away from avoided workers, and from those that hold up the barrier. Measured speeds are noisy and a
@@ -49,30 +50,41 @@ final class LoadBalancer {
     }
 
     void startMigrations() {
-        List<WorkerLink> available = planning.links().getAll().stream().filter(link -> link.isAvailable).toList();
-        List<WorkerLink> healthy = available.stream().filter(WorkerLink::isHealthy).toList();
+        List<WorkerLink> available = planning.links().getAll().stream()
+                .filter(link -> link.isAvailable)
+                .toList();
+        List<WorkerLink> healthy =
+                available.stream().filter(WorkerLink::isHealthy).toList();
         for (WorkerLink link : available) {
             if (link.isAvoided()) {
-                getMovableShards(link).forEach(shard -> findFirstFeasible(listMoves(shard, healthy)
-                                .sorted(Comparator.comparingLong(Move::costNanos).thenComparingDouble(Move::targetTime)))
-                        .ifPresent(this::startMove));
+                getMovableShards(link)
+                        .forEach(shard -> findFirstFeasible(listMoves(shard, healthy)
+                                        .sorted(Comparator.comparingLong(Move::costNanos)
+                                                .thenComparingDouble(Move::targetTime)))
+                                .ifPresent(this::startMove));
             }
         }
         int completedTick = planning.window().getCompleted().tick();
-        if (completedTick > lastCompletedTick && completedTick < planning.ledger().spec.finalTick()) {
+        if (completedTick > lastCompletedTick
+                && completedTick < planning.ledger().spec.finalTick()) {
             lastCompletedTick = completedTick;
             costs.ageMeasurements();
-            balanceWorkers(healthy, healthy.stream().filter(link -> link.isInPool).toList());
+            balanceWorkers(
+                    healthy, healthy.stream().filter(link -> link.isInPool).toList());
         }
     }
 
     private void balanceWorkers(List<WorkerLink> workers, List<WorkerLink> targets) {
-        long pendingCount = workers.stream().flatMap(link -> link.members.stream()).filter(member -> member.isSuccessor).count();
+        long pendingCount = workers.stream()
+                .flatMap(link -> link.members.stream())
+                .filter(member -> member.isSuccessor)
+                .count();
         long remainingCount = Math.max(4, planning.assignments().shards.size() / 16) - pendingCount;
         if (remainingCount <= 0) {
             return;
         }
-        double meanTime = targets.stream().mapToDouble(costs::estimateTime).average().orElse(0);
+        double meanTime =
+                targets.stream().mapToDouble(costs::estimateTime).average().orElse(0);
         var sources = new ArrayList<>(workers);
         sources.removeIf(link -> costs.estimateTime(link) < meanTime);
         Map<String, Double> previousLostNanos = Map.copyOf(lostNanosByWorker);
@@ -104,22 +116,28 @@ final class LoadBalancer {
     private Optional<Move> findBestMove(WorkerLink source, List<WorkerLink> targets) {
         double sourceTime = costs.estimateTime(source);
         double timeLimit = sourceTime * (1 - MIN_IMBALANCE);
-        List<WorkerLink> faster = targets.stream().filter(link -> costs.estimateTime(link) < timeLimit).toList();
+        List<WorkerLink> faster = targets.stream()
+                .filter(link -> costs.estimateTime(link) < timeLimit)
+                .toList();
         return findFirstFeasible(getMovableShards(source).stream()
                 // Moving a shard that sleeps, or nearly does, gains nothing.
                 .filter(shard -> costs.isSignificant(source, shard))
                 .flatMap(shard -> listMoves(shard, faster))
                 .filter(move -> move.targetTime() < timeLimit)
-                .sorted(Comparator.comparingDouble(move -> move.costNanos() / move.estimateLostNanosPerRound(sourceTime))));
+                .sorted(Comparator.comparingDouble(
+                        move -> move.costNanos() / move.estimateLostNanosPerRound(sourceTime))));
     }
 
     private Stream<Move> listMoves(int shard, List<WorkerLink> targets) {
-        return targets.stream().map(target -> new Move(shard, target, costs.estimateTimeWith(target, shard), estimateCostNanos(shard, target)));
+        return targets.stream()
+                .map(target -> new Move(
+                        shard, target, costs.estimateTimeWith(target, shard), estimateCostNanos(shard, target)));
     }
 
     private Optional<Move> findFirstFeasible(Stream<Move> moves) {
         return moves.filter(move -> planning.capacity().hasSpareMemory(move.target(), move.shard())
-                        && planning.canHostReplica(move.target(), planning.assignments().shards.get(move.shard())))
+                        && planning.canHostReplica(
+                                move.target(), planning.assignments().shards.get(move.shard())))
                 .findFirst();
     }
 
@@ -127,7 +145,9 @@ final class LoadBalancer {
     private long estimateCostNanos(int shard, WorkerLink target) {
         Member replica = planning.assignments().shards.get(shard).findMember(member -> member.link.equals(target));
         long stateNanos = Math.max(0, planning.getCopyNanos(shard) - INTERVAL_NANOS);
-        long topologyBytes = planning.capacity().holdsTopology(target, shard) ? 0 : planning.ledger().graph.shards().get(shard).sizeBytes();
+        long topologyBytes = planning.capacity().holdsTopology(target, shard)
+                ? 0
+                : planning.ledger().graph.shards().get(shard).sizeBytes();
         return HANDOVER_COST_NANOS * (replica == null ? 2 : 1)
                 + topologyBytes * TOPOLOGY_COST_NANOS_PER_BYTE
                 + (replica != null && replica.role == Role.STANDBY ? stateNanos / STANDBY_COST_DIVISOR : stateNanos);

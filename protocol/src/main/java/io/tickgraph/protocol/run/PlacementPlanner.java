@@ -86,8 +86,9 @@ final class PlacementPlanner {
                 isOperational = false;
             } else {
                 recordShortage(shortages, shard, standbys.adjustStandbys(shard, primary));
-                replicas.removeSurplusMember(shard); }
-replicas.planTopologyRepair(shard);
+                replicas.removeSurplusMember(shard);
+            }
+            replicas.planTopologyRepair(shard);
         }
         hasShortage = !shortages.isEmpty();
         isOperational &= !hasShortage;

@@ -53,12 +53,14 @@ final class ReplicaPlanner {
      * immutable, many times larger than light state, and unnecessary if the holder returns.
      */
     void planTopologyRepair(Assignments.Shard shard) {
-        Predicate<Member> isHolder =
-                member -> member.hasInputs() && !member.link.isAvoided() && !isAbsentFor(member, TOPOLOGY_REPAIR_DELAY_NANOS);
-        assignments.setDefersTopology(shard,
+        Predicate<Member> isHolder = member ->
+                member.hasInputs() && !member.link.isAvoided() && !isAbsentFor(member, TOPOLOGY_REPAIR_DELAY_NANOS);
+        assignments.setDefersTopology(
+                shard,
                 shard.members.size() > Submission.FULL_REPLICA_COUNT
-                && shard.countMachines(isHolder) >= Submission.FULL_REPLICA_COUNT
-                && shard.countMachines(isHolder.and(member -> member.link.isAvailable)) >= Submission.FULL_REPLICA_COUNT - 1);
+                        && shard.countMachines(isHolder) >= Submission.FULL_REPLICA_COUNT
+                        && shard.countMachines(isHolder.and(member -> member.link.isAvailable))
+                                >= Submission.FULL_REPLICA_COUNT - 1);
     }
 
     /** Returns the resource for lack of which the shard has too few replicas to commit. */
@@ -85,7 +87,9 @@ final class ReplicaPlanner {
                         && (member.link.isAvailable ? !member.isSuccessor : isAbsentFor(member, DEPARTURE_NANOS)))
                 // A returned member gets the time to catch up, after which the less suitable one is removed.
                 .filter(member -> !member.link.isHealthy()
-                        || !member.hasInputs() || member.isInSync(planning.window()) || member.equals(shard.members.getLast()))
+                        || !member.hasInputs()
+                        || member.isInSync(planning.window())
+                        || member.equals(shard.members.getLast()))
                 .filter(member -> hasFullCount(shard, other -> !other.equals(member)))
                 .min(Comparator.<Member, Boolean>comparing(member -> member.link.isHealthy())
                         .thenComparing(member -> member.role.hasExecutor())

@@ -11,15 +11,15 @@ import io.tickgraph.storage.DiskFile;
 import io.tickgraph.storage.StoredCheckpoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.LongSummaryStatistics;
-import java.util.stream.Stream;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,14 +27,15 @@ import org.jspecify.annotations.Nullable;
  * refresh of a heavy replica is throttled further, because its network traffic slows every tick.
  */
 final class CheckpointDownloader {
-private static final int CHUNK_BYTES = 512 << 10;
-private static final int THROTTLED_CHUNK_BYTES = 128 << 10;
+    private static final int CHUNK_BYTES = 512 << 10;
+    private static final int THROTTLED_CHUNK_BYTES = 128 << 10;
 
-/** A throttled download gets 1/16 of the budget up to the log limit, and all of it at twice that limit. */
-private static final int THROTTLE_EXPONENT = 4;
+    /** A throttled download gets 1/16 of the budget up to the log limit, and all of it at twice that limit. */
+    private static final int THROTTLE_EXPONENT = 4;
 
-/** Well below the lease of {@link CheckpointServer}. */
-private static final long MAX_THROTTLE_NANOS = 500 * MILLISECOND_NANOS;
+    /** Well below the lease of {@link CheckpointServer}. */
+    private static final long MAX_THROTTLE_NANOS = 500 * MILLISECOND_NANOS;
+
     private static final int MAX_CONCURRENT_DOWNLOADS = 4;
 
     /** Larger downloads run one at a time: they share the budget anyway, and each needs disk for a second copy. */
@@ -137,11 +138,13 @@ private static final long MAX_THROTTLE_NANOS = 500 * MILLISECOND_NANOS;
 
     private void startDownloads() {
         waiting.values().removeIf(download -> !isUseful(download));
-        for (Download next : waiting.values().stream().sorted(Comparator.comparing(this::isRefresh)).toList()) {
-if (!canStart(next)) {
-continue;
-}
-waiting.remove(next.offer.shard());
+        for (Download next : waiting.values().stream()
+                .sorted(Comparator.comparing(this::isRefresh))
+                .toList()) {
+            if (!canStart(next)) {
+                continue;
+            }
+            waiting.remove(next.offer.shard());
             running.put(next.offer.shard(), next);
             CheckpointLayout.Base base = next.offer.layout().base();
             next.isDelta = next.offer.layout().hasDelta()
@@ -152,41 +155,44 @@ waiting.remove(next.offer.shard());
     }
 
     /** Throttled downloads run one at a time, and never delay the others. */
-private boolean canStart(Download download) {
-    boolean isThrottled = isThrottled(download);
-    LongSummaryStatistics sizes = running.values().stream()
-        .filter(other -> isThrottled(other) == isThrottled)
-        .mapToLong(other -> other.offer.layout().sizeBytes())
-        .summaryStatistics();
-    return sizes.getCount() < (isThrottled ? 1 : MAX_CONCURRENT_DOWNLOADS) && sizes.getSum() < MAX_CONCURRENT_BYTES;
-}
-
-private boolean isThrottled(Download download) {
-    return context.spec.isHeavy(download.offer.shard()) && isRefresh(download);
-}
-
-/** Returns the delay between two chunks. The longest log decides, since its refresh may be waiting for this one. */
-private long computeThrottleNanos(Download download) {
-    double logFraction = Stream.concat(Stream.of(download), waiting.values().stream().filter(this::isThrottled))
-        .mapToInt(other -> other.offer.shard())
-        .mapToDouble(shard -> store.getReplica(shard).logBytes / context.computeLogLimitBytes(shard))
-        .reduce(1, Math::max);
-    double slowdown = Math.pow(2 / logFraction, THROTTLE_EXPONENT);
-    long chunkNanos = context.worker.checkpointBudget.computeDurationNanos(THROTTLED_CHUNK_BYTES);
-    return Math.clamp((long) ((slowdown - 1) * (double) chunkNanos), 0, MAX_THROTTLE_NANOS);
-}
-
-private void continueDownload(Download download) {
-    if (isThrottled(download)) {
-        context.scope.schedule(computeThrottleNanos(download), () -> reserveNextChunk(download));
-    } else {
-        reserveNextChunk(download);
+    private boolean canStart(Download download) {
+        boolean isThrottled = isThrottled(download);
+        LongSummaryStatistics sizes = running.values().stream()
+                .filter(other -> isThrottled(other) == isThrottled)
+                .mapToLong(other -> other.offer.layout().sizeBytes())
+                .summaryStatistics();
+        return sizes.getCount() < (isThrottled ? 1 : MAX_CONCURRENT_DOWNLOADS) && sizes.getSum() < MAX_CONCURRENT_BYTES;
     }
-}
 
-private void reserveNextChunk(Download download) {
+    private boolean isThrottled(Download download) {
+        return context.spec.isHeavy(download.offer.shard()) && isRefresh(download);
+    }
+
+    /** Returns the delay between two chunks. The longest log decides, since its refresh may be waiting for this one. */
+    private long computeThrottleNanos(Download download) {
+        double logFraction = Stream.concat(
+                        Stream.of(download), waiting.values().stream().filter(this::isThrottled))
+                .mapToInt(other -> other.offer.shard())
+                .mapToDouble(shard -> store.getReplica(shard).logBytes / context.computeLogLimitBytes(shard))
+                .reduce(1, Math::max);
+        double slowdown = Math.pow(2 / logFraction, THROTTLE_EXPONENT);
+        long chunkNanos = context.worker.checkpointBudget.computeDurationNanos(THROTTLED_CHUNK_BYTES);
+        return Math.clamp((long) ((slowdown - 1) * (double) chunkNanos), 0, MAX_THROTTLE_NANOS);
+    }
+
+    private void continueDownload(Download download) {
+        if (isThrottled(download)) {
+            context.scope.schedule(computeThrottleNanos(download), () -> reserveNextChunk(download));
+        } else {
+            reserveNextChunk(download);
+        }
+    }
+
+    private void reserveNextChunk(Download download) {
         PeerMessage.CheckpointOffer offer = download.offer;
-        int sizeBytes = (int) Math.min(isThrottled(download) && computeThrottleNanos(download) > 0 ? THROTTLED_CHUNK_BYTES : CHUNK_BYTES, offer.layout().sizeBytes() - download.offset);
+        int sizeBytes = (int) Math.min(
+                isThrottled(download) && computeThrottleNanos(download) > 0 ? THROTTLED_CHUNK_BYTES : CHUNK_BYTES,
+                offer.layout().sizeBytes() - download.offset);
         var request = new PeerMessage.ChunkRequest(
                 context.generation, offer.shard(), offer.position(), download.offset, sizeBytes);
         long delayNanos = context.worker.checkpointBudget.reserve(sizeBytes, context.scope.getNanos());
@@ -234,8 +240,8 @@ private void reserveNextChunk(Download download) {
                                 chunk.position(),
                                 download.offer.layout(),
                                 download.isDelta);
-} else {
-continueDownload(download);
+                    } else {
+                        continueDownload(download);
                     }
                     startDownloads();
                 },

@@ -1,6 +1,5 @@
 package io.tickgraph.protocol.worker;
 
-import io.tickgraph.protocol.message.Role;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.engine.ShardExecutor;
@@ -8,6 +7,7 @@ import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.blob.LocalBlobs;
+import io.tickgraph.protocol.message.Role;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.MappedFile;
 import java.io.IOException;
@@ -28,7 +28,7 @@ final class ExecutorSlot {
     /** A larger state is restored on a disk thread, so that it does not hold up the ticks of other shards. */
     private static final long MAX_URGENT_RESTORE_BYTES = 64L << 20;
 
-    /** A standby or auditor that has not caught up in this time stops yielding the CPU to ticks. */
+    /** A light shard's standby or auditor that has not caught up in this time stops yielding the CPU to ticks. */
     private static final long MAX_BACKGROUND_NANOS = 3 * SECOND_NANOS;
 
     private final RunContext context;
@@ -113,13 +113,14 @@ final class ExecutorSlot {
     /** Runs {@code task} on the loaded executor. The callbacks run even if the executor is discarded meanwhile. */
     <T> void run(Task<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
         ShardExecutor executor = Objects.requireNonNull(loaded).executor;
-        submit(selectComputeLane(), () -> task.run(executor), onSuccess, onFailure); }
+        submit(selectComputeLane(), () -> task.run(executor), onSuccess, onFailure);
+    }
 
     private Environment.Lane selectComputeLane() {
         boolean isAwaited = context.placement.hasRole(shard, Role.PRIMARY) || context.spec.verifiesAll();
-        return isAwaited || context.scope.getNanos() - loadStartNanos > MAX_BACKGROUND_NANOS
-                ? Environment.Lane.COMPUTE
-                : Environment.Lane.BACKGROUND_COMPUTE;
+        boolean isOverdue =
+                !context.spec.isHeavy(shard) && context.scope.getNanos() - loadStartNanos > MAX_BACKGROUND_NANOS;
+        return isAwaited || isOverdue ? Environment.Lane.COMPUTE : Environment.Lane.BACKGROUND_COMPUTE;
     }
 
     /** Opens the capture that {@link #closeCapture} closes. Runs in a task. */

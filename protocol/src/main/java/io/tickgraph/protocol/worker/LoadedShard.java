@@ -131,11 +131,11 @@ final class LoadedShard {
     Report.ExecutorStatus takeStatus() {
         var status = new Report.ExecutorStatus(loadedTick, position.tick(), busyNanos, workUnits);
         resetSpeedMeasurement();
-return status;
-}
+        return status;
+    }
 
-void resetSpeedMeasurement() {
-busyNanos = 0;
-workUnits = 0;
+    void resetSpeedMeasurement() {
+        busyNanos = 0;
+        workUnits = 0;
     }
 }

@@ -35,7 +35,8 @@ final class LocalPlacement {
         roles = new Role[shardCount];
         workers = List.of();
         shards = Collections.nCopies(
-                shardCount, new Order.ShardPlacement(List.of(), -1, LogPosition.INITIAL, false, false, Optional.empty()));
+                shardCount,
+                new Order.ShardPlacement(List.of(), -1, LogPosition.INITIAL, false, false, Optional.empty()));
         ownIndex = 0;
     }
 

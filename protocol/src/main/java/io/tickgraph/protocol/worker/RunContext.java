@@ -70,11 +70,13 @@ final class RunContext {
     }
 
     /** Returns the log size at which {@code shard} is due for a checkpoint, which is lower on a nearly full disk. */
-double computeLogLimitBytes(int shard) {
-    return (double) Math.min(spec.getLogLimitBytes(shard), 1 + worker.freeDiskBytes / (2L * Math.max(1, placement.memberShards.size())));
-}
+    double computeLogLimitBytes(int shard) {
+        return (double) Math.min(
+                spec.getLogLimitBytes(shard),
+                1 + worker.freeDiskBytes / (2L * Math.max(1, placement.memberShards.size())));
+    }
 
-static Report.Sender createSender(WorkerSettings settings, RunEpoch run) {
+    static Report.Sender createSender(WorkerSettings settings, RunEpoch run) {
         return new Report.Sender(
                 run, settings.identity().name(), settings.identity().incarnation());
     }

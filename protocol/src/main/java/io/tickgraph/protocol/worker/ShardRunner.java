@@ -5,7 +5,6 @@ import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
-import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.Role;
 import io.tickgraph.storage.CheckpointFile;
 import io.tickgraph.storage.LogPosition;
@@ -181,12 +180,12 @@ final class ShardRunner {
         List<LogEntry> entries = replica.getEntriesAfter(loaded.position.tick(), MAX_SLICE_RECORDS, MAX_SLICE_BYTES);
         LogStore.PinnedRecords pinned = store.log.pinRecords(entries);
         boolean isPrimary = context.placement.hasRole(shard, Role.PRIMARY);
-long sliceNanos = isPrimary ? PRIMARY_SLICE_NANOS : BACKGROUND_SLICE_NANOS;
+        long sliceNanos = isPrimary ? PRIMARY_SLICE_NANOS : BACKGROUND_SLICE_NANOS;
         var verified = new ArrayList<ExecutedTick>();
         IntSupplier failedTick =
                 () -> entries.get(verified.size()).header.position().tick();
         slot.run(
-executor -> replayRecords(executor, pinned, sliceNanos, verified),
+                executor -> replayRecords(executor, pinned, sliceNanos, verified),
                 isMatching -> {
                     pinned.release().run();
                     if (!isMatching) {
@@ -194,10 +193,10 @@ executor -> replayRecords(executor, pinned, sliceNanos, verified),
                                 failedTick.getAsInt(), "a replay produced another result than the recorded execution");
                     } else if (slot.getLoaded() != null) {
                         verified.forEach(executed -> acceptTick(loaded, executed));
-if (!isPrimary) {
-    // The elapsed time of a low-priority thread does not measure the worker's speed.
-    loaded.resetSpeedMeasurement();
-}
+                        if (!isPrimary) {
+                            // The elapsed time of a low-priority thread does not measure the worker's speed.
+                            loaded.resetSpeedMeasurement();
+                        }
                     }
                 },
                 failure -> {

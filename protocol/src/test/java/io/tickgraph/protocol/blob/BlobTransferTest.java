@@ -1,13 +1,12 @@
 package io.tickgraph.protocol.blob;
 
-import io.tickgraph.protocol.CheckpointBudget;
-import io.tickgraph.protocol.CheckpointBudget;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.protocol.CheckpointBudget;
 import io.tickgraph.storage.BlobRef;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -107,25 +106,27 @@ class BlobTransferTest {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void chargesOnlyPacedCopiesToCheckpointBudget(boolean isPaced) {
-    var coordinator = cluster.coordinators.getFirst();
-    var budget = new CheckpointBudget(CONTENT.length / 2, coordinator.getNanos());
-    cluster.workers.forEach(worker -> worker.node.setBudget(budget));
-    BlobRef blob = coordinator.storeBlob(CONTENT);
-    List<Boolean> results = new ArrayList<>();
-    long startNanos = coordinator.getNanos();
+    @ValueSource(booleans = {false, true})
+    void chargesOnlyPacedCopiesToCheckpointBudget(boolean isPaced) {
+        var coordinator = cluster.coordinators.getFirst();
+        var budget = new CheckpointBudget(CONTENT.length / 2, coordinator.getNanos());
+        cluster.workers.forEach(worker -> worker.node.setBudget(budget));
+        BlobRef blob = coordinator.storeBlob(CONTENT);
+        List<Boolean> results = new ArrayList<>();
+        long startNanos = coordinator.getNanos();
 
-    coordinator.catalog.replicate(List.of(blob), isPaced, results::add);
-    cluster.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(30));
+        coordinator.catalog.replicate(List.of(blob), isPaced, results::add);
+        cluster.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(30));
 
-    assertEquals(List.of(true), results);
-    assertEquals(isPaced ? 3L * CONTENT.length : 0, budget.getWrittenBytes());
-    assertEquals(isPaced, coordinator.getNanos() - startNanos > Duration.ofSeconds(5).toNanos());
-}
+        assertEquals(List.of(true), results);
+        assertEquals(isPaced ? 3L * CONTENT.length : 0, budget.getWrittenBytes());
+        assertEquals(
+                isPaced,
+                coordinator.getNanos() - startNanos > Duration.ofSeconds(5).toNanos());
+    }
 
-@Test
-void replicationFailsWithoutHolder() {
+    @Test
+    void replicationFailsWithoutHolder() {
         assertFalse(cluster.replicateBlobs(List.of(new BlobRef("0".repeat(64), 5))));
     }
 
