@@ -9,8 +9,10 @@ public interface Message {
 
     /** Traffic classes, most urgent first. */
     enum Priority {
-        /** Control messages and signal batches. */
+        /** Control messages, on whose delay failure detection depends. */
         TICK,
+        /** Signal batches. */
+        BATCH,
         /** Log replication. */
         LOG,
         /** Checkpoints and blobs. */

@@ -50,6 +50,7 @@ final class FaultInjector {
         FAILED_FSYNC,
         SLOW_DISK,
         SLOW_CPU,
+        CONGESTED_NETWORK,
         STATE_BIT_FLIP,
         USER_PAUSE,
         DRAIN
@@ -155,6 +156,7 @@ final class FaultInjector {
                 toggle(isOn -> host.disk.syncFailureProbability = isOn ? world.random.nextDouble() : 0);
             case SLOW_DISK -> toggle(isOn -> host.diskSlowness = isOn ? 500 : 1);
             case SLOW_CPU -> toggle(isOn -> host.computeSlowness = isOn ? 8 : 1);
+            case CONGESTED_NETWORK -> toggle(isOn -> network.nanosPerBatchByte = isOn ? world.drawNanos(0.1, 10) : 0);
             case STATE_BIT_FLIP -> toggle(_ -> flipStateBit());
             case USER_PAUSE -> toggle(isOn -> client.pausesRun = isOn);
             case DRAIN -> toggle(isOn -> cluster.commitLog.applyDirectly(new Command.SetDrained(host.name, isOn)));

@@ -28,6 +28,7 @@ final class SimulatedCluster implements AutoCloseable {
     final SimulatedNetwork network;
     final SimulatedCommitLog commitLog;
     final PromiseChecker checker;
+    long checkpointBytesPerSecond = WorkerSettings.DEFAULT_CHECKPOINT_BYTES_PER_SECOND;
 
     private final Map<String, Host> hosts = new TreeMap<>();
     private final Engine engine;
@@ -77,7 +78,7 @@ final class SimulatedCluster implements AutoCloseable {
                                 2,
                                 memoryBytes,
                                 memoryBytes,
-                                WorkerSettings.DEFAULT_CHECKPOINT_BYTES_PER_SECOND,
+                                checkpointBytesPerSecond,
                                 world.drawChance(0.7) ? 0 : WorkerSettings.DEFAULT_MIN_DELTA_STATE_BYTES,
                                 true)));
     }

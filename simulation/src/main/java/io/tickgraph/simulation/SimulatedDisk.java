@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 /** An in-memory data directory that loses and tears unsynced writes, fills up, fails and corrupts files. */
 final class SimulatedDisk implements Disk {
     boolean isFull;
+    long capacityBytes = 64L << 30;
     double syncFailureProbability;
 
     /** If positive, the number of modifying operations after which the power fails, in the middle of a task. */
@@ -187,7 +188,11 @@ final class SimulatedDisk implements Disk {
 
     @Override
     public long getFreeBytes() {
-        return isFull ? 0 : 64L << 30;
+        long usedBytes = 0;
+        for (Inode inode : files.values()) {
+            usedBytes += inode.sizeBytes;
+        }
+        return isFull ? 0 : Math.max(0, capacityBytes - usedBytes);
     }
 
     DiskFile openInode(Inode inode) {
@@ -197,8 +202,9 @@ final class SimulatedDisk implements Disk {
             @Override
             public void append(ByteBuffer source) throws IOException {
                 countModification();
-                inode.append(source, isFull ? world.random.nextInt(source.remaining() + 1) : source.remaining());
-                if (isFull) {
+                boolean lacksSpace = isFull || source.remaining() > getFreeBytes();
+                inode.append(source, lacksSpace ? world.random.nextInt(source.remaining() + 1) : source.remaining());
+                if (lacksSpace) {
                     throw new IOException("No space left on device");
                 }
             }

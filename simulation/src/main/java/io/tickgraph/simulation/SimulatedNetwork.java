@@ -4,6 +4,7 @@ import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 
 import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.Messages;
+import io.tickgraph.protocol.message.PeerMessage;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,12 @@ final class SimulatedNetwork {
     double lossProbability;
     double duplicateProbability;
     double delayProbability;
+
+    /** The time for which a frame occupies its link per batch byte, which stands in for dense traffic. */
+    long nanosPerBatchByte;
+
+    /** The batch bytes that all hosts have sent, with their sizes. */
+    long sentBatchBytes;
 
     private final World world;
     private final Map<String, Host> hosts;
@@ -71,6 +78,11 @@ final class SimulatedNetwork {
         int priority = List.of(Message.Priority.values()).indexOf(message.getPriority());
         arrivals[priority] =
                 Math.max(arrivals[priority], world.queue.getNanos() + world.random.nextLong(100_000, 3_000_000));
+        if (message instanceof PeerMessage.Batches batches) {
+            int sizeBytes = batches.data().toArray().length;
+            sentBatchBytes += sizeBytes;
+            arrivals[priority] += sizeBytes * nanosPerBatchByte;
+        }
         world.queue.schedule(
                 world.drawChance(delayProbability)
                         ? world.drawNanos(5, 5000)

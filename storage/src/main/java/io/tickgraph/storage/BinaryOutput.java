@@ -7,22 +7,32 @@ import java.util.List;
 
 /** Collects a little-endian encoding as segments. Large byte arrays become segments without being copied. */
 final class BinaryOutput {
-    private static final int MIN_SHARED_BYTES = 512;
+    private static final int MIN_SHARED_BYTES = 1024;
     private static final int MAX_GROWTH_BYTES = 16 * 1024;
+    private static final int MAX_VARINT_BYTES = 10;
 
     private final List<ByteBuffer> segments = new ArrayList<>();
-    private ByteBuffer buffer = allocateBuffer(128);
+    private byte[] buffer;
+    private int position;
     private int segmentOffset;
+
+    BinaryOutput() {
+        this(128);
+    }
+
+    BinaryOutput(int expectedBytes) {
+        buffer = new byte[Math.min(expectedBytes, MAX_GROWTH_BYTES) + MAX_VARINT_BYTES];
+    }
 
     /** Writes {@code value} as an unsigned LEB128 integer. */
     void writeUnsigned(long value) {
-        reserveBytes(10);
+        reserveBytes(MAX_VARINT_BYTES);
         long remainingBits = value;
         while ((remainingBits & ~0x7FL) != 0) {
-            buffer.put((byte) (remainingBits | 0x80));
+            buffer[position++] = (byte) (remainingBits | 0x80);
             remainingBits >>>= 7;
         }
-        buffer.put((byte) remainingBits);
+        buffer[position++] = (byte) remainingBits;
     }
 
     /** Writes {@code value} in zigzag form, so that small negative values are short too. */
@@ -35,23 +45,26 @@ final class BinaryOutput {
     }
 
     void writeFixedInt(int value) {
-        reserveBytes(Integer.BYTES);
-        buffer.putInt(value);
+        reserveRange(Integer.BYTES).putInt(value);
     }
 
     void writeFixedLong(long value) {
-        reserveBytes(Long.BYTES);
-        buffer.putLong(value);
+        reserveRange(Long.BYTES).putLong(value);
     }
 
     void writeBytes(byte[] values) {
         writeUnsigned(values.length);
-        if (values.length >= MIN_SHARED_BYTES) {
+        writeRange(values, 0, values.length);
+    }
+
+    void writeRange(byte[] source, int offset, int sizeBytes) {
+        if (sizeBytes >= MIN_SHARED_BYTES) {
             closeSegment();
-            segments.add(ByteBuffer.wrap(values));
+            segments.add(ByteBuffer.wrap(source).slice(offset, sizeBytes));
         } else {
-            reserveBytes(values.length);
-            buffer.put(values);
+            reserveBytes(sizeBytes);
+            System.arraycopy(source, offset, buffer, position, sizeBytes);
+            position += sizeBytes;
         }
     }
 
@@ -69,40 +82,47 @@ final class BinaryOutput {
     }
 
     byte[] finishArray() {
+        return concatenateSegments(finishSegments());
+    }
+
+    static int countBytes(List<ByteBuffer> segments) {
         int sizeBytes = 0;
-        for (ByteBuffer segment : finishSegments()) {
+        for (ByteBuffer segment : segments) {
             sizeBytes = Math.addExact(sizeBytes, segment.remaining());
         }
-        byte[] result = new byte[sizeBytes];
-        segments.forEach(ByteBuffer.wrap(result)::put);
-        return result;
+        return sizeBytes;
+    }
+
+    static byte[] concatenateSegments(List<ByteBuffer> segments) {
+        ByteBuffer result = ByteBuffer.allocate(countBytes(segments));
+        segments.forEach(segment -> result.put(segment.duplicate()));
+        return result.array();
     }
 
     private ByteBuffer reserveArray(int elementCount, int elementBytes) {
         writeUnsigned(elementCount);
-        int sizeBytes = Math.multiplyExact(elementCount, elementBytes);
+        return reserveRange(Math.multiplyExact(elementCount, elementBytes));
+    }
+
+    private ByteBuffer reserveRange(int sizeBytes) {
         reserveBytes(sizeBytes);
-        int offset = buffer.position();
-        buffer.position(offset + sizeBytes);
-        return buffer.slice(offset, sizeBytes).order(ByteOrder.LITTLE_ENDIAN);
+        position += sizeBytes;
+        return ByteBuffer.wrap(buffer, position - sizeBytes, sizeBytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     private void reserveBytes(int sizeBytes) {
-        if (buffer.remaining() < sizeBytes) {
+        if (buffer.length - position < sizeBytes) {
             closeSegment();
-            buffer = allocateBuffer(Math.max(sizeBytes, 2 * Math.min(buffer.capacity(), MAX_GROWTH_BYTES)));
+            buffer = new byte[Math.max(sizeBytes, 2 * Math.min(buffer.length, MAX_GROWTH_BYTES))];
+            position = 0;
             segmentOffset = 0;
         }
     }
 
     private void closeSegment() {
-        if (buffer.position() > segmentOffset) {
-            segments.add(buffer.slice(segmentOffset, buffer.position() - segmentOffset));
-            segmentOffset = buffer.position();
+        if (position > segmentOffset) {
+            segments.add(ByteBuffer.wrap(buffer).slice(segmentOffset, position - segmentOffset));
+            segmentOffset = position;
         }
-    }
-
-    private static ByteBuffer allocateBuffer(int sizeBytes) {
-        return ByteBuffer.allocate(sizeBytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 }

@@ -28,33 +28,58 @@ public record LogRecord(byte[] bytes) {
      */
     public record Header(int shard, int generation, LogPosition previous, LogPosition position) {}
 
-    /** What {@code ShardExecutor.executeTick} receives. */
-    public record Inputs(long[] globals, BatchSet inbox) {}
+    /** What {@code ShardExecutor.executeTick} receives. The inbox is a range of the bytes of its record. */
+    public static final class Inputs {
+        private final long[] globals;
+        private final BatchSet inbox;
 
-    /** Encodes a record; {@code runKey} identifies the cluster and the run. */
-    public static LogRecord encode(long runKey, Header header, Inputs inputs) {
-        BatchSet inbox = inputs.inbox();
-        int shardCount = inbox.getShardCount();
-        int dataBytes = inbox.offsets()[shardCount];
-        int sizeBytes =
-                Math.addExact(HEADER_BYTES + 2 * Integer.BYTES + inputs.globals().length * Long.BYTES, dataBytes);
-        for (int source = 0; source < shardCount; source++) {
-            sizeBytes += Varints.getSizeBytes(inbox.getSizeBytes(source));
+        private Inputs(long[] globals, byte[] recordBytes, int firstBatchOffset, int[] batchSizes) {
+            var offsets = new int[batchSizes.length + 1];
+            offsets[0] = firstBatchOffset;
+            for (int source = 0; source < batchSizes.length; source++) {
+                offsets[source + 1] = offsets[source] + batchSizes[source];
+            }
+            this.globals = globals;
+            inbox = new BatchSet(recordBytes, offsets);
         }
-        ByteBuffer buffer =
-                ByteBuffer.allocate(sizeBytes).putInt(0).putInt(sizeBytes).put(FORMAT_VERSION);
-        buffer.putLong(runKey).putInt(header.shard()).putInt(header.generation());
-        buffer.putInt(header.previous().tick()).putLong(header.previous().hash());
-        buffer.putInt(header.position().tick()).putLong(header.position().hash());
-        buffer.putInt(inputs.globals().length).putInt(shardCount);
-        for (long global : inputs.globals()) {
+
+        public long[] getGlobals() {
+            return globals;
+        }
+
+        public BatchSet getInbox() {
+            return inbox;
+        }
+
+        /** Completes the record that {@link #allocateInputs} began; {@code runKey} identifies the cluster and the run. */
+        public LogRecord finishRecord(long runKey, Header header) {
+            byte[] bytes = inbox.data();
+            ByteBuffer buffer =
+                    ByteBuffer.wrap(bytes).putInt(0).putInt(bytes.length).put(FORMAT_VERSION);
+            buffer.putLong(runKey).putInt(header.shard()).putInt(header.generation());
+            buffer.putInt(header.previous().tick()).putLong(header.previous().hash());
+            buffer.putInt(header.position().tick()).putLong(header.position().hash());
+            buffer.putInt(0, computeChecksum(bytes));
+            return new LogRecord(bytes);
+        }
+    }
+
+    /** Allocates a record with a batch of {@code batchSizes[s]} bytes from each shard s. The caller fills its inbox. */
+    public static Inputs allocateInputs(long[] globals, int[] batchSizes) {
+        int sizeBytes = HEADER_BYTES + 2 * Integer.BYTES + globals.length * Long.BYTES;
+        for (int batchBytes : batchSizes) {
+            sizeBytes = Math.addExact(sizeBytes, Varints.getSizeBytes(batchBytes) + batchBytes);
+        }
+        var bytes = new byte[sizeBytes];
+        ByteBuffer buffer = ByteBuffer.wrap(bytes).position(HEADER_BYTES);
+        buffer.putInt(globals.length).putInt(batchSizes.length);
+        for (long global : globals) {
             buffer.putLong(global);
         }
-        for (int source = 0; source < shardCount; source++) {
-            Varints.write(buffer, inbox.getSizeBytes(source));
+        for (int batchBytes : batchSizes) {
+            Varints.write(buffer, batchBytes);
         }
-        buffer.put(inbox.data(), 0, dataBytes);
-        return new LogRecord(buffer.putInt(0, computeChecksum(buffer.array())).array());
+        return new Inputs(globals, bytes, buffer.position(), batchSizes);
     }
 
     /** Returns whether the record is undamaged and belongs to the run with {@code runKey}. */
@@ -78,12 +103,10 @@ public record LogRecord(byte[] bytes) {
     public Inputs decodeInputs() {
         ByteBuffer buffer = ByteBuffer.wrap(bytes).position(HEADER_BYTES);
         var globals = new long[buffer.getInt()];
-        var offsets = new int[buffer.getInt() + 1];
+        var batchSizes = new int[buffer.getInt()];
         Arrays.setAll(globals, _ -> buffer.getLong());
-        for (int index = 1; index < offsets.length; index++) {
-            offsets[index] = offsets[index - 1] + Varints.read(buffer);
-        }
-        return new Inputs(globals, new BatchSet(Arrays.copyOfRange(bytes, buffer.position(), bytes.length), offsets));
+        Arrays.setAll(batchSizes, _ -> Varints.read(buffer));
+        return new Inputs(globals, bytes, buffer.position(), batchSizes);
     }
 
     private static int computeChecksum(byte[] bytes) {

@@ -7,9 +7,10 @@ import java.util.List;
  * A binary codec derived from the components of records. Thread-safe. Equal values have equal encodings.
  *
  * <p>Components may be primitives and their boxes, {@code String}, enums, {@code byte[]}, {@code int[]}, {@code
- * long[]}, arrays of other supported reference types, {@code BitSet}, {@code Optional}, {@code OptionalInt}, {@code
- * OptionalLong}, {@code List}, sets, maps, records and sealed interfaces. No value may be null. Decoded collections are
- * unmodifiable. A component declared as {@code SequencedSet} or {@code SequencedMap} keeps its order; other sets and
+ * long[]}, {@link ByteRanges}, arrays of other supported reference types, {@code BitSet}, {@code Optional}, {@code
+ * OptionalInt}, {@code OptionalLong}, {@code List}, sets, maps, records and sealed interfaces. No value may be null.
+ * Decoded collections are unmodifiable.
+ * A component declared as {@code SequencedSet} or {@code SequencedMap} keeps its order; other sets and
  * maps decode in the natural order of their keys or, without one, in the order of the keys' encodings.
  *
  * <p>Stored values stay readable after these changes: appending a record component, which then decodes as zero, false,

@@ -51,6 +51,11 @@ final class ScalarCodecs {
                 input -> new String(input.readBytes(), UTF_8),
                 "");
         registerCodec(byte[].class, BinaryOutput::writeBytes, BinaryInput::readBytes, new byte[0]);
+        registerCodec(
+                ByteRanges.class,
+                (output, value) -> value.writeTo(output),
+                input -> ByteRanges.wrapArray(input.readBytes()),
+                ByteRanges.wrapArray(new byte[0]));
         registerCodec(int[].class, BinaryOutput::writeInts, BinaryInput::readInts, new int[0]);
         registerCodec(long[].class, BinaryOutput::writeLongs, BinaryInput::readLongs, new long[0]);
         registerCodec(

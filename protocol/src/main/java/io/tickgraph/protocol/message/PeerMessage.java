@@ -1,10 +1,13 @@
 package io.tickgraph.protocol.message;
 
 import io.tickgraph.protocol.Message;
+import io.tickgraph.storage.ByteRanges;
 import io.tickgraph.storage.CheckpointLayout;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
+import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** A message between the workers of a run. Content verifies it, so it carries a generation but no epoch. */
 public sealed interface PeerMessage extends Message {
@@ -13,12 +16,33 @@ public sealed interface PeerMessage extends Message {
     /** A run, and the number of uncommitted tails that it has discarded. */
     record RunGeneration(long runId, int generation) {}
 
-    /** The batches of {@code tick}: for each source, for each destination, a varint size and that many bytes. */
-    record Batches(RunGeneration run, int tick, int[] sources, int[] destinations, byte[] data)
-            implements PeerMessage {}
+    /**
+     * A frame with batches of {@code tick}.
+     *
+     * @param frameNumber how many frames with batches the sender has sent to the receiver, this one included
+     * @param data for each destination, for each source, a varint size and that many bytes
+     */
+    record Batches(RunGeneration run, long frameNumber, int tick, int[] sources, int[] destinations, ByteRanges data)
+            implements PeerMessage {
+        @Override
+        public Priority getPriority() {
+            return Priority.BATCH;
+        }
+    }
 
-    /** Requests the retained batches of {@code firstTick..lastTick} for {@code destinations}. */
-    record FetchBatches(RunGeneration run, int firstTick, int lastTick, int[] destinations) implements PeerMessage {}
+    /**
+     * Requests the retained batches of {@code firstTick..lastTick} from {@code sources} to {@code destinations}.
+     *
+     * @param lastFrameNumber of the last frame received from the peer; absent if no frame in transit can have the batches
+     */
+    record FetchBatches(
+            RunGeneration run,
+            int firstTick,
+            int lastTick,
+            BitSet sources,
+            int[] destinations,
+            OptionalLong lastFrameNumber)
+            implements PeerMessage {}
 
     /** Requests the log records after each cursor, now and as they are appended. */
     record Subscribe(RunGeneration run, List<Cursor> cursors) implements PeerMessage {}

@@ -49,6 +49,7 @@ public sealed interface Report extends Message {
      * @param logBacklogNanos the age of the oldest log record that is not durable
      * @param storageError the last write error, until a write succeeds again; otherwise empty
      * @param unreachableAddresses the peers that have left requests unanswered
+     * @param isLogFull whether further ticks would fill the disk before checkpoints truncate the log
      */
     record Status(
             Sender sender,
@@ -58,7 +59,8 @@ public sealed interface Report extends Message {
             long logBacklogNanos,
             String storageError,
             List<String> unreachableAddresses,
-            Optional<Fault> fault)
+            Optional<Fault> fault,
+            boolean isLogFull)
             implements Report {}
 
     /**

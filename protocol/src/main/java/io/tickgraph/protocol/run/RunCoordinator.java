@@ -136,7 +136,7 @@ public final class RunCoordinator {
     }
 
     private boolean mayRelease() {
-        return mayCommit() && getWindowFill() < 1 && !archiver.blocksRelease();
+        return mayCommit() && getWindowFill() < 1 && !planning.links().areLogsFull() && !archiver.blocksRelease();
     }
 
     private double getWindowFill() {

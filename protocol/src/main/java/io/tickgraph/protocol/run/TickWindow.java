@@ -23,6 +23,7 @@ final class TickWindow {
     private Frontier required;
     private long shardTickCount;
     private long logBytes;
+    private long lastTickLogBytes;
     private long committedOutputBytes;
 
     /**
@@ -62,12 +63,17 @@ final class TickWindow {
         return committedOutputBytes;
     }
 
+    long getLastTickLogBytes() {
+        return lastTickLogBytes;
+    }
+
     List<CompletedTick> getTicks() {
         return ticks;
     }
 
     void add(CompletedTick tick) {
         ticks.add(tick);
+        lastTickLogBytes = tick.logBytes();
         shardTickCount += tick.summary().executedShardCount();
         logBytes += tick.logBytes() + tick.outputBytes();
     }

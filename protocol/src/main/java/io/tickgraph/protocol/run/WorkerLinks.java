@@ -28,6 +28,7 @@ final class WorkerLinks {
     /** A longer silence is a fault, and says nothing about the delays of healthy workers. */
     private static final long MAX_BENIGN_SILENCE_NANOS = 1500 * MILLISECOND_NANOS;
 
+    private static final long TRANSFER_NANOS_PER_BYTE = 12;
     private static final double SILENCE_HALF_LIFE_NANOS = 5.0 * SECOND_NANOS;
 
     private final RunLedger ledger;
@@ -68,8 +69,24 @@ final class WorkerLinks {
         return links.get(name);
     }
 
+    /** Under dense traffic a takeover must transfer a worker's batches again, so the timeout is at least that long. */
     long getTimeoutNanos() {
-        return Math.max(MIN_TIMEOUT_NANOS, (long) (2 * longestSilenceNanos));
+        long transferNanos = window.getLastTickLogBytes() / Math.max(1, links.size()) * TRANSFER_NANOS_PER_BYTE;
+        return Math.max(Math.clamp(transferNanos, MIN_TIMEOUT_NANOS, 2 * MAX_BENIGN_SILENCE_NANOS), (long)
+                (2 * longestSilenceNanos));
+    }
+
+    /** Returns whether ticks must wait for checkpoints. If only few disks fill up, their replicas move away instead. */
+    boolean areLogsFull() {
+        int fullCount = 0;
+        int holderCount = 0;
+        for (WorkerLink link : links.values()) {
+            if (link.isHealthy() && link.status != null && !link.members.isEmpty()) {
+                holderCount++;
+                fullCount += link.status.isLogFull() ? 1 : 0;
+            }
+        }
+        return fullCount > 0 && 2 * fullCount >= holderCount;
     }
 
     /** Returns the link of the sender, unless the report comes from an earlier incarnation. */

@@ -2,57 +2,74 @@ package io.tickgraph.protocol.worker;
 
 import io.tickgraph.engine.BatchSet;
 import io.tickgraph.protocol.message.PeerMessage;
+import io.tickgraph.storage.ByteRanges;
 import io.tickgraph.storage.Varints;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
-/** Packs the batches between two workers into one message, and unpacks them into inboxes without copying. */
+/** Packs the batches between two workers into one message, and unpacks them into inboxes. Large ones are not copied. */
 final class BatchFrames {
     private BatchFrames() {}
 
     /** The outbox of one shard. */
     record Source(int shard, BatchSet outbox) {}
 
-    /** Returns null if no source has a batch for any of {@code destinations}. */
-    static PeerMessage.@Nullable Batches encode(
-            PeerMessage.RunGeneration run, int tick, List<Source> sources, int[] destinations) {
-        int frameBytes = 0;
+    static int countBatchBytes(List<Source> sources, int[] destinations) {
+        int sizeBytes = 0;
         for (Source source : sources) {
             for (int destination : destinations) {
-                int sizeBytes = source.outbox().getSizeBytes(destination);
-                frameBytes = Math.addExact(frameBytes, Varints.getSizeBytes(sizeBytes) + sizeBytes);
+                sizeBytes = Math.addExact(sizeBytes, source.outbox().getSizeBytes(destination));
             }
         }
-        if (frameBytes == sources.size() * destinations.length) {
-            return null;
-        }
-        ByteBuffer frame = ByteBuffer.allocate(frameBytes);
-        var sourceShards = new int[sources.size()];
-        for (int index = 0; index < sourceShards.length; index++) {
-            sourceShards[index] = sources.get(index).shard();
-            BatchSet outbox = sources.get(index).outbox();
-            for (int destination : destinations) {
-                int sizeBytes = outbox.getSizeBytes(destination);
-                Varints.write(frame, sizeBytes);
-                frame.put(outbox.data(), outbox.offsets()[destination], sizeBytes);
-            }
-        }
-        return new PeerMessage.Batches(run, tick, sourceShards, destinations, frame.array());
+        return sizeBytes;
     }
 
+    static PeerMessage.Batches encode(
+            PeerMessage.RunGeneration run, long frameNumber, int tick, List<Source> sources, int[] destinations) {
+        var sourceShards = new int[sources.size()];
+        var outboxes = new BatchSet[sources.size()];
+        for (int index = 0; index < outboxes.length; index++) {
+            sourceShards[index] = sources.get(index).shard();
+            outboxes[index] = sources.get(index).outbox();
+        }
+        var data = new ByteRanges.Builder(
+                countBatchBytes(sources, destinations) + 2 * outboxes.length * destinations.length);
+        for (int destination : destinations) {
+            for (BatchSet outbox : outboxes) {
+                data.addSizedRange(outbox.data(), outbox.offsets()[destination], outbox.getSizeBytes(destination));
+            }
+        }
+        return new PeerMessage.Batches(run, frameNumber, tick, sourceShards, destinations, data.build());
+    }
+
+    /** Calls {@code inboxOfShard} once for each destination that has a batch. */
     static void decode(PeerMessage.Batches batches, IntFunction<Inbox> inboxOfShard) {
-        Inbox[] inboxes =
-                Arrays.stream(batches.destinations()).mapToObj(inboxOfShard).toArray(Inbox[]::new);
-        ByteBuffer frame = ByteBuffer.wrap(batches.data());
-        for (int source : batches.sources()) {
-            for (Inbox inbox : inboxes) {
+        byte[] data = batches.data().toArray();
+        ByteBuffer frame = ByteBuffer.wrap(data);
+        for (int destination : batches.destinations()) {
+            Inbox inbox = null;
+            for (int source : batches.sources()) {
                 int sizeBytes = Varints.read(frame);
                 if (sizeBytes > 0) {
-                    inbox.addBatch(source, batches.data(), frame.position(), sizeBytes);
+                    inbox = inbox == null ? inboxOfShard.apply(destination) : inbox;
+                    inbox.addBatch(source, data, frame.position(), sizeBytes);
                     frame.position(frame.position() + sizeBytes);
+                }
+            }
+        }
+    }
+
+    /** Has the effect of encoding a frame and decoding it. */
+    static void transferLocally(List<Source> sources, int[] destinations, IntFunction<Inbox> inboxOfShard) {
+        for (int destination : destinations) {
+            Inbox inbox = null;
+            for (Source source : sources) {
+                BatchSet outbox = source.outbox();
+                int sizeBytes = outbox.getSizeBytes(destination);
+                if (sizeBytes > 0) {
+                    inbox = inbox == null ? inboxOfShard.apply(destination) : inbox;
+                    inbox.addBatch(source.shard(), outbox.data(), outbox.offsets()[destination], sizeBytes);
                 }
             }
         }

@@ -99,6 +99,10 @@ final class CheckpointDownloader {
         startDownloads();
     }
 
+    boolean hasDownload(int shard) {
+        return waiting.containsKey(shard) || running.containsKey(shard);
+    }
+
     List<DiskFile> getOpenFiles() {
         return running.values().stream()
                 .map(download -> download.file)

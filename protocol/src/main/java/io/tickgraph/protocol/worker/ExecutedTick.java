@@ -28,16 +28,17 @@ record ExecutedTick(Report.ShardReport report, BatchSet outbox, byte[] output, L
         long startNanos = context.scope.getNanos();
         int shard = request.shard();
         LogRecord.Inputs inputs = request.inputs();
-        TickResult result = executor.executeTick(request.tick(), inputs.globals(), inputs.inbox());
+        TickResult result = executor.executeTick(request.tick(), inputs.getGlobals(), inputs.getInbox());
         BatchSet outbox = result.outbox();
         var sent = new Report.Flow(result.signalsSent(), TickHashes.hashBatches(outbox, shard, true));
-        var consumed = new Report.Flow(result.signalsApplied(), TickHashes.hashBatches(inputs.inbox(), shard, false));
+        var consumed =
+                new Report.Flow(result.signalsApplied(), TickHashes.hashBatches(inputs.getInbox(), shard, false));
         LogPosition position = TickHashes.computePosition(
-                request.previous(), request.tick(), inputs.globals(), result, sent, consumed);
+                request.previous(), request.tick(), inputs.getGlobals(), result, sent, consumed);
         LogRecord record = request.record();
         if (record == null) {
             var header = new LogRecord.Header(shard, context.generation.generation(), request.previous(), position);
-            record = LogRecord.encode(context.runKey, header, inputs);
+            record = inputs.finishRecord(context.runKey, header);
         }
         var destinations = new BitSet(outbox.getShardCount());
         for (int destination = 0; destination < outbox.getShardCount(); destination++) {

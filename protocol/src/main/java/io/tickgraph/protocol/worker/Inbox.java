@@ -1,29 +1,38 @@
 package io.tickgraph.protocol.worker;
 
 import io.tickgraph.engine.BatchSet;
+import io.tickgraph.storage.LogRecord;
 import java.util.BitSet;
 
 /** The batches that one shard has received from one tick. The first copy of each batch is kept. */
 final class Inbox {
     private final BitSet sources;
-    private final byte[][] frames;
+    private final byte[][] arrays;
     private final int[] offsets;
     private final int[] sizes;
+    private int batchCount;
 
     Inbox(int shardCount) {
         sources = new BitSet(shardCount);
-        frames = new byte[shardCount][];
+        arrays = new byte[shardCount][];
         offsets = new int[shardCount];
         sizes = new int[shardCount];
     }
 
-    void addBatch(int source, byte[] frame, int offset, int sizeBytes) {
+    /** Adds a range of {@code array}, which is a received frame or a local outbox, without copying it. */
+    void addBatch(int source, byte[] array, int offset, int sizeBytes) {
         if (sizes[source] == 0) {
             sources.set(source);
-            frames[source] = frame;
+            arrays[source] = array;
             offsets[source] = offset;
             sizes[source] = sizeBytes;
+            batchCount++;
         }
+    }
+
+    boolean containsAll(BitSet manifest) {
+        return batchCount >= manifest.cardinality()
+                && getMissingSources(manifest).isEmpty();
     }
 
     BitSet getMissingSources(BitSet manifest) {
@@ -32,16 +41,20 @@ final class Inbox {
         return missing;
     }
 
-    /** Concatenates the batches in {@code manifest}, which are all present and never change. May run in a task. */
-    BatchSet assemble(BitSet manifest) {
-        var starts = new int[sizes.length + 1];
-        for (int source = 0; source < sizes.length; source++) {
-            starts[source + 1] = Math.addExact(starts[source], manifest.get(source) ? sizes[source] : 0);
-        }
-        var data = new byte[starts[sizes.length]];
+    /** Copies the batches in {@code manifest}, which are all present and never change, into a record. May run in a task. */
+    LogRecord.Inputs assembleInputs(long[] globals, BitSet manifest) {
+        var includedSizes = new int[sizes.length];
         for (int source = manifest.nextSetBit(0); source >= 0; source = manifest.nextSetBit(source + 1)) {
-            System.arraycopy(frames[source], offsets[source], data, starts[source], sizes[source]);
+            includedSizes[source] = sizes[source];
         }
-        return new BatchSet(data, starts);
+        LogRecord.Inputs inputs = LogRecord.allocateInputs(globals, includedSizes);
+        BatchSet target = inputs.getInbox();
+        for (int source = 0; source < includedSizes.length; source++) {
+            if (includedSizes[source] > 0) {
+                System.arraycopy(
+                        arrays[source], offsets[source], target.data(), target.offsets()[source], sizes[source]);
+            }
+        }
+        return inputs;
     }
 }

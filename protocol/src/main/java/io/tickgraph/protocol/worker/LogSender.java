@@ -134,6 +134,7 @@ final class LogSender {
             return;
         }
         var records = new ArrayList<LogRecord>();
+        long messageBytes = 0;
         long freeBytes = MAX_QUEUED_BYTES - context.scope.getQueuedBytes(address);
         // The subscriptions rotate, so that a full queue starves none of them.
         for (int remaining = subscriptions.size(); remaining > 0 && freeBytes > 0; remaining--) {
@@ -151,11 +152,21 @@ final class LogSender {
             }
             subscription.position = entries.getLast().header.position();
             subscription.sendNanos = context.scope.getNanos();
-            freeBytes -= entries.stream().mapToLong(entry -> entry.sizeBytes).sum();
+            long sizeBytes = 0;
+            for (LogEntry entry : entries) {
+                sizeBytes += entry.sizeBytes;
+            }
+            freeBytes -= sizeBytes;
             if (entries.getFirst().record == null) {
                 sendFromDisk(address, replica, subscription, entries);
             } else {
                 entries.forEach(entry -> records.add(Objects.requireNonNull(entry.record)));
+                messageBytes += sizeBytes;
+            }
+            if (messageBytes >= MAX_MESSAGE_BYTES) {
+                context.scope.send(address, new PeerMessage.Records(context.generation, List.copyOf(records)));
+                records.clear();
+                messageBytes = 0;
             }
             if (freeBytes <= 0 || !subscription.position.equals(replica.getLastPosition())) {
                 scheduleSend(CONGESTED_DELAY_NANOS);

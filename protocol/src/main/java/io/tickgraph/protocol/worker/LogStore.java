@@ -127,6 +127,14 @@ final class LogStore {
         return backlogBytes > MAX_BACKLOG_BYTES;
     }
 
+    long getStoredBytes() {
+        long sizeBytes = 0;
+        for (Segment segment : openSegments) {
+            sizeBytes += segment.durableBytes;
+        }
+        return sizeBytes;
+    }
+
     long getBacklogNanos() {
         return backlog.isEmpty()
                 ? 0

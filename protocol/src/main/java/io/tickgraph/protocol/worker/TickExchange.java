@@ -1,26 +1,22 @@
 package io.tickgraph.protocol.worker;
 
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
-import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
-import io.tickgraph.engine.BatchSet;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.Role;
-import io.tickgraph.storage.LogRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,31 +28,35 @@ final class TickExchange {
 
     private static final long MAX_FETCH_DELAY_NANOS = 600 * MILLISECOND_NANOS;
 
-    /** A larger outbox is sent as soon as it exists, so that its transfer overlaps the execution of other shards. */
-    private static final int EARLY_SEND_BYTES = 512 << 10;
-
     private final RunContext context;
     private final PeerMonitor peers;
     private final IntFunction<@Nullable LoadedShard> executors;
+    private final IntConsumer onInboxComplete;
+    private final BatchSender sender;
     private final TreeMap<Integer, ReleasedTick> releases = new TreeMap<>();
     private final TreeMap<Integer, Map<Integer, Inbox>> inboxesByTick = new TreeMap<>();
 
     /** The tick that each shard executes after each of its ticks. */
     private final Map<Step, ReleasedTick> successors = new HashMap<>();
 
-    /** When a fetch from each peer was last answered with large frames. */
-    private final Map<String, Long> largeAnswerNanos = new HashMap<>();
+    /** The number of the last frame from each peer. */
+    private final Map<String, Long> lastFrameNumbers = new HashMap<>();
+
+    /** A report precedes its tick's frames, so it states the time that the previous tick's took. */
+    private long lastEncodeNanos;
 
     private long lastProgressNanos;
     private long fetchDelayNanos = FETCH_INTERVAL_NANOS;
 
     private record Step(int shard, int previousTick) {}
 
+    private record MissingBatches(BitSet sources, BitSet destinations) {}
+
     private static final class ReleasedTick {
         final int tick;
         final long[] globals;
         final long releaseNanos;
-        final Map<Integer, Order.ShardRelease> manifests = new TreeMap<>();
+        final Map<Integer, Order.ShardRelease> manifests = new HashMap<>();
         final BitSet unreported = new BitSet();
         final BitSet unsent = new BitSet();
         long lastStartNanos;
@@ -69,10 +69,16 @@ final class TickExchange {
         }
     }
 
-    TickExchange(RunContext context, PeerMonitor peers, IntFunction<@Nullable LoadedShard> executors) {
+    TickExchange(
+            RunContext context,
+            PeerMonitor peers,
+            IntFunction<@Nullable LoadedShard> executors,
+            IntConsumer onInboxComplete) {
         this.context = context;
         this.peers = peers;
         this.executors = executors;
+        this.onInboxComplete = onInboxComplete;
+        sender = new BatchSender(context, this::findPrimary, this::receiveLocalOutboxes);
     }
 
     void handleRelease(Order.Release release) {
@@ -91,26 +97,24 @@ final class TickExchange {
         finishIfExecuted(released);
     }
 
-    void handleBatches(PeerMessage.Batches batches) {
-        if (batches.tick() >= context.committedTick) {
-            BatchFrames.decode(batches, shard -> getInbox(batches.tick(), shard));
-            lastProgressNanos = context.scope.getNanos();
-            ReleasedTick consumer = releases.get(batches.tick() + 1);
-            if (consumer != null) {
-                consumer.lastStartNanos = lastProgressNanos;
-            }
+    void handleBatches(String address, PeerMessage.Batches batches) {
+        lastFrameNumbers.put(address, batches.frameNumber());
+        if (batches.tick() >= context.committedTick && batches.sources().length > 0) {
+            BatchFrames.decode(batches, getInboxes(batches.tick()));
+            notifyCompleteInboxes(batches.tick(), batches.destinations());
         }
     }
 
     ShardRunner.@Nullable ReadyTick findReadyTick(int shard, int previousTick) {
         ReleasedTick released = successors.get(new Step(shard, previousTick));
-        if (released == null || !getMissingSources(released, shard).isEmpty()) {
+        if (released == null) {
             return null;
         }
-        Inbox inbox = getInbox(released.tick - 1, shard);
+        Inbox inbox = getInboxes(released.tick - 1).apply(shard);
         BitSet manifest = getManifest(released, shard);
-        return new ShardRunner.ReadyTick(
-                released.tick, () -> new LogRecord.Inputs(released.globals, inbox.assemble(manifest)));
+        return inbox.containsAll(manifest)
+                ? new ShardRunner.ReadyTick(released.tick, () -> inbox.assembleInputs(released.globals, manifest))
+                : null;
     }
 
     /** Sends or queues the outbox that a primary has just produced or restored. */
@@ -119,13 +123,16 @@ final class TickExchange {
         if (consumed != null) {
             consumed.remove(shard);
         }
-        if (tick < context.committedTick || !context.placement.hasRole(shard, Role.PRIMARY)) {
+        LoadedShard primary = findPrimary(shard);
+        if (tick < context.committedTick || primary == null) {
             return;
         }
         ReleasedTick released = releases.get(tick);
-        List<BatchFrames.Source> outbox = collectOutboxes(tick, IntStream.of(shard));
-        if (released == null || !released.unreported.get(shard) || isLarge(outbox)) {
-            encodeFrames(tick, outbox).forEach(context.scope::send);
+        // A large outbox is sent at once, so that its transfer overlaps the execution of other shards.
+        if (released == null || !released.unreported.get(shard) || BatchSender.isLarge(primary.outboxes.get(tick))) {
+            var source = new BitSet();
+            source.set(shard);
+            sender.sendOutboxes(tick, source);
         } else {
             released.unsent.set(shard);
         }
@@ -135,38 +142,21 @@ final class TickExchange {
     }
 
     void handleFetch(String address, PeerMessage.FetchBatches fetch) {
-        // Large frames may still be in transit, and repeating them would only delay them.
-        Long lastLargeNanos = largeAnswerNanos.get(address);
-        if (context.scope.getQueuedBytes(address) > 16L * EARLY_SEND_BYTES
-                || (lastLargeNanos != null && context.scope.getNanos() - lastLargeNanos < SECOND_NANOS)) {
-            return;
-        }
-        var ticks = new TreeSet<Integer>();
-        for (int shard : context.placement.memberShards) {
-            LoadedShard primary = findPrimary(shard);
-            if (primary != null) {
-                ticks.addAll(primary.outboxes
-                        .subMap(fetch.firstTick(), true, fetch.lastTick(), true)
-                        .keySet());
-            }
-        }
-        for (int tick : ticks) {
-            List<BatchFrames.Source> outboxes = collectOutboxes(
-                    tick, context.placement.memberShards.stream().mapToInt(Integer::intValue));
-            if (isLarge(outboxes)) {
-                largeAnswerNanos.put(address, context.scope.getNanos());
-                outboxes.forEach(outbox -> sendFrame(address, tick, List.of(outbox), fetch.destinations()));
-            } else {
-                sendFrame(address, tick, outboxes, fetch.destinations());
-            }
-        }
+        sender.handleFetch(address, fetch);
     }
 
     /** Requests what the {@code promoted} shards need from {@code firstTick} on, and stops waiting for demoted ones. */
     void handlePlacement(int[] promoted, int firstTick) {
         if (promoted.length > 0) {
+            var allSources = new BitSet();
+            allSources.set(0, context.spec.getShardCount());
             var fetch = new PeerMessage.FetchBatches(
-                    context.generation, Math.max(firstTick, context.committedTick), Integer.MAX_VALUE, promoted);
+                    context.generation,
+                    Math.max(firstTick, context.committedTick),
+                    Integer.MAX_VALUE,
+                    allSources,
+                    promoted,
+                    OptionalLong.empty());
             context.placement.shardsByPrimary.keySet().forEach(address -> peers.sendRequest(address, fetch));
         }
         fetchDelayNanos = FETCH_INTERVAL_NANOS;
@@ -181,27 +171,16 @@ final class TickExchange {
         lastProgressNanos = context.scope.getNanos();
         fetchDelayNanos =
                 Math.min(fetchDelayNanos + FETCH_INTERVAL_NANOS / 2, MAX_FETCH_DELAY_NANOS - FETCH_INTERVAL_NANOS);
-        var waitingByTick = new TreeMap<Integer, Map<String, BitSet>>();
-        for (int shard : context.placement.memberShards) {
-            LoadedShard primary = findPrimary(shard);
-            ReleasedTick released = primary == null ? null : successors.get(new Step(shard, primary.position.tick()));
-            if (released == null) {
-                continue;
-            }
-            BitSet missing = getMissingSources(released, shard);
-            context.placement.shardsByPrimary.forEach((address, sources) -> {
-                if (Arrays.stream(sources).anyMatch(missing::get)) {
-                    waitingByTick
-                            .computeIfAbsent(released.tick - 1, _ -> new TreeMap<>())
-                            .computeIfAbsent(address, _ -> new BitSet())
-                            .set(shard);
-                }
-            });
-        }
-        waitingByTick.forEach((tick, waiting) -> waiting.forEach((address, shards) -> peers.sendRequest(
-                address,
-                new PeerMessage.FetchBatches(
-                        context.generation, tick, tick, shards.stream().toArray()))));
+        findMissingBatches()
+                .forEach((tick, missingByAddress) -> missingByAddress.forEach((address, missing) -> peers.sendRequest(
+                        address,
+                        new PeerMessage.FetchBatches(
+                                context.generation,
+                                tick,
+                                tick,
+                                missing.sources(),
+                                missing.destinations().stream().toArray(),
+                                OptionalLong.of(lastFrameNumbers.getOrDefault(address, 0L))))));
     }
 
     void dropCommittedTicks() {
@@ -230,10 +209,10 @@ final class TickExchange {
             }
         }
         long executedNanos = context.scope.getNanos();
-        Map<String, PeerMessage.Batches> frames =
-                encodeFrames(released.tick, collectOutboxes(released.tick, released.unsent.stream()));
+        var sources = (BitSet) released.unsent.clone();
         released.unsent.clear();
         released.unreported.clear();
+        // The report goes first, so that its round trip overlaps the transfer of the frames.
         if (!reports.isEmpty()) {
             context.sendReport(new Report.TickReport(
                     context.sender,
@@ -241,58 +220,74 @@ final class TickExchange {
                     reports,
                     released.lastStartNanos - released.releaseNanos,
                     executedNanos - released.lastStartNanos,
-                    context.scope.getNanos() - executedNanos));
+                    lastEncodeNanos));
         }
-        // The report goes first, so that its round trip overlaps the transfer of the frames.
-        frames.forEach(context.scope::send);
-    }
-
-    private Map<String, PeerMessage.Batches> encodeFrames(int tick, List<BatchFrames.Source> outboxes) {
-        var frames = new LinkedHashMap<String, PeerMessage.Batches>();
-        context.placement.shardsByPrimary.forEach((address, destinations) -> frames.compute(
-                address, (_, _) -> BatchFrames.encode(context.generation, tick, outboxes, destinations)));
-        return frames;
-    }
-
-    private void sendFrame(String address, int tick, List<BatchFrames.Source> outboxes, int[] destinations) {
-        PeerMessage.Batches frame = BatchFrames.encode(context.generation, tick, outboxes, destinations);
-        if (frame != null) {
-            context.scope.send(address, frame);
+        if (!sources.isEmpty()) {
+            sender.sendOutboxes(released.tick, sources);
+            lastEncodeNanos = context.scope.getNanos() - executedNanos;
         }
     }
 
-    private List<BatchFrames.Source> collectOutboxes(int tick, IntStream shards) {
-        var outboxes = new ArrayList<BatchFrames.Source>();
-        shards.forEach(shard -> {
-            LoadedShard primary = findPrimary(shard);
-            BatchSet outbox = primary == null ? null : primary.outboxes.get(tick);
-            if (outbox != null) {
-                outboxes.add(new BatchFrames.Source(shard, outbox));
+    private void receiveLocalOutboxes(int tick, List<BatchFrames.Source> outboxes, int[] destinations) {
+        if (tick >= context.committedTick) {
+            BatchFrames.transferLocally(outboxes, destinations, getInboxes(tick));
+            notifyCompleteInboxes(tick, destinations);
+        }
+    }
+
+    private void notifyCompleteInboxes(int tick, int[] destinations) {
+        lastProgressNanos = context.scope.getNanos();
+        ReleasedTick consumer = releases.get(tick + 1);
+        if (consumer == null) {
+            return;
+        }
+        Map<Integer, Inbox> inboxes = inboxesByTick.getOrDefault(tick, Map.of());
+        for (Integer shard : destinations) {
+            Order.ShardRelease manifest = consumer.manifests.get(shard);
+            Inbox inbox = inboxes.get(shard);
+            if (manifest != null && inbox != null && inbox.containsAll(manifest.sources())) {
+                consumer.lastStartNanos = lastProgressNanos;
+                onInboxComplete.accept(shard);
             }
-        });
-        return outboxes;
+        }
     }
 
-    private static boolean isLarge(List<BatchFrames.Source> outboxes) {
-        return outboxes.stream().anyMatch(source -> source.outbox().data().length > EARLY_SEND_BYTES);
+    /** Returns what the primaries wait for, by the tick and the address of the sender. */
+    private Map<Integer, Map<String, MissingBatches>> findMissingBatches() {
+        var missingByTick = new TreeMap<Integer, Map<String, MissingBatches>>();
+        for (int shard : context.placement.memberShards) {
+            LoadedShard primary = findPrimary(shard);
+            ReleasedTick released = primary == null ? null : successors.get(new Step(shard, primary.position.tick()));
+            if (released == null) {
+                continue;
+            }
+            BitSet missingSources =
+                    getInboxes(released.tick - 1).apply(shard).getMissingSources(getManifest(released, shard));
+            context.placement.shardsByPrimary.forEach((address, sources) -> Arrays.stream(sources)
+                    .filter(missingSources::get)
+                    .forEach(source -> {
+                        MissingBatches missing = missingByTick
+                                .computeIfAbsent(released.tick - 1, _ -> new TreeMap<>())
+                                .computeIfAbsent(address, _ -> new MissingBatches(new BitSet(), new BitSet()));
+                        missing.sources().set(source);
+                        missing.destinations().set(shard);
+                    }));
+        }
+        return missingByTick;
     }
 
     private @Nullable LoadedShard findPrimary(int shard) {
         return context.placement.hasRole(shard, Role.PRIMARY) ? executors.apply(shard) : null;
     }
 
-    private BitSet getMissingSources(ReleasedTick released, int shard) {
-        return getInbox(released.tick - 1, shard).getMissingSources(getManifest(released, shard));
-    }
-
     private static BitSet getManifest(ReleasedTick released, int shard) {
         return Objects.requireNonNull(released.manifests.get(shard)).sources();
     }
 
-    private Inbox getInbox(int tick, int shard) {
-        return inboxesByTick
-                .computeIfAbsent(tick, _ -> new HashMap<>())
-                .computeIfAbsent(shard, _ -> new Inbox(context.spec.getShardCount()));
+    /** Returns the function that finds or creates a shard's inbox for the batches of {@code tick}. */
+    private IntFunction<Inbox> getInboxes(int tick) {
+        Map<Integer, Inbox> inboxes = inboxesByTick.computeIfAbsent(tick, _ -> new HashMap<>());
+        return shard -> inboxes.computeIfAbsent(shard, _ -> new Inbox(context.spec.getShardCount()));
     }
 
     private void recordProgress() {

@@ -38,7 +38,8 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
         store = new ReplicaStore(context, recovery, this);
         inputs = new RunInputs(context, store, this::advanceAll);
         peers = new PeerMonitor(context.scope);
-        exchange = new TickExchange(context, peers, this::findExecutor);
+        exchange = new TickExchange(
+                context, peers, this::findExecutor, shard -> getRunner(shard).advance());
         logSender = new LogSender(context, store);
         logFollower = new LogFollower(context, store, peers);
         checkpointServer = new CheckpointServer(context, store);
@@ -78,12 +79,7 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
     /** Handles a message of the current generation. */
     void handlePeerMessage(String address, PeerMessage message) {
         switch (message) {
-            case PeerMessage.Batches batches -> {
-                exchange.handleBatches(batches);
-                for (int shard : batches.destinations()) {
-                    getRunner(shard).advance();
-                }
-            }
+            case PeerMessage.Batches batches -> exchange.handleBatches(address, batches);
             case PeerMessage.FetchBatches fetch -> {
                 context.scope.send(address, new PeerMessage.Acknowledgement(context.generation));
                 exchange.handleFetch(address, fetch);
@@ -175,9 +171,22 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
                 store.log.getBacklogNanos(),
                 storageError,
                 peers.getUnreachableAddresses(),
-                context.findEarliestFault()));
+                context.findEarliestFault(),
+                isLogFull()));
         advanceAll();
         checkpointWriter.advance();
+    }
+
+    /**
+     * Returns whether the log grows toward the end of the disk while a checkpoint that would truncate it is due. The margin
+     * is for the ticks in the window and for other workers on the same disk.
+     */
+    private boolean isLogFull() {
+        return store.log.getStoredBytes() > context.worker.freeDiskBytes / 4
+                && context.placement.memberShards.stream()
+                        .anyMatch(shard -> store.getReplica(shard).logBytes > context.computeLogLimitBytes(shard)
+                                && (context.placement.hasRole(shard, Role.PRIMARY)
+                                        || checkpointDownloader.hasDownload(shard)));
     }
 
     private void releaseObsoleteData(Replica replica) {

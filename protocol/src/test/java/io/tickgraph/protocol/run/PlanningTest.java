@@ -201,7 +201,7 @@ class PlanningTest {
                 .recordStatus(
                         link,
                         new Report.Status(
-                                sender, ++pollCount, 1, List.of(replica), 0, "", List.of(), Optional.empty()));
+                                sender, ++pollCount, 1, List.of(replica), 0, "", List.of(), Optional.empty(), false));
     }
 
     private static Frontier createFrontier(LogPosition position, long[] globals) {

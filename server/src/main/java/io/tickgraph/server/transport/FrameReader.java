@@ -12,7 +12,7 @@ import java.util.zip.CRC32C;
 /** Reassembles the messages of one connection. It retains slices of the socket's buffers instead of merging them. */
 final class FrameReader {
     /** The rest of a longer message is collected on the heap, which bounds a connection's direct memory. */
-    private static final int MAX_RETAINED_BYTES = 2 << 20;
+    private static final int MAX_RETAINED_BYTES = 8 << 20;
 
     private final Consumer<ByteBuffer[]> onMessage;
     private final Runnable onSelect;

@@ -94,7 +94,7 @@ final class Peer {
 
     /** Writes the frames of the most urgent priority, and the others too if they are few. */
     void writeUrgentFrames() {
-        long urgentBytes = queue.getQueuedBytes(Priority.TICK);
+        long urgentBytes = queue.getQueuedBytes(Priority.TICK) + queue.getQueuedBytes(Priority.BATCH);
         if (urgentBytes > 0) {
             writeFrames(
                     queue.getQueuedBytes() - urgentBytes <= MAX_COALESCED_BYTES ? queue.getQueuedBytes() : urgentBytes);

@@ -113,8 +113,9 @@ final class SendQueue {
     private static int getIndex(Priority priority) {
         return switch (priority) {
             case TICK -> 0;
-            case LOG -> 1;
-            case BULK -> 2;
+            case BATCH -> 1;
+            case LOG -> 2;
+            case BULK -> 3;
         };
     }
 }

@@ -1,0 +1,90 @@
+package io.tickgraph.protocol.worker;
+
+import io.tickgraph.engine.BatchSet;
+import io.tickgraph.protocol.message.PeerMessage;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the outboxes of this worker's primaries. The frames to each peer are numbered, so that a batch is repeated only
+ * when no frame is in transit; repeating it on a congested link would add to the congestion.
+ */
+final class BatchSender {
+    /** A larger outbox gets frames of its own. */
+    private static final int MAX_COMBINED_OUTBOX_BYTES = 512 << 10;
+
+    private final RunContext context;
+    private final IntFunction<@Nullable LoadedShard> primaries;
+    private final LocalReceiver localReceiver;
+    private final Map<String, Long> frameCounts = new HashMap<>();
+
+    /** Receives the batches for this worker's own shards, which need no frame. */
+    interface LocalReceiver {
+        void receiveOutboxes(int tick, List<BatchFrames.Source> outboxes, int[] destinations);
+    }
+
+    BatchSender(RunContext context, IntFunction<@Nullable LoadedShard> primaries, LocalReceiver localReceiver) {
+        this.context = context;
+        this.primaries = primaries;
+        this.localReceiver = localReceiver;
+    }
+
+    static boolean isLarge(@Nullable BatchSet outbox) {
+        return outbox != null && outbox.data().length > MAX_COMBINED_OUTBOX_BYTES;
+    }
+
+    /** Sends the outboxes that {@code sources} have for {@code tick} to all primaries, in one frame per peer. */
+    void sendOutboxes(int tick, BitSet sources) {
+        collectOutboxes(tick, tick, sources)
+                .values()
+                .forEach(outboxes -> context.placement.shardsByPrimary.forEach(
+                        (address, destinations) -> sendFrame(address, tick, outboxes, destinations)));
+    }
+
+    void handleFetch(String address, PeerMessage.FetchBatches fetch) {
+        long frameCount = frameCounts.getOrDefault(address, 0L);
+        if (fetch.lastFrameNumber().orElse(frameCount) != frameCount) {
+            // The empty frame arrives after all that are in transit, so the peer's next fetch names only lost batches.
+            context.scope.send(address, BatchFrames.encode(context.generation, frameCount, -1, List.of(), new int[0]));
+            return;
+        }
+        collectOutboxes(fetch.firstTick(), fetch.lastTick(), fetch.sources()).forEach((tick, outboxes) -> {
+            if (outboxes.stream().anyMatch(source -> isLarge(source.outbox()))) {
+                outboxes.forEach(outbox -> sendFrame(address, tick, List.of(outbox), fetch.destinations()));
+            } else {
+                sendFrame(address, tick, outboxes, fetch.destinations());
+            }
+        });
+    }
+
+    private void sendFrame(String address, int tick, List<BatchFrames.Source> outboxes, int[] destinations) {
+        if (address.equals(context.worker.settings.identity().address())) {
+            localReceiver.receiveOutboxes(tick, outboxes, destinations);
+        } else if (BatchFrames.countBatchBytes(outboxes, destinations) > 0) {
+            long frameNumber = frameCounts.merge(address, 1L, Long::sum);
+            context.scope.send(
+                    address, BatchFrames.encode(context.generation, frameNumber, tick, outboxes, destinations));
+        }
+    }
+
+    private Map<Integer, List<BatchFrames.Source>> collectOutboxes(int firstTick, int lastTick, BitSet sources) {
+        var outboxesByTick = new TreeMap<Integer, List<BatchFrames.Source>>();
+        for (int shard : context.placement.memberShards) {
+            LoadedShard primary = sources.get(shard) ? primaries.apply(shard) : null;
+            if (primary != null) {
+                primary.outboxes
+                        .subMap(firstTick, true, lastTick, true)
+                        .forEach((tick, outbox) -> outboxesByTick
+                                .computeIfAbsent(tick, _ -> new ArrayList<>())
+                                .add(new BatchFrames.Source(shard, outbox)));
+            }
+        }
+        return outboxesByTick;
+    }
+}
