@@ -8,6 +8,7 @@ import io.tickgraph.protocol.state.Activity;
 import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.Stall;
+import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.LogPosition;
 import java.util.Arrays;
@@ -21,7 +22,9 @@ final class PrimaryPlanner {
     /** A worker may lack memory briefly while another executor is being freed. */
     private static final long MEMORY_GRACE_NANOS = 500 * MILLISECOND_NANOS;
 
-    private final Planning planning;
+    private static final long RESTART_GRACE_NANOS = 5000 * MILLISECOND_NANOS;
+
+private final Planning planning;
     private final RunLedger ledger;
     private final Assignments assignments;
 
@@ -67,7 +70,10 @@ final class PrimaryPlanner {
             boolean hasWorker = planning.links().getAll().stream().anyMatch(link -> link.isAvailable);
             return Optional.of(hasWorker ? Stall.Resource.REPLICA : Stall.Resource.MACHINE);
         }
-        Optional<WorkerLink> chosen = selectExecutor(shard, holders);
+        if (primary == null && shouldAwaitMoreHolders(shard.index, holders)) {
+    return Optional.empty();
+}
+Optional<WorkerLink> chosen = selectExecutor(shard, holders);
         if (primary != null) {
             demote(primary);
         }
@@ -90,7 +96,15 @@ final class PrimaryPlanner {
         }
     }
 
-    private Optional<WorkerLink> selectExecutor(Assignments.Shard shard, Collection<WorkerLink> candidates) {
+    /** After a restart of the whole cluster, the first workers to return would otherwise replay all heavy shards. */
+private boolean shouldAwaitMoreHolders(int shard, List<WorkerLink> holders) {
+    return ledger.spec.isHeavy(shard)
+        && planning.getRequiredTick(shard) >= 0
+        && holders.size() < Submission.FULL_REPLICA_COUNT
+        && holders.stream().allMatch(link -> getExecutorTick(link, shard) < -1 && ledger.getNanos() - link.availabilityChangeNanos < RESTART_GRACE_NANOS);
+}
+
+private Optional<WorkerLink> selectExecutor(Assignments.Shard shard, Collection<WorkerLink> candidates) {
         int index = shard.index;
         return candidates.stream()
                 .sorted(Comparator.comparing(WorkerLink::isAvoided)
