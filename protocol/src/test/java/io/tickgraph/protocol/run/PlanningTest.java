@@ -15,6 +15,7 @@ import io.tickgraph.protocol.blob.BlobCatalog;
 import io.tickgraph.protocol.directory.NodeDirectory;
 import io.tickgraph.protocol.message.ClusterMessage;
 import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.Command;
@@ -43,6 +44,7 @@ class PlanningTest {
     private static final LogPosition OUTDATED = new LogPosition(3, 30);
     private static final LogPosition COMMITTED = new LogPosition(4, 40);
     private static final LogPosition COMPLETED = new LogPosition(5, 50);
+    private static final long HEAVY_STATE_BYTES = 100_000_000;
 
     private final Effects effects = new Effects();
     private final NodeDirectory directory = new NodeDirectory(effects, StateFixture.COORDINATOR);
@@ -53,7 +55,7 @@ class PlanningTest {
 
     PlanningTest() {
         var fixture = new StateFixture();
-        RunRecord run = fixture.getRun(fixture.startNewRun());
+        RunRecord run = fixture.getRun(fixture.startRunWithOwnSpec());
         var services = new RunServices(
                 effects,
                 new ShardedEngine(),
@@ -107,6 +109,36 @@ class PlanningTest {
         Member current = addMember("b", COMMITTED);
         assertEquals(Optional.empty(), primaries.ensurePrimary(shard));
         assertEquals(current, shard.findPrimary());
+    }
+
+    @Test
+    void awaitsOtherHoldersOfHeavyShardBrieflyAfterRestart() {
+        planning.ledger().spec.stateBytes()[0] = HEAVY_STATE_BYTES;
+        var primaries = new PrimaryPlanner(planning);
+        Member first = addMember("a", COMMITTED);
+        primaries.ensurePrimary(shard);
+        assertEquals(Role.STORAGE, first.role);
+
+        effects.nowNanos += 6 * SECOND_NANOS;
+        primaries.ensurePrimary(shard);
+        assertEquals(Role.PRIMARY, first.role);
+    }
+
+    @Test
+    void addsMemberForHotStandbyOncePrimaryHasReplayed() {
+        planning.ledger().spec.stateBytes()[0] = HEAVY_STATE_BYTES;
+        var standbys = new StandbyPlanner(planning);
+        Member primary = addMember("a", COMMITTED);
+        Member spare = addMember("b", OUTDATED);
+        planning.assignments().removeMember(spare);
+        planning.assignments().setRole(primary, Role.PRIMARY);
+        standbys.adjustStandbys(shard, primary);
+        assertEquals(List.of(primary), shard.members);
+
+        reportStatus(primary.link, COMMITTED, Optional.of(new Report.ExecutorStatus(-1, COMMITTED.tick(), 0, 0)));
+        standbys.adjustStandbys(shard, primary);
+        assertEquals(spare.link, shard.members.getLast().link);
+        assertEquals(Role.STANDBY, shard.members.getLast().role);
     }
 
     @Test
@@ -195,7 +227,11 @@ class PlanningTest {
     }
 
     private void reportPosition(WorkerLink link, LogPosition durable) {
-        var replica = new Report.ReplicaStatus(0, durable, durable.tick(), -1, true, Optional.empty(), false);
+        reportStatus(link, durable, Optional.empty());
+    }
+
+    private void reportStatus(WorkerLink link, LogPosition durable, Optional<Report.ExecutorStatus> executor) {
+        var replica = new Report.ReplicaStatus(0, durable, durable.tick(), -1, true, executor, false);
         var sender = new Report.Sender(planning.ledger().epoch, link.name, 1);
         planning.links()
                 .recordStatus(

@@ -11,17 +11,7 @@ import java.util.stream.IntStream;
 public final class StateFixture {
     static final ClusterStateMachine MACHINE = new ClusterStateMachine();
     static final int FINAL_TICK = 10;
-    static final RunSpec SPEC = new RunSpec(
-            "graph",
-            "{}",
-            Optional.empty(),
-            new byte[0],
-            FINAL_TICK,
-            List.of(),
-            false,
-            new long[] {1000},
-            new long[] {1000},
-            Optional.empty());
+    static final RunSpec SPEC = createSpec(1000);
     public static final NodeIdentity COORDINATOR = new NodeIdentity("coordinator", "machine", "coordinator", 1);
 
     public ClusterState state = ClusterState.INITIAL;
@@ -45,6 +35,27 @@ public final class StateFixture {
         long runId = state.nextRunId();
         applyCommand(new Command.SubmitRun("request-" + runId, 0, SPEC, 3, forkPoint));
         return runId;
+    }
+
+    /** Starts a run whose spec no other test shares, so that the test may change its arrays. */
+    public long startRunWithOwnSpec() {
+        long runId = state.nextRunId();
+        applyCommand(new Command.SubmitRun("request-" + runId, 0, createSpec(1000), 3, Optional.empty()));
+        return startRun(runId);
+    }
+
+    private static RunSpec createSpec(long sizeBytes) {
+        return new RunSpec(
+                "graph",
+                "{}",
+                Optional.empty(),
+                new byte[0],
+                FINAL_TICK,
+                List.of(),
+                false,
+                new long[] {sizeBytes},
+                new long[] {sizeBytes},
+                Optional.empty());
     }
 
     public long startNewRun() {
