@@ -39,7 +39,11 @@ public final class GraphShard {
     public static final int BOUNDARY_ENTRY_BYTES = Integer.BYTES;
 
     private static final int TARGET_MASK = MAX_VERTEX_COUNT - 1;
+
+    // A vertex record has the first local edge, the first boundary entry and the first outgoing cut edge.
     static final long VERTEX_RECORD_BYTES = 3L * Integer.BYTES;
+    static final int ENTRY_START_OFFSET = Integer.BYTES;
+    static final int OUTGOING_START_OFFSET = 2 * Integer.BYTES;
 
     private final int shard;
     private final int shardCount;
@@ -231,14 +235,14 @@ public final class GraphShard {
     }
 
     int getBoundaryEntryStart(int vertex) {
-        return vertexRecords.getInt(vertex * VERTEX_RECORD_BYTES + Integer.BYTES);
+        return vertexRecords.getInt(vertex * VERTEX_RECORD_BYTES + ENTRY_START_OFFSET);
     }
 
     /** Returns the first outgoing cut edge of {@code vertex}. */
     public int getOutgoingEdgeStart(int vertex) {
         return localEdgeCount
                 + incomingEdgeCount
-                + vertexRecords.getInt(vertex * VERTEX_RECORD_BYTES + 2 * Integer.BYTES);
+                + vertexRecords.getInt(vertex * VERTEX_RECORD_BYTES + OUTGOING_START_OFFSET);
     }
 
     /** Returns all rows, little-endian and followed by at least 8 bytes of padding. */

@@ -1,17 +1,23 @@
 package io.tickgraph.graph;
 
 import java.util.Objects;
+import org.agrona.UnsafeApi;
 
 /**
  * A reusable copy of the rows of many sources of a {@link GraphShard}, in exposed arrays.
  *
  * <p>Loading rows is bound by cache misses, and Java has no prefetch instruction. So each load is preceded by a loop
- * that only touches the cache lines: with few instructions per miss, many misses are in flight at once.
+ * that only touches the cache lines: with few instructions per miss, many misses are in flight at once. Rows are copied
+ * in whole blocks, which makes the number of iterations predictable; the next row overwrites the surplus.
  */
 public class RowBatch {
+    /** The number of targets that {@link #copyPackedRow} copies at a time. */
+    public static final int PACKED_BLOCK_LENGTH = 8;
+
     private static final int CACHE_LINE_SHIFT = 6;
-    private static final int LONG_BLOCK_LENGTH = 16;
-    private static final int SHORT_BLOCK_LENGTH = 4;
+    private static final int LOCAL_BLOCK_LENGTH = 16;
+    private static final int BOUNDARY_BLOCK_LENGTH = 4;
+    private static final int INCOMING_BLOCK_LENGTH = 2;
     private static final long RECORD_PAIR_SPAN_BYTES = 2 * GraphShard.VERTEX_RECORD_BYTES - Long.BYTES;
 
     /** The rest of a longer row is left to the hardware prefetcher. */
@@ -25,10 +31,16 @@ public class RowBatch {
 
     public int[] firstEdges = new int[0];
 
+    /** The out-degree of each source. Only {@link #loadBoundaryEntries} sets it. */
+    public int[] outDegrees = new int[0];
+
     /** The position of each row's first target, followed by {@link #targetCount}. */
     public int[] rowStarts = new int[1];
 
     public int[] targets = new int[0];
+
+    /** The row of each target. Only {@link #loadIncomingEdges} and {@link #loadBoundaryEntries} set it. */
+    public int[] targetRows = new int[0];
 
     /** The sum of the touched bytes. Storing it keeps the compiler from removing the loads. */
     int touchChecksum;
@@ -41,6 +53,7 @@ public class RowBatch {
         if (sources.length < rowCapacity) {
             sources = new int[rowCapacity];
             firstEdges = new int[rowCapacity];
+            outDegrees = new int[rowCapacity];
             rowStarts = new int[rowCapacity + 1];
             rowOffsets = new long[rowCapacity];
             lines = new int[rowCapacity * MAX_TOUCHED_LINE_COUNT];
@@ -50,8 +63,9 @@ public class RowBatch {
 
     /** Makes room for {@code count} targets. The content is lost if the array grows. */
     public final void reserveTargets(int count) {
-        if (targets.length - LONG_BLOCK_LENGTH < count) {
-            targets = new int[count + count / 4 + LONG_BLOCK_LENGTH];
+        if (targets.length - LOCAL_BLOCK_LENGTH < count) {
+            targets = new int[count + count / 4 + LOCAL_BLOCK_LENGTH];
+            targetRows = new int[targets.length];
         }
     }
 
@@ -63,77 +77,72 @@ public class RowBatch {
 
     /** Loads the targets of the local edges of the sources, which are vertices. */
     public final void loadLocalEdges(GraphShard shard) {
-        touchChecksum = shard.vertexRecords.touchElements(
-                sources, isSequential() ? 0 : rowCount, GraphShard.VERTEX_RECORD_BYTES, RECORD_PAIR_SPAN_BYTES);
-        int position = 0;
-        for (int row = 0; row < rowCount; row++) {
-            int vertex = sources[row];
-            int firstEdge = shard.getLocalEdgeStart(vertex);
-            position += shard.getLocalEdgeStart(vertex + 1) - firstEdge;
-            setRow(
-                    row,
-                    firstEdge,
-                    GraphShard.computeRowOffset(firstEdge, shard.getBoundaryEntryStart(vertex)),
-                    position);
-        }
-        touchRows(shard.rows, GraphShard.TARGET_BYTES, LONG_BLOCK_LENGTH);
+        locateLocalRows(shard, LOCAL_BLOCK_LENGTH);
+        reserveTargets(targetCount);
         for (int row = 0; row < rowCount; row++) {
             shard.rows.copyElements(
                     rowOffsets[row],
                     GraphShard.TARGET_BYTES,
                     getRowLength(row),
-                    LONG_BLOCK_LENGTH,
+                    LOCAL_BLOCK_LENGTH,
                     targets,
                     rowStarts[row]);
         }
     }
 
+    /** Like {@link #loadLocalEdges}, but only prefetches the targets, for {@link #copyPackedRow}. */
+    public final void locatePackedRows(GraphShard shard) {
+        locateLocalRows(shard, PACKED_BLOCK_LENGTH);
+    }
+
+    /** Copies the 24-bit targets of a row to native memory, which must have room for whole blocks. */
+    public final void copyPackedRow(GraphShard shard, int row, long address) {
+        shard.rows.copyBytes(
+                rowOffsets[row],
+                (long) getRowLength(row) * GraphShard.TARGET_BYTES,
+                PACKED_BLOCK_LENGTH * GraphShard.TARGET_BYTES,
+                address);
+    }
+
     /** Loads the targets of the incoming cut edges of the sources, which are strictly ascending groups. */
     public final void loadIncomingEdges(GraphShard shard) {
-        touchChecksum = shard.groupEdgeStarts.touchElements(sources, isSequential() ? 0 : rowCount, Integer.BYTES, 0);
-        int position = 0;
+        Section edgeStarts = shard.groupEdgeStarts;
+        touchChecksum = edgeStarts.touchElements(sources, countScatteredRows(), Integer.BYTES, 0);
+        long position = 0;
         for (int row = 0; row < rowCount; row++) {
-            int group = sources[row];
-            int firstEdge = shard.getIncomingEdgeStart(group);
-            position += shard.getIncomingEdgeStart(group + 1) - firstEdge;
-            setRow(row, firstEdge, shard.getIncomingTargetOffset(firstEdge), position);
+            long bounds = edgeStarts.getLong((long) sources[row] * Integer.BYTES);
+            int firstEdge = (int) bounds;
+            position += Integer.toUnsignedLong((int) (bounds >>> Integer.SIZE) - firstEdge);
+            firstEdges[row] = shard.getLocalEdgeCount() + firstEdge;
+            setRow(row, (long) firstEdge * GraphShard.TARGET_BYTES, position);
         }
-        touchRows(shard.incomingTargets, GraphShard.TARGET_BYTES, SHORT_BLOCK_LENGTH);
-        if (rowCount > 0 && sources[rowCount - 1] - sources[0] == rowCount - 1) {
-            // Consecutive groups are adjacent in the file.
-            shard.incomingTargets.copyElements(
-                    rowOffsets[0], GraphShard.TARGET_BYTES, targetCount, LONG_BLOCK_LENGTH, targets, 0);
-            return;
-        }
+        Section section = shard.incomingTargets;
+        touchShortRows(section, position, INCOMING_BLOCK_LENGTH * GraphShard.TARGET_BYTES);
         for (int row = 0; row < rowCount; row++) {
-            shard.incomingTargets.copyElements(
-                    rowOffsets[row],
-                    GraphShard.TARGET_BYTES,
-                    getRowLength(row),
-                    SHORT_BLOCK_LENGTH,
-                    targets,
-                    rowStarts[row]);
+            copyShortRow(section, row, GraphShard.TARGET_BYTES, INCOMING_BLOCK_LENGTH);
         }
     }
 
     /** Loads the boundary entries of the sources, which are vertices, instead of targets. */
     public final void loadBoundaryEntries(GraphShard shard) {
-        touchChecksum = shard.vertexRecords.touchElements(
-                sources, isSequential() ? 0 : rowCount, GraphShard.VERTEX_RECORD_BYTES, RECORD_PAIR_SPAN_BYTES);
-        int position = 0;
+        touchRecords(shard);
+        long position = 0;
         for (int row = 0; row < rowCount; row++) {
-            position += shard.getBoundaryDegree(sources[row]);
-            setRow(row, 0, shard.getBoundaryOffset(sources[row]), position);
+            long record = getRecordAddress(shard, row);
+            long entryCount = getRecordDifference(record, GraphShard.ENTRY_START_OFFSET);
+            position += entryCount;
+            outDegrees[row] = (int)
+                    (getRecordDifference(record, 0) + getRecordDifference(record, GraphShard.OUTGOING_START_OFFSET));
+            long offset = GraphShard.computeRowOffset(
+                    UnsafeApi.getInt(record + GraphShard.VERTEX_RECORD_BYTES),
+                    UnsafeApi.getInt(record + GraphShard.ENTRY_START_OFFSET));
+            // An empty row gets offset 0, which spares its cache miss.
+            setRow(row, offset & (-entryCount >> (Long.SIZE - 1)), position);
         }
-        touchRows(shard.rows, GraphShard.BOUNDARY_ENTRY_BYTES, SHORT_BLOCK_LENGTH);
+        Section section = shard.rows;
+        touchShortRows(section, position, BOUNDARY_BLOCK_LENGTH * GraphShard.BOUNDARY_ENTRY_BYTES);
         for (int row = 0; row < rowCount; row++) {
-            shard.rows.copyElements(
-                    rowOffsets[row],
-                    GraphShard.BOUNDARY_ENTRY_BYTES,
-                    getRowLength(row),
-                    SHORT_BLOCK_LENGTH,
-                    targets,
-                    rowStarts[row]);
+            copyShortRow(section, row, GraphShard.BOUNDARY_ENTRY_BYTES, BOUNDARY_BLOCK_LENGTH);
         }
     }
 
@@ -150,28 +159,57 @@ public class RowBatch {
         return rowStarts[row + 1] - rowStarts[row];
     }
 
-    /** Returns whether the ascending sources are so dense that the hardware prefetcher suffices. */
-    private boolean isSequential() {
-        return rowCount == 0 || sources[rowCount - 1] - sources[0] < 2 * rowCount;
+    /** Returns the row count, or 0 if the ascending sources are so dense that the hardware prefetcher suffices. */
+    private int countScatteredRows() {
+        return rowCount == 0 || sources[rowCount - 1] - sources[0] < 2 * rowCount ? 0 : rowCount;
     }
 
-    private void setRow(int row, int firstEdge, long offset, int endPosition) {
-        firstEdges[row] = firstEdge;
+    private void touchRecords(GraphShard shard) {
+        touchChecksum = shard.vertexRecords.touchElements(
+                sources, countScatteredRows(), GraphShard.VERTEX_RECORD_BYTES, RECORD_PAIR_SPAN_BYTES);
+    }
+
+    /** Returns the address of the vertex record of a row's source, after one bounds check for it and the next record. */
+    private long getRecordAddress(GraphShard shard, int row) {
+        long offset = Integer.toUnsignedLong(sources[row]) * GraphShard.VERTEX_RECORD_BYTES;
+        return shard.vertexRecords.getAddress(offset + RECORD_PAIR_SPAN_BYTES) - RECORD_PAIR_SPAN_BYTES;
+    }
+
+    /** Returns the increase of a counter to the next record. It is unsigned, so a decrease fails {@link #setTargetCount}. */
+    private static long getRecordDifference(long record, int counterOffset) {
+        return Integer.toUnsignedLong(UnsafeApi.getInt(record + counterOffset + GraphShard.VERTEX_RECORD_BYTES)
+                - UnsafeApi.getInt(record + counterOffset));
+    }
+
+    private void setRow(int row, long offset, long endPosition) {
         rowOffsets[row] = offset;
-        rowStarts[row + 1] = endPosition;
+        rowStarts[row + 1] = (int) endPosition;
     }
 
-    /** Makes room for the rows and touches the lines that {@link Section#copyElements} will read. */
-    private void touchRows(Section section, int elementBytes, int blockLength) {
-        targetCount = (int) Objects.checkIndex(rowStarts[rowCount], section.maxOffset());
-        reserveTargets(targetCount);
-        if (isSequential()) {
-            return;
-        }
-        int lastLine = (int) (section.maxOffset() >>> CACHE_LINE_SHIFT);
-        int lineCount = 0;
+    private void setTargetCount(Section section, long count) {
+        targetCount = (int) Objects.checkIndex(count, Math.min(section.maxOffset(), GraphShard.MAX_EDGE_COUNT) + 1);
+    }
+
+    /** Finds the local rows and touches the lines that a copy in blocks of {@code blockLength} targets will read. */
+    private void locateLocalRows(GraphShard shard, int blockLength) {
+        touchRecords(shard);
+        long position = 0;
         for (int row = 0; row < rowCount; row++) {
-            long copiedBytes = (long) ((getRowLength(row) + blockLength - 1) & -blockLength) * elementBytes;
+            long record = getRecordAddress(shard, row);
+            int firstEdge = UnsafeApi.getInt(record);
+            position += getRecordDifference(record, 0);
+            firstEdges[row] = firstEdge;
+            setRow(
+                    row,
+                    GraphShard.computeRowOffset(firstEdge, UnsafeApi.getInt(record + GraphShard.ENTRY_START_OFFSET)),
+                    position);
+        }
+        setTargetCount(shard.rows, position);
+        int lastLine = (int) (shard.rows.maxOffset() >>> CACHE_LINE_SHIFT);
+        int lineCount = 0;
+        int scatteredCount = countScatteredRows();
+        for (int row = 0; row < scatteredCount; row++) {
+            long copiedBytes = (long) ((getRowLength(row) + blockLength - 1) & -blockLength) * GraphShard.TARGET_BYTES;
             int firstLine = (int) (rowOffsets[row] >>> CACHE_LINE_SHIFT);
             for (int line = 0; line < MAX_TOUCHED_LINE_COUNT; line++) {
                 lines[lineCount + line] = firstLine + line;
@@ -179,6 +217,34 @@ public class RowBatch {
             int endLine = Math.min(lastLine, (int) ((rowOffsets[row] + copiedBytes) >>> CACHE_LINE_SHIFT)) + 1;
             lineCount += Math.min(MAX_TOUCHED_LINE_COUNT, endLine - firstLine);
         }
-        touchChecksum += section.touchElements(lines, lineCount, 1L << CACHE_LINE_SHIFT, 0);
+        touchChecksum += shard.rows.touchElements(lines, lineCount, 1L << CACHE_LINE_SHIFT, 0);
+    }
+
+    /** Makes room for {@code count} targets and touches the first {@code blockBytes} of each row. */
+    private void touchShortRows(Section section, long count, int blockBytes) {
+        setTargetCount(section, count);
+        reserveTargets(targetCount);
+        touchChecksum += section.touchRanges(rowOffsets, countScatteredRows(), blockBytes);
+    }
+
+    private void copyShortRow(Section section, int row, int elementBytes, int blockLength) {
+        int start = rowStarts[row];
+        int end = rowStarts[row + 1];
+        long offset = rowOffsets[row];
+        int mask = -1 >>> (Integer.SIZE - elementBytes * Byte.SIZE);
+        int copiedCount = 0;
+        if (offset + (long) blockLength * elementBytes <= section.maxOffset()) {
+            long address = section.getAddress(offset);
+            for (int lane = 0; lane < blockLength; lane++) {
+                targets[start + lane] = UnsafeApi.getInt(address + (long) lane * elementBytes) & mask;
+                targetRows[start + lane] = row;
+            }
+            copiedCount = blockLength;
+        }
+        // An unsigned comparison keeps the compiler from splitting and unrolling this short loop.
+        for (long index = copiedCount; Long.compareUnsigned(index, (long) end - start) < 0; index++) {
+            targets[start + (int) index] = section.getInt(offset + index * elementBytes) & mask;
+            targetRows[start + (int) index] = row;
+        }
     }
 }

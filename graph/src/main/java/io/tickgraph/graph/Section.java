@@ -71,6 +71,33 @@ record Section(MemorySegment segment, long address, long maxOffset) {
         return (int) checksum;
     }
 
+    /** Reads the first and last of {@code sizeBytes} at each of {@code count} offsets, and returns a checksum. */
+    int touchRanges(long[] offsets, int count, int sizeBytes) {
+        long limit = Math.max(0, maxOffset - sizeBytes);
+        int checksum = 0;
+        for (int position = 0; position < count; position++) {
+            long offset = offsets[position];
+            if (Long.compareUnsigned(offset, limit) < 0) {
+                checksum += UnsafeApi.getByte(address + offset) + UnsafeApi.getByte(address + offset + sizeBytes - 1);
+            }
+        }
+        return checksum;
+    }
+
+    /** Copies {@code sizeBytes}, which is not negative, in whole blocks of {@code blockBytes}, a multiple of 8. */
+    void copyBytes(long offset, long sizeBytes, int blockBytes, long destination) {
+        long source = getAddress(offset);
+        if (offset + sizeBytes + blockBytes > maxOffset) {
+            UnsafeApi.copyMemory(source, destination, getAddress(offset + sizeBytes) - source);
+            return;
+        }
+        for (long block = 0; Long.compareUnsigned(block, sizeBytes) < 0; block += blockBytes) {
+            for (int word = 0; word < blockBytes; word += Long.BYTES) {
+                UnsafeApi.putLong(destination + block + word, UnsafeApi.getLong(source + block + word));
+            }
+        }
+    }
+
     /** Returns the wrapping sum of {@code values} at the {@code count} 24-bit indexes from {@code offset}. */
     long sumIndexedValues(long offset, int count, long[] values) {
         long source = getAddress(offset);
@@ -82,7 +109,8 @@ record Section(MemorySegment segment, long address, long maxOffset) {
         return sum;
     }
 
-    private long getAddress(long offset) {
+    /** Returns the address of {@code offset}, at which 8 bytes can be read. */
+    long getAddress(long offset) {
         if (Long.compareUnsigned(offset, maxOffset) > 0) {
             throw new IndexOutOfBoundsException(offset);
         }

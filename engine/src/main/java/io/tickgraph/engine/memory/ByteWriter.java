@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 /** A growable buffer of little-endian integers and LEB128 varints. {@link ByteReader} reads them. */
 public final class ByteWriter {
     static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    static final VarHandle CHAR_VIEW = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
     private static final int MAX_VARINT_BYTES = 10;
     private static final int MAX_SIZE_BYTES = Integer.MAX_VALUE - 64;
@@ -42,22 +43,34 @@ public final class ByteWriter {
         size = position + 1;
     }
 
-    /** Writes, for each of {@code count} ascending indexes, how many were skipped before it, as a varint. */
-    public void writeGaps(int[] indexes, int count) {
-        int previous = -1;
-        for (int index = 0; index < count; ) {
-            byte[] output = reserveBytes(count - index);
-            int offset = size - index;
-            for (; index < count && indexes[index] - previous <= 0x80; index++) {
-                output[offset + index] = (byte) (indexes[index] - previous - 1);
-                previous = indexes[index];
-            }
-            size = offset + index;
-            if (index < count) {
-                writeVarint(indexes[index] - previous - 1);
-                previous = indexes[index++];
-            }
+    /** Writes the low {@code sizeBytes}, in 1..8, of the elements of {@code values} at {@code indexes[start..end)}. */
+    public void writeElements(NativeArray values, int[] indexes, int start, int end, int sizeBytes) {
+        byte[] output = reserveBytes((long) (end - start) * sizeBytes + Long.BYTES);
+        int position = size;
+        for (int index = start; index < end; index++) {
+            LONG_VIEW.set(output, position, values.get(indexes[index]));
+            position += sizeBytes;
         }
+        size = position;
+    }
+
+    /** Writes, for each of the ascending {@code indexes[start..end)}, how many were skipped before it, as a varint. */
+    public void writeGaps(int[] indexes, int start, int end) {
+        byte[] output = reserveBytes((long) (end - start) * MAX_VARINT_BYTES / 2);
+        int position = size;
+        int next = 0;
+        for (int index = start; index < end; index++) {
+            int gap = indexes[index] - next;
+            next += gap + 1;
+            for (; gap >= 1 << 14; gap >>>= 7) {
+                output[position++] = (byte) (gap | 0x80);
+            }
+            // The last one or two bytes are written without a branch, which would be unpredictable.
+            int continues = (0x7F - gap) >>> (Integer.SIZE - 1);
+            CHAR_VIEW.set(output, position, (char) (gap + (gap & ~0x7F) + (continues << 7)));
+            position += 1 + continues;
+        }
+        size = position;
     }
 
     /** Writes {@code value} as a zigzag-encoded varint. */
@@ -94,9 +107,9 @@ public final class ByteWriter {
         }
     }
 
-    private byte[] reserveBytes(int addedBytes) {
+    private byte[] reserveBytes(long addedBytes) {
         if (addedBytes > data.length - size) {
-            growArray((long) size + addedBytes);
+            growArray(size + addedBytes);
         }
         return data;
     }

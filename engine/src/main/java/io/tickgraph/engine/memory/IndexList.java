@@ -27,6 +27,15 @@ public final class IndexList {
         return values;
     }
 
+    public void append(int value) {
+        resize(size + 1)[size - 1] = value;
+    }
+
+    /** Appends the first {@code count} of {@code addedValues}. */
+    public void appendAll(int[] addedValues, int count) {
+        System.arraycopy(addedValues, 0, resize(size + count), size - count, count);
+    }
+
     /** Appends {@code base + i} for each set bit {@code i}, ascending. */
     public void appendBits(int base, long bits) {
         int position = size;

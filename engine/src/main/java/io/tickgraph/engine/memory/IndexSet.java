@@ -11,6 +11,9 @@ public final class IndexSet {
     /** Bit {@code i} is set if {@code words[i] != 0}. */
     private final long[] summary;
 
+    /** The sum of the touched words. Storing it keeps the compiler from removing the loads. */
+    long touchChecksum;
+
     public IndexSet(int capacity) {
         words = new long[countWords(capacity)];
         summary = new long[countWords(words.length)];
@@ -35,24 +38,35 @@ public final class IndexSet {
         summary[wordIndex >>> WORD_SHIFT] |= 1L << wordIndex;
     }
 
-    /** Adds the first {@code count} of the ascending {@code indexes}. */
+    /** Adds the first {@code count} of the strictly ascending {@code indexes}. */
     public void addAscending(int[] indexes, int count) {
-        if (count == 0) {
-            return;
-        }
-        int firstWord = indexes[0] >>> WORD_SHIFT;
-        int lastWord = indexes[count - 1] >>> WORD_SHIFT;
-        if (lastWord - firstWord > count) {
-            for (int position = 0; position < count; position++) {
-                add(indexes[position]);
-            }
+        if (count > 0 && indexes[count - 1] - indexes[0] == count - 1) {
+            addRange(indexes[0], indexes[0] + count);
             return;
         }
         for (int position = 0; position < count; position++) {
             words[indexes[position] >>> WORD_SHIFT] |= 1L << indexes[position];
         }
-        for (int wordIndex = firstWord; wordIndex <= lastWord; wordIndex++) {
-            addWord(wordIndex, words[wordIndex]);
+        updateSummary(indexes, count);
+    }
+
+    /** Toggles the first {@code count} of the ascending {@code indexes}. */
+    public void toggleAscending(int[] indexes, int count) {
+        for (int position = 0; position < count; position++) {
+            words[indexes[position] >>> WORD_SHIFT] ^= 1L << indexes[position];
+        }
+        updateSummary(indexes, count);
+    }
+
+    /** Prefetches the whole set if {@code accessCount} scattered accesses would read most of its cache lines anyway. */
+    public void touchIfDense(int accessCount) {
+        int stride = NativeMemory.CACHE_LINE_BYTES / Long.BYTES;
+        if (accessCount > words.length / stride) {
+            long checksum = 0;
+            for (int wordIndex = 0; wordIndex < words.length; wordIndex += stride) {
+                checksum += words[wordIndex];
+            }
+            touchChecksum = checksum;
         }
     }
 
@@ -94,10 +108,12 @@ public final class IndexSet {
         return findNextWord(0) == words.length;
     }
 
-    /** Adds the indexes {@code 0..count-1}. */
-    public void addFirst(int count) {
-        for (int first = 0; first < count; first += Long.SIZE) {
-            addWord(first >>> WORD_SHIFT, -1L >>> Math.max(0, first + Long.SIZE - count));
+    /** Adds the indexes {@code start..end-1}. */
+    public void addRange(int start, int end) {
+        for (int first = start & -Long.SIZE; first < end; first += Long.SIZE) {
+            addWord(
+                    first >>> WORD_SHIFT,
+                    (-1L << Math.max(0, start - first)) & (-1L >>> Math.max(0, first + Long.SIZE - end)));
         }
     }
 
@@ -122,6 +138,16 @@ public final class IndexSet {
             for (long bits = included.summary[summaryIndex]; bits != 0; bits &= bits - 1) {
                 int wordIndex = getWordIndex(summaryIndex, bits);
                 addWord(wordIndex, included.words[wordIndex] & ~excluded.words[wordIndex]);
+            }
+        }
+    }
+
+    /** Removes the members of a set with the same capacity. */
+    public void removeAll(IndexSet other) {
+        for (int summaryIndex = 0; summaryIndex < summary.length; summaryIndex++) {
+            for (long bits = other.summary[summaryIndex]; bits != 0; bits &= bits - 1) {
+                int wordIndex = getWordIndex(summaryIndex, bits);
+                setWord(wordIndex, words[wordIndex] & ~other.words[wordIndex]);
             }
         }
     }
@@ -200,6 +226,26 @@ public final class IndexSet {
         words[wordIndex] = bits;
         int summaryIndex = wordIndex >>> WORD_SHIFT;
         summary[summaryIndex] = (summary[summaryIndex] & ~(1L << wordIndex)) | (testNonZero(bits) << wordIndex);
+    }
+
+    /** Recomputes the summary bits of the words that contain the first {@code count} of the ascending {@code indexes}. */
+    private void updateSummary(int[] indexes, int count) {
+        int endWord = count == 0 ? 0 : (indexes[count - 1] >>> WORD_SHIFT) + 1;
+        int wordIndex = count == 0 ? 0 : indexes[0] >>> WORD_SHIFT;
+        if (endWord - wordIndex > 2 * count) {
+            for (int position = 0; position < count; position++) {
+                setWord(indexes[position] >>> WORD_SHIFT, words[indexes[position] >>> WORD_SHIFT]);
+            }
+            return;
+        }
+        for (int region = wordIndex >>> WORD_SHIFT; region < countWords(endWord); region++) {
+            long bits = 0;
+            int first = region << WORD_SHIFT;
+            for (int index = Math.min(words.length, first + Long.SIZE) - 1; index >= first; index--) {
+                bits = 2 * bits + testNonZero(words[index]);
+            }
+            summary[region] = bits;
+        }
     }
 
     private static long testNonZero(long bits) {

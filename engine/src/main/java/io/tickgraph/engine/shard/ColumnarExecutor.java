@@ -205,7 +205,7 @@ final class ColumnarExecutor implements ShardExecutor {
         signals.wakeRecipients(view.tick(), activeVertices);
         schedule.fireTimers(view.tick());
         if (view.wakesAllVertices()) {
-            activeVertices.addFirst(graph.getVertexCount());
+            activeVertices.addRange(0, graph.getVertexCount());
         }
         signals.openInboxes(activeVertices);
         IndexList vertices = VERTEX_LIST.get();

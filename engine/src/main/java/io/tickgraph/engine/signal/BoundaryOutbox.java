@@ -4,15 +4,14 @@ import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
-import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.graph.GraphShard;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One tick's broadcasts and changes of repeating broadcasts of one type, by slot. That is the order of the batches, so
- * encoding is a sequential scan.
+ * Converts one tick's broadcasts and changes of repeating broadcasts of one type into sections. The entries are in the
+ * thread's workspace from {@link #setSenders} to the last {@link #encodeBatch} of the tick.
  */
 final class BoundaryOutbox {
     private final SignalType type;
@@ -20,32 +19,30 @@ final class BoundaryOutbox {
     private final ShardTopology topology;
     private final GraphShard graph;
 
-    /** Indexed by the roles of {@link SectionKind}. */
-    private final IndexSet[] slotsByRole = new IndexSet[SectionKind.ROLE_COUNT];
-
-    /** For each payload word, its values by slot. */
+    /** For each payload word, its values by vertex. */
     private final NativeArray[] payloads;
 
-    /** The slots with a repeating broadcast, and their number for each destination shard. */
-    private final IndexSet repeatingSlots;
+    /** Indexed by the roles of {@link SectionKind}; null for a role without entries. */
+    private final @Nullable BoundaryEntries[] entriesByRole = new BoundaryEntries[SectionKind.ROLE_COUNT];
 
+    /** The entries of all vertices, retained from the first tick in which all of them broadcast once. */
+    private @Nullable BoundaryEntries allEntries;
+
+    /** The number of repeating broadcasts toward each destination shard, and the sum of those numbers. */
     private final int[] repeatingCounts;
+
+    private int totalRepeatingCount;
 
     private final boolean combinesFanIn;
     private @Nullable PartialResults partials;
 
-    /** For each role, the first non-empty word of its slots that has not been encoded in this tick. */
-    private final int[] nextWords = new int[SectionKind.ROLE_COUNT];
-
-    BoundaryOutbox(SignalType type, ShardTopology topology, NativeArena arena) {
+    BoundaryOutbox(SignalType type, ShardTopology topology, NativeArray[] payloads) {
         this.type = type;
         this.topology = topology;
+        this.payloads = payloads;
         format = new PayloadFormat(type);
         graph = topology.getGraph();
-        Arrays.setAll(slotsByRole, _ -> new IndexSet(topology.getSlotCount()));
-        repeatingSlots = new IndexSet(topology.getSlotCount());
         repeatingCounts = new int[graph.getShardCount()];
-        payloads = format.createArrays(topology.getSlotCount(), arena);
         // Without a payload, a dense broadcast already costs at most one bit.
         combinesFanIn = PayloadFormat.combinesPayloads(type)
                 && type.payloadBytes() > 0
@@ -53,128 +50,169 @@ final class BoundaryOutbox {
     }
 
     void clear() {
-        for (IndexSet slots : slotsByRole) {
-            slots.clear();
-        }
+        Arrays.fill(entriesByRole, null);
     }
 
-    /** Adds the slots of the batch's sources in {@code role}, with the batch's words if the role has payloads. */
-    void addSenders(int role, EdgeBatch batch) {
-        batch.loadBoundaryEntries(graph);
-        int[] slots = batch.targets;
-        IndexSet roleSlots = slotsByRole[role];
-        for (int position = 0; position < batch.targetCount; position++) {
-            int entry = slots[position];
-            int slot = topology.getSlot(entry);
-            slots[position] = slot;
-            roleSlots.add(slot);
-            if (role == SectionKind.TOGGLE || (role == SectionKind.START && !repeatingSlots.contains(slot))) {
-                repeatingSlots.toggle(slot);
-                repeatingCounts[graph.getDestinationShard(entry)] += 2 * repeatingSlots.getBit(slot) - 1;
+    /**
+     * Sets the ascending {@code senders} of {@code role}, and returns the sum of their out-degrees times their weights.
+     *
+     * @param weights 1 for a broadcast that starts, -1 for one that stops and 0 for one that gets a new payload
+     */
+    long setSenders(int role, IndexList senders, int[] weights, Workspace workspace) {
+        if (senders.getSize() == 0) {
+            return 0;
+        }
+        BoundaryEntries entries = workspace.getSenderBuffers(type.index()).entriesByRole()[role];
+        if (role == SectionKind.ONCE && senders.getSize() == graph.getVertexCount()) {
+            if (allEntries != null) {
+                entriesByRole[role] = allEntries;
+                return (long) graph.getLocalEdgeCount() + graph.getOutgoingEdgeCount();
+            }
+            entries = new BoundaryEntries();
+            allEntries = entries;
+        }
+        long signalCount = 0;
+        EdgeBatch batch = workspace.edges;
+        workspace.boundaryEntries.resize(0);
+        workspace.boundarySenders.resize(0);
+        for (int first = 0; first < senders.getSize(); first += batch.rowCount) {
+            batch.selectSources(false, senders, first, EdgeBatch.NO_PAYLOADS);
+            batch.loadBoundaryEntries(graph);
+            signalCount += sumOutDegrees(batch, weights, first);
+            workspace.boundaryEntries.appendAll(batch.targets, batch.targetCount);
+            if (role != SectionKind.ONCE) {
+                countRepeats(batch, weights, first);
+            }
+            if (role != SectionKind.TOGGLE && payloads.length > 0) {
+                batch.appendSourceOfEachTarget(workspace.boundarySenders);
             }
         }
-        if (role == SectionKind.TOGGLE || payloads.length == 0) {
-            return;
-        }
-        int[] rows = batch.computeRowsByPosition();
-        for (int word = 0; word < payloads.length; word++) {
-            NativeArray values = payloads[word];
-            values.allocate();
-            for (int position = 0; position < batch.targetCount; position++) {
-                values.put(slots[position], batch.words[rows[position] * payloads.length + word]);
-            }
-        }
-    }
-
-    boolean hasRepeats() {
-        return !repeatingSlots.isEmpty();
+        entries.reset(graph.getShardCount());
+        entries.sortEntries(graph, workspace.boundaryEntries, workspace.boundarySenders);
+        entriesByRole[role] = entries;
+        return signalCount;
     }
 
     /** Returns whether there is anything to encode. */
-    boolean beginEncoding() {
-        Arrays.setAll(nextWords, role -> slotsByRole[role].findNextWord(0));
-        return hasRepeats() || !Arrays.stream(slotsByRole).allMatch(IndexSet::isEmpty);
+    boolean hasSections() {
+        BoundaryEntries once = entriesByRole[SectionKind.ONCE];
+        return totalRepeatingCount > 0 || (once != null && !once.isEmpty());
     }
 
-    void encodeBatch(int destinationShard, ByteWriter output, IndexList boundaryIndexes) {
-        int endWord = topology.getFirstSlot(destinationShard + 1) >>> IndexSet.WORD_SHIFT;
-        boolean repeats = repeatingCounts[destinationShard] > 0;
-        if (repeats && Math.min(nextWords[SectionKind.START], nextWords[SectionKind.TOGGLE]) >= endWord) {
+    void encodeBatch(int destinationShard, ByteWriter output, Workspace workspace) {
+        writeSections(SectionKind.ONCE, destinationShard, output, workspace);
+        if (repeatingCounts[destinationShard] == 0) {
+            return;
+        }
+        int sizeBytes = output.getSizeBytes();
+        for (int role = SectionKind.START; role <= SectionKind.TOGGLE; role++) {
+            writeSections(role, destinationShard, output, workspace);
+        }
+        if (output.getSizeBytes() == sizeBytes) {
             SectionKind.writeHeader(
                     output, type, SectionKind.TOGGLE * SectionKind.ENCODING_COUNT + SectionKind.GAPS, 0);
         }
-        for (int role = 0; role < SectionKind.ROLE_COUNT; role++) {
-            if (nextWords[role] < endWord) {
-                slotsByRole[role].listWords(
-                        nextWords[role], endWord, topology.getFirstSlot(destinationShard), boundaryIndexes);
-                nextWords[role] = slotsByRole[role].findNextWord(endWord);
-                if (repeats || role == SectionKind.ONCE) {
-                    writeSections(role, destinationShard, boundaryIndexes, output);
-                }
-            }
-        }
     }
 
-    private void writeSections(int role, int destinationShard, IndexList boundaryIndexes, ByteWriter output) {
-        int firstSlot = topology.getFirstSlot(destinationShard);
+    private static long sumOutDegrees(EdgeBatch batch, int[] weights, int firstWeight) {
+        long sum = 0;
+        for (int row = 0; row < batch.rowCount; row++) {
+            sum += (long) weights[firstWeight + row] * batch.outDegrees[row];
+        }
+        return sum;
+    }
+
+    private void countRepeats(EdgeBatch batch, int[] weights, int firstWeight) {
+        int[] entries = batch.targets;
+        int[] rows = batch.targetRows;
+        int change = 0;
+        for (int position = 0; position < batch.targetCount; position++) {
+            int weight = weights[firstWeight + rows[position]];
+            repeatingCounts[graph.getDestinationShard(entries[position])] += weight;
+            change += weight;
+        }
+        totalRepeatingCount += change;
+    }
+
+    private void writeSections(int role, int destinationShard, ByteWriter output, Workspace workspace) {
+        BoundaryEntries entries = entriesByRole[role];
+        if (entries == null) {
+            return;
+        }
+        int[] indexes = entries.getBoundaryIndexes();
+        int[] vertices = entries.getVertices();
+        int start = entries.getStart(destinationShard);
+        int end = entries.getEnd(destinationShard);
         if (combinesFanIn
                 && role == SectionKind.ONCE
-                && boundaryIndexes.getSize() >= FanInClasses.MIN_CLASS_SIZE
+                && end - start >= FanInClasses.MIN_CLASS_SIZE
                 && topology.getFanInClasses().classCount() > 0) {
-            writePartials(firstSlot, boundaryIndexes, output);
+            indexes = workspace.boundaryEntries.resize(end - start);
+            vertices = workspace.boundarySenders.resize(end - start);
+            start = 0;
+            end = writePartials(entries, destinationShard, indexes, vertices, output);
         }
-        if (boundaryIndexes.getSize() > 0) {
-            writeSenders(role * SectionKind.ENCODING_COUNT, destinationShard, boundaryIndexes, output);
+        if (start < end) {
+            writeSenders(role * SectionKind.ENCODING_COUNT, destinationShard, indexes, start, end, output);
         }
         if (role != SectionKind.TOGGLE) {
-            format.writePayloads(payloads, firstSlot, boundaryIndexes, output);
+            format.writePayloads(payloads, vertices, start, end, output);
         }
     }
 
-    /** Combines the broadcasts that belong to a fan-in class and removes them from {@code boundaryIndexes}. */
-    private void writePartials(int firstSlot, IndexList boundaryIndexes, ByteWriter output) {
+    /** Combines the broadcasts that belong to a fan-in class. Copies the others to the arrays and returns their number. */
+    private int writePartials(
+            BoundaryEntries entries,
+            int destinationShard,
+            int[] retainedIndexes,
+            int[] retainedVertices,
+            ByteWriter output) {
         FanInClasses fanIn = topology.getFanInClasses();
         if (partials == null) {
             partials = new PartialResults(type, fanIn.classCount());
         }
-        int[] indexes = boundaryIndexes.getValues();
         int retainedCount = 0;
-        for (int position = 0; position < boundaryIndexes.getSize(); position++) {
-            int slot = firstSlot + indexes[position];
+        for (int position = entries.getStart(destinationShard);
+                position < entries.getEnd(destinationShard);
+                position++) {
+            int boundaryIndex = entries.getBoundaryIndexes()[position];
+            int vertex = entries.getVertices()[position];
+            int slot = topology.getFirstSlot(destinationShard) + boundaryIndex;
             if (!fanIn.slots().contains(slot)) {
-                indexes[retainedCount++] = indexes[position];
+                retainedIndexes[retainedCount] = boundaryIndex;
+                retainedVertices[retainedCount++] = vertex;
                 continue;
             }
             int classIndex = fanIn.classIndexes()[slot];
-            partials.addBroadcast(classIndex, indexes[position]);
+            partials.addBroadcast(classIndex, boundaryIndex);
             for (int word = 0; word < payloads.length; word++) {
-                partials.combineWord(classIndex, word, payloads[word].get(slot));
+                partials.combineWord(classIndex, word, payloads[word].get(vertex));
             }
         }
-        boundaryIndexes.resize(retainedCount);
         partials.drainTo(output);
+        return retainedCount;
     }
 
-    private void writeSenders(int firstCode, int destinationShard, IndexList boundaryIndexes, ByteWriter output) {
-        int[] indexes = boundaryIndexes.getValues();
-        int senderCount = boundaryIndexes.getSize();
+    private void writeSenders(
+            int firstCode, int destinationShard, int[] indexes, int start, int end, ByteWriter output) {
+        int senderCount = end - start;
         int listSize = graph.getBoundaryListSize(destinationShard);
         int wordCount = IndexSet.countWords(listSize);
         if (senderCount == listSize) {
             SectionKind.writeHeader(output, type, firstCode + SectionKind.ALL, senderCount);
         } else if (senderCount > wordCount * Long.BYTES) {
             SectionKind.writeHeader(output, type, firstCode + SectionKind.BITMAP, senderCount);
-            int position = 0;
+            int position = start;
             for (int word = 0; word < wordCount; word++) {
                 long bits = 0;
-                while (position < senderCount && indexes[position] >>> IndexSet.WORD_SHIFT == word) {
+                while (position < end && indexes[position] >>> IndexSet.WORD_SHIFT == word) {
                     bits |= 1L << indexes[position++];
                 }
                 output.writeFixed(bits, Long.BYTES);
             }
         } else {
             SectionKind.writeHeader(output, type, firstCode + SectionKind.GAPS, senderCount);
-            output.writeGaps(indexes, senderCount);
+            output.writeGaps(indexes, start, end);
         }
     }
 }

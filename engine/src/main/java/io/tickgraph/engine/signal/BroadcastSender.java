@@ -5,22 +5,35 @@ import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
-import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.engine.state.StateColumn;
 import io.tickgraph.graph.GraphShard;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.stream.Stream;
 
-/** The broadcasts of one type. Calls only set columns; {@link #finishTick} then processes the vertices that changed. */
+/** The broadcasts of one type. A model's calls are only listed; {@link #finishTick} then processes them in bulk. */
 public final class BroadcastSender implements Sender {
-    // The values of the mode column, which are part of the capture format.
+    // A call is listed as its vertex, followed by one of these modes.
     private static final int NONE = 0;
     private static final int ONCE = 1;
     private static final int REPEATING = 2;
+    private static final int MODE_BITS = 2;
 
+    /** The memory that is needed only within one tick, and therefore belongs to the thread's workspace. */
+    record Buffers(IndexList calls, BoundaryEntries[] entriesByRole) {
+        Buffers() {
+            this(
+                    new IndexList(),
+                    Stream.generate(BoundaryEntries::new)
+                            .limit(SectionKind.ROLE_COUNT)
+                            .toArray(BoundaryEntries[]::new));
+        }
+    }
+
+    private final int typeIndex;
     private final GraphShard graph;
     private final PayloadFormat format;
-    private final StateColumn modes;
     private final StateColumn[] payloads;
     private final BoundaryOutbox outbox;
     private final boolean pullable;
@@ -28,35 +41,33 @@ public final class BroadcastSender implements Sender {
     /** The vertices that broadcast in the last finished tick. */
     private final IndexSet senders;
 
-    /** During a tick, the vertices whose broadcast may have changed. Between ticks, those with mode {@link #ONCE}. */
-    private final IndexSet changed;
+    /** The members of {@link #senders} whose broadcast does not repeat. */
+    private final IndexSet onceSenders;
 
-    /** The members of {@link #senders} with mode {@link #REPEATING}. */
-    private final IndexSet repeatingSenders;
-
+    private IndexList calls = new IndexList();
+    private int lastCaller = -1;
+    private boolean callsAscending = true;
+    private long repeatingSignalCount;
     private long signalCount;
-    private boolean hasBatches;
     private boolean needsNextTick;
 
-    BroadcastSender(SignalType type, ShardTopology topology, ShardState state, NativeArena arena) {
+    BroadcastSender(SignalType type, ShardTopology topology, ShardState state) {
+        typeIndex = type.index();
         graph = topology.getGraph();
         format = new PayloadFormat(type);
-        modes = state.addColumn("broadcast mode " + type.name(), Byte.BYTES);
         payloads = new StateColumn[format.getWordCount()];
         Arrays.setAll(
                 payloads, word -> state.addColumn("payload " + word + " " + type.name(), format.getWordBytes(word)));
         pullable = PayloadFormat.combinesPayloads(type) && !topology.isDirected();
-        outbox = new BoundaryOutbox(type, topology, arena);
+        outbox = new BoundaryOutbox(type, topology, payloads);
         senders = new IndexSet(graph.getVertexCount());
-        repeatingSenders = new IndexSet(graph.getVertexCount());
-        changed = new IndexSet(graph.getVertexCount());
+        onceSenders = new IndexSet(graph.getVertexCount());
     }
 
     /** Replaces the broadcast of {@code vertex}. The caller then sets all {@code payloadWordCount} words. */
     public void setBroadcast(int vertex, boolean repeating, int payloadWordCount) {
         format.checkWordCount(payloadWordCount);
-        modes.setBits(vertex, repeating ? REPEATING : ONCE);
-        changed.add(vertex);
+        appendCall(vertex, repeating ? REPEATING : ONCE);
     }
 
     public void setPayloadWord(int vertex, int wordIndex, long value) {
@@ -64,10 +75,7 @@ public final class BroadcastSender implements Sender {
     }
 
     public void stopBroadcast(int vertex) {
-        if ((senders.getBit(vertex) | changed.getBit(vertex)) != 0) {
-            modes.setBits(vertex, NONE);
-            changed.add(vertex);
-        }
+        appendCall(vertex, NONE);
     }
 
     @Override
@@ -83,51 +91,35 @@ public final class BroadcastSender implements Sender {
 
     @Override
     public void beginTick(Workspace workspace) {
-        changed.listMembers(workspace.senders);
-        int[] vertices = workspace.senders.getValues();
-        for (int index = 0; index < workspace.senders.getSize(); index++) {
-            modes.setBits(vertices[index], NONE);
-        }
+        calls = workspace.getSenderBuffers(typeIndex).calls();
+        calls.resize(0);
+        lastCaller = -1;
+        callsAscending = true;
+        senders.removeAll(onceSenders);
+        onceSenders.clear();
     }
 
     @Override
     public long finishTick(Workspace workspace) {
-        if (hasBatches) {
-            outbox.clear();
-            hasBatches = false;
+        outbox.clear();
+        signalCount = 0;
+        needsNextTick = false;
+        if (calls.getSize() > 0) {
+            applyCalls(workspace);
         }
-        changed.listMembers(workspace.senders);
-        if (workspace.senders.getSize() == 0) {
-            hasBatches = outbox.hasRepeats() && outbox.beginEncoding();
-            return signalCount;
-        }
-        changed.clear();
-        classifySenders(workspace.senders, workspace.sendersByRole);
-        EdgeBatch batch = workspace.edges;
-        for (int role = 0; role < SectionKind.ROLE_COUNT; role++) {
-            for (int first = 0; first < workspace.sendersByRole[role].getSize(); first += batch.rowCount) {
-                batch.selectSources(
-                        false,
-                        workspace.sendersByRole[role],
-                        first,
-                        role == SectionKind.TOGGLE ? EdgeBatch.NO_PAYLOADS : payloads);
-                outbox.addSenders(role, batch);
-            }
-        }
-        applyModes(workspace.senders);
-        needsNextTick = findSenderThatNeedsNextTick();
-        hasBatches = outbox.beginEncoding();
+        signalCount += repeatingSignalCount;
+        needsNextTick |= repeatingSignalCount > 0;
         return signalCount;
     }
 
     @Override
     public boolean hasBatches() {
-        return hasBatches;
+        return outbox.hasSections();
     }
 
     @Override
     public void encodeBatch(int destinationShard, ByteWriter output, Workspace workspace) {
-        outbox.encodeBatch(destinationShard, output, workspace.senders);
+        outbox.encodeBatch(destinationShard, output, workspace);
     }
 
     @Override
@@ -136,74 +128,130 @@ public final class BroadcastSender implements Sender {
     }
 
     @Override
-    public void writeState(ByteWriter output) {}
+    public void writeState(ByteWriter output) {
+        senders.writeTo(output);
+        onceSenders.writeTo(output);
+    }
 
     @Override
     public void restoreState(ByteReader input, Workspace workspace) {
-        for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
-            if (modes.get(vertex) != NONE) {
-                changed.add(vertex);
-            }
+        beginTick(workspace);
+        senders.readFrom(input, graph.getVertexCount());
+        onceSenders.readFrom(input, graph.getVertexCount());
+        senders.listMembers(workspace.senders);
+        for (int index = 0; index < workspace.senders.getSize(); index++) {
+            int vertex = workspace.senders.getValues()[index];
+            appendCall(vertex, onceSenders.contains(vertex) ? ONCE : REPEATING);
         }
+        senders.clear();
+        onceSenders.clear();
         finishTick(workspace);
     }
 
-    /** Lists each of {@code vertices} under the roles in which other shards must be told about it. */
-    private void classifySenders(IndexList vertices, IndexList[] sendersByRole) {
-        int[] once = sendersByRole[SectionKind.ONCE].resize(vertices.getSize());
-        int[] started = sendersByRole[SectionKind.START].resize(vertices.getSize());
-        int[] toggled = sendersByRole[SectionKind.TOGGLE].resize(vertices.getSize());
-        int hasPayload = Integer.signum(payloads.length);
-        int onceCount = 0;
-        int startedCount = 0;
-        int toggledCount = 0;
-        for (int index = 0; index < vertices.getSize(); index++) {
-            int vertex = vertices.getValues()[index];
-            int mode = (int) modes.get(vertex);
-            int repeats = mode / REPEATING;
-            int starts = repeats & hasPayload;
-            once[onceCount] = vertex;
-            onceCount += mode & ONCE;
-            started[startedCount] = vertex;
-            startedCount += starts;
-            toggled[toggledCount] = vertex;
-            toggledCount += (repeats ^ repeatingSenders.getBit(vertex)) & ~starts;
+    private void appendCall(int vertex, int mode) {
+        if (vertex == lastCaller) {
+            calls.resize(calls.getSize() - 1);
+        } else if (vertex < lastCaller) {
+            callsAscending = false; // The first tick of a fork visits the vertices twice.
         }
-        sendersByRole[SectionKind.ONCE].resize(onceCount);
-        sendersByRole[SectionKind.START].resize(startedCount);
-        sendersByRole[SectionKind.TOGGLE].resize(toggledCount);
+        lastCaller = vertex;
+        calls.append((vertex << MODE_BITS) | mode);
     }
 
-    /** Updates the sets and the signal count from the modes of {@code vertices}. */
-    private void applyModes(IndexList vertices) {
-        for (int index = 0; index < vertices.getSize(); index++) {
-            int vertex = vertices.getValues()[index];
-            int mode = (int) modes.get(vertex);
-            long change = (long) Integer.signum(mode) - senders.getBit(vertex);
-            if (change != 0) {
-                senders.toggle(vertex);
-                signalCount += change * graph.getOutDegree(vertex);
-            }
-            if (mode / REPEATING != repeatingSenders.getBit(vertex)) {
-                repeatingSenders.toggle(vertex);
-            }
-            if (mode == ONCE) {
-                changed.add(vertex);
-            }
+    private void applyCalls(Workspace workspace) {
+        if (!callsAscending) {
+            sortCalls();
+        }
+        IndexList vertices = workspace.senders;
+        int[] weights = workspace.senderWeights.resize(calls.getSize());
+        int usedModes = findUsedModes();
+        if (payloads.length > 0 && (usedModes & REPEATING) != 0) {
+            selectStarts(vertices, weights);
+            repeatingSignalCount += outbox.setSenders(SectionKind.START, vertices, weights, workspace);
+            senders.addAscending(vertices.getValues(), vertices.getSize());
+        }
+        if ((usedModes & REPEATING) != 0 || !senders.isEmpty()) {
+            selectToggles(vertices, weights);
+            repeatingSignalCount += outbox.setSenders(SectionKind.TOGGLE, vertices, weights, workspace);
+            senders.toggleAscending(vertices.getValues(), vertices.getSize());
+        }
+        if ((usedModes & ONCE) != 0) {
+            selectOnceSenders(vertices);
+            Arrays.fill(weights, 0, vertices.getSize(), 1);
+            signalCount = outbox.setSenders(SectionKind.ONCE, vertices, weights, workspace);
+            onceSenders.addAscending(vertices.getValues(), vertices.getSize());
+            senders.addAll(onceSenders);
+            needsNextTick = hasLocalEdge(vertices);
         }
     }
 
-    private boolean findSenderThatNeedsNextTick() {
-        for (int word = senders.findNextWord(0);
-                signalCount > 0 && word < senders.getWordCount();
-                word = senders.findNextWord(word + 1)) {
-            for (long bits = senders.getWord(word); bits != 0; bits &= bits - 1) {
-                int vertex = (word << IndexSet.WORD_SHIFT) + Long.numberOfTrailingZeros(bits);
-                if ((changed.contains(vertex) ? graph.getLocalDegree(vertex) : graph.getOutDegree(vertex)) > 0) {
-                    return true;
-                }
+    /** Sorts the calls by vertex and retains the last one of each. */
+    private void sortCalls() {
+        int[] values = calls.getValues();
+        IntArrays.mergeSort(
+                values, 0, calls.getSize(), (left, right) -> Integer.compare(left >>> MODE_BITS, right >>> MODE_BITS));
+        int count = 0;
+        for (int index = 0; index < calls.getSize(); index++) {
+            if (index + 1 == calls.getSize() || values[index] >>> MODE_BITS != values[index + 1] >>> MODE_BITS) {
+                values[count++] = values[index];
             }
         }
-        return false;
+        calls.resize(count);
+    }
+
+    private int findUsedModes() {
+        int[] values = calls.getValues();
+        int usedBits = 0;
+        for (int index = 0; index < calls.getSize(); index++) {
+            usedBits |= values[index];
+        }
+        return usedBits & (ONCE | REPEATING);
+    }
+
+    /** Lists the repeating broadcasts among the calls, with weight 0 for those that replace one. */
+    private void selectStarts(IndexList vertices, int[] weights) {
+        int[] values = calls.getValues();
+        int[] selected = vertices.resize(calls.getSize());
+        int count = 0;
+        for (int index = 0; index < calls.getSize(); index++) {
+            int call = values[index];
+            selected[count] = call >>> MODE_BITS;
+            weights[count] = 1 - senders.getBit(call >>> MODE_BITS);
+            count += (call & REPEATING) >>> 1;
+        }
+        vertices.resize(count);
+    }
+
+    /** Lists the calls that start or end a repeating broadcast, unless {@link #senders} already reflects that. */
+    private void selectToggles(IndexList vertices, int[] weights) {
+        int[] values = calls.getValues();
+        int[] selected = vertices.resize(calls.getSize());
+        int count = 0;
+        senders.touchIfDense(calls.getSize());
+        for (int index = 0; index < calls.getSize(); index++) {
+            int call = values[index];
+            int weight = ((call & REPEATING) >>> 1) - senders.getBit(call >>> MODE_BITS);
+            selected[count] = call >>> MODE_BITS;
+            weights[count] = weight;
+            count += weight & 1;
+        }
+        vertices.resize(count);
+    }
+
+    private void selectOnceSenders(IndexList vertices) {
+        int[] values = calls.getValues();
+        int[] selected = vertices.resize(calls.getSize());
+        int count = 0;
+        for (int index = 0; index < calls.getSize(); index++) {
+            int call = values[index];
+            selected[count] = call >>> MODE_BITS;
+            count += call & ONCE;
+        }
+        vertices.resize(count);
+    }
+
+    private boolean hasLocalEdge(IndexList vertices) {
+        return Arrays.stream(vertices.getValues(), 0, vertices.getSize())
+                .anyMatch(vertex -> graph.getLocalDegree(vertex) > 0);
     }
 }

@@ -4,7 +4,6 @@ import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.graph.GraphShard;
 import io.tickgraph.graph.RowBatch;
-import java.util.Arrays;
 
 /** Signals on their way to an inbox, as rows: consecutive edges of one source that carry the same words. */
 final class EdgeBatch extends RowBatch {
@@ -25,8 +24,6 @@ final class EdgeBatch extends RowBatch {
     /** The words of all rows, row by row. */
     long[] words = new long[0];
 
-    private final IndexList rowsByPosition = new IndexList();
-
     /** Removes all rows and makes room for {@code rowCapacity} rows of {@code wordCount} words. */
     void reset(boolean remoteSources, int rowCapacity, int wordCount) {
         remote = remoteSources;
@@ -44,6 +41,7 @@ final class EdgeBatch extends RowBatch {
         int row = rowCount;
         sources[row] = source;
         targets[row] = target;
+        targetRows[row] = row;
         rowCount = row + 1;
         targetCount = row + 1;
         singleEdgeRows = true;
@@ -71,19 +69,13 @@ final class EdgeBatch extends RowBatch {
         }
     }
 
-    /** Returns the row of each target, computed without a branch on row lengths. */
-    int[] computeRowsByPosition() {
-        int[] rows = rowsByPosition.resize(targetCount + 1);
-        Arrays.fill(rows, 0, targetCount, 0);
-        for (int row = 0; row < rowCount; row++) {
-            rows[getRowStart(row)] = row;
-        }
-        int row = 0;
+    /** Appends the source of each target to {@code output}. Requires {@link #targetRows}. */
+    void appendSourceOfEachTarget(IndexList output) {
+        int first = output.getSize();
+        int[] values = output.resize(first + targetCount);
         for (int position = 0; position < targetCount; position++) {
-            row = Math.max(row, rows[position]);
-            rows[position] = row;
+            values[first + position] = sources[targetRows[position]];
         }
-        return rows;
     }
 
     int getRowStart(int row) {

@@ -3,7 +3,6 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.api.Combiner;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.ByteWriter;
-import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeArray;
 import java.util.Arrays;
@@ -54,18 +53,15 @@ final class PayloadFormat {
                 .toArray(NativeArray[]::new);
     }
 
-    /** Writes the payload at {@code origin} plus each of {@code indexes}. */
-    void writePayloads(NativeArray[] payloads, int origin, IndexList indexes, ByteWriter output) {
-        int[] values = indexes.getValues();
+    /** Writes the payload at each of {@code indexes[start..end)}. */
+    void writePayloads(NativeArray[] payloads, int[] indexes, int start, int end, ByteWriter output) {
         if (wordBytes.length == 1) {
-            for (int position = 0; position < indexes.getSize(); position++) {
-                output.writeFixed(payloads[0].get(origin + values[position]), wordBytes[0]);
-            }
+            output.writeElements(payloads[0], indexes, start, end, wordBytes[0]);
             return;
         }
-        for (int position = 0; wordBytes.length > 0 && position < indexes.getSize(); position++) {
+        for (int position = start; wordBytes.length > 0 && position < end; position++) {
             for (int word = 0; word < wordBytes.length; word++) {
-                output.writeFixed(payloads[word].get(origin + values[position]), wordBytes[word]);
+                output.writeFixed(payloads[word].get(indexes[position]), wordBytes[word]);
             }
         }
     }

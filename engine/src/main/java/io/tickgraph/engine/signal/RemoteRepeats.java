@@ -84,8 +84,8 @@ final class RemoteRepeats {
     void writeState(ByteWriter output, IndexList scratch) {
         groups.listMembers(scratch);
         output.writeVarint(scratch.getSize());
-        output.writeGaps(scratch.getValues(), scratch.getSize());
-        format.writePayloads(payloads, 0, scratch, output);
+        output.writeGaps(scratch.getValues(), 0, scratch.getSize());
+        format.writePayloads(payloads, scratch.getValues(), 0, scratch.getSize(), output);
     }
 
     void restoreState(ByteReader input, IndexList scratch) {

@@ -37,7 +37,7 @@ public final class ShardSignals {
             int index = type.index();
             senders[index] = type.perEdge()
                     ? new EdgeSender(type, graph, outEdges)
-                    : new BroadcastSender(type, topology, state, arena);
+                    : new BroadcastSender(type, topology, state);
             inboxes[index] = new Inbox(type, graph, topology.getMaxDegree(), arena);
             channels[index] =
                     new SignalChannel(type, program.getEdgeLoop(type), graph, senders[index], inboxes[index], arena);

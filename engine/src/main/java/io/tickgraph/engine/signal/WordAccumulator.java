@@ -50,7 +50,7 @@ final class WordAccumulator {
         touchChecksum += values.touchElements(targets, 0, batch.targetCount);
         if (batch.singleEdgeRows || batch.remote) {
             // A loop per row would cost more than its few edges.
-            int[] rows = batch.computeRowsByPosition();
+            int[] rows = batch.targetRows;
             for (int position = 0; position < batch.targetCount; position++) {
                 combineOperand(targets[position], encodeWord(batch.words[rows[position] * wordCount + wordIndex]));
             }

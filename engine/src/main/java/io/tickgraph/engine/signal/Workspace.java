@@ -6,15 +6,15 @@ import io.tickgraph.engine.memory.NativeArena;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Scratch buffers that all executors on a thread share, so that they stay in that core's cache. */
 final class Workspace {
     private static final ThreadLocal<Workspace> CURRENT = ThreadLocal.withInitial(Workspace::new);
 
     final IndexList senders = new IndexList();
-    final IndexList[] sendersByRole =
-            Stream.generate(IndexList::new).limit(SectionKind.ROLE_COUNT).toArray(IndexList[]::new);
+    final IndexList senderWeights = new IndexList();
+    final IndexList boundaryEntries = new IndexList();
+    final IndexList boundarySenders = new IndexList();
     final IndexList freeChunks = new IndexList();
     final IndexList wakeUnits = new IndexList();
     final IndexList selectedPositions = new IndexList();
@@ -25,6 +25,7 @@ final class Workspace {
 
     private final NativeArena arena = new NativeArena();
     private final List<SignalLists.Buffers> listBuffers = new ArrayList<>();
+    private final List<BroadcastSender.Buffers> senderBuffers = new ArrayList<>();
     private long[] operands = LongArrays.EMPTY_ARRAY;
 
     private Workspace() {}
@@ -43,5 +44,12 @@ final class Workspace {
             listBuffers.add(new SignalLists.Buffers(arena));
         }
         return listBuffers.get(typeIndex);
+    }
+
+    BroadcastSender.Buffers getSenderBuffers(int typeIndex) {
+        while (senderBuffers.size() <= typeIndex) {
+            senderBuffers.add(new BroadcastSender.Buffers());
+        }
+        return senderBuffers.get(typeIndex);
     }
 }
