@@ -1,10 +1,12 @@
 package io.tickgraph.engine.memory;
 
+import org.agrona.UnsafeApi;
 import java.util.Arrays;
 
 /** A reusable list of indexes whose array is exposed to hot loops. */
 public final class IndexList {
     private static final int UNROLL_COUNT = 4;
+    private static final long ARRAY_BASE_OFFSET = UnsafeApi.arrayBaseOffset(int[].class);
 
     private int[] values = new int[2 * Long.SIZE];
     private int size;
@@ -39,16 +41,22 @@ public final class IndexList {
     /** Appends {@code base + i} for each set bit {@code i}, ascending. */
     public void appendBits(int base, long bits) {
         int position = size;
-        int end = position + Long.bitCount(bits);
-        int[] output = resize(end);
+        writeBits(base, bits, resize(position + Long.bitCount(bits)), position);
+    }
+
+    /** Like {@link #appendBits}, at {@code position} of a backing array that has room. Returns the end position. */
+    static int writeBits(int base, long bits, int[] output, int position) {
+        long offset = ARRAY_BASE_OFFSET + (long) position * Integer.BYTES;
         long remaining = bits;
         // Writing surplus elements past the end makes the trip count predictable.
         do {
             for (int lane = 0; lane < UNROLL_COUNT; lane++) {
-                output[position + lane] = base + Long.numberOfTrailingZeros(remaining);
+                UnsafeApi.putInt(
+                        output, offset + (long) lane * Integer.BYTES, base + Long.numberOfTrailingZeros(remaining));
                 remaining &= remaining - 1;
             }
-            position += UNROLL_COUNT;
+            offset += UNROLL_COUNT * Integer.BYTES;
         } while (remaining != 0);
+        return position + Long.bitCount(bits);
     }
 }

@@ -1,10 +1,14 @@
 package io.tickgraph.engine.memory;
 
-import org.jspecify.annotations.Nullable;
-
-/** A bit set with one summary bit per word, so that scanning and clearing cost in proportion to the members. */
+import java.util.Arrays;
+/**
+ * A bit set with one summary bit per word, so that scanning and clearing cost in proportion to the members. A
+ * <b>region</b> is the 64 words of one summary word.
+ */
 public final class IndexSet {
     public static final int WORD_SHIFT = 6;
+    public static final int REGION_SHIFT = 2 * WORD_SHIFT;
+    public static final int REGION_SIZE = 1 << REGION_SHIFT;
 
     private final long[] words;
 
@@ -30,6 +34,11 @@ public final class IndexSet {
     /** Returns 1 for a member and 0 otherwise. */
     public int getBit(int index) {
         return (int) (words[index >>> WORD_SHIFT] >>> index) & 1;
+    }
+
+    /** Returns 0 for a member and 1 otherwise. */
+    public int getComplementBit(int index) {
+        return ~(int) (words[index >>> WORD_SHIFT] >>> index) & 1;
     }
 
     public void add(int index) {
@@ -117,15 +126,6 @@ public final class IndexSet {
         }
     }
 
-    public int countMembers() {
-        int count = 0;
-        for (int summaryIndex = 0; summaryIndex < summary.length; summaryIndex++) {
-            for (long bits = summary[summaryIndex]; bits != 0; bits &= bits - 1) {
-                count += Long.bitCount(words[getWordIndex(summaryIndex, bits)]);
-            }
-        }
-        return count;
-    }
 
     /** Adds the members of a set with the same capacity. */
     public void addAll(IndexSet other) {
@@ -161,20 +161,40 @@ public final class IndexSet {
 
     /** Replaces the content of {@code output} with the members, ascending. */
     public void listMembers(IndexList output) {
-        listDifference(null, output);
+        listRegions(0, summary.length, output);
     }
 
-    /** Like {@link #listMembers}, without the members of {@code excluded}. */
-    public void listDifference(@Nullable IndexSet excluded, IndexList output) {
-        output.resize(0);
-        for (int summaryIndex = 0; summaryIndex < summary.length; summaryIndex++) {
-            for (long bits = summary[summaryIndex]; bits != 0; bits &= bits - 1) {
-                int wordIndex = getWordIndex(summaryIndex, bits);
-                output.appendBits(
-                        wordIndex << WORD_SHIFT,
-                        words[wordIndex] & (excluded == null ? -1L : ~excluded.words[wordIndex]));
+    /** Like {@link #listMembers}, for the regions {@code firstRegion..endRegion-1}. */
+    public void listRegions(int firstRegion, int endRegion, IndexList output) {
+        int size = 0;
+        for (int region = firstRegion; region < endRegion; region++) {
+            int[] values = output.resize(size + Long.bitCount(summary[region]) * Long.SIZE);
+            for (long bits = summary[region]; bits != 0; bits &= bits - 1) {
+                int wordIndex = getWordIndex(region, bits);
+                size = IndexList.writeBits(wordIndex << WORD_SHIFT, words[wordIndex], values, size);
             }
         }
+        output.resize(size);
+    }
+
+    /** Copies a set with the same capacity, lists the members that this adds and returns the number of all members. */
+    public int replaceMembers(IndexSet source, IndexList addedMembers) {
+        int size = 0;
+        int memberCount = 0;
+        for (int region = 0; region < summary.length; region++) {
+            long bits = summary[region] | source.summary[region];
+            summary[region] = source.summary[region];
+            int[] values = addedMembers.resize(size + Long.bitCount(bits) * Long.SIZE);
+            for (; bits != 0; bits &= bits - 1) {
+                int wordIndex = getWordIndex(region, bits);
+                long word = source.words[wordIndex];
+                size = IndexList.writeBits(wordIndex << WORD_SHIFT, word & ~words[wordIndex], values, size);
+                words[wordIndex] = word;
+                memberCount += Long.bitCount(word);
+            }
+        }
+        addedMembers.resize(size);
+        return memberCount;
     }
 
     /** Replaces the content of {@code output} with the members in a range of words, each minus {@code origin}. */
@@ -195,11 +215,13 @@ public final class IndexSet {
     }
 
     public void clear() {
-        for (int summaryIndex = 0; summaryIndex < summary.length; summaryIndex++) {
-            for (long bits = summary[summaryIndex]; bits != 0; bits &= bits - 1) {
-                words[getWordIndex(summaryIndex, bits)] = 0;
+        for (int region = 0; region < summary.length; region++) {
+            long bits = summary[region];
+            if (bits != 0) {
+                int end = ((region + 1) << WORD_SHIFT) - Long.numberOfLeadingZeros(bits);
+                Arrays.fill(words, getWordIndex(region, bits), end, 0);
+                summary[region] = 0;
             }
-            summary[summaryIndex] = 0;
         }
     }
 

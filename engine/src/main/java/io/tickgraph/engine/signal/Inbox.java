@@ -33,6 +33,7 @@ public final class Inbox {
     /** The vertices that cannot be recipients. */
     private final IndexSet excluded;
 
+    /** Includes the padding of chunks. */
     private long signalCount;
 
     Inbox(SignalType type, GraphShard graph, long maxDegree, NativeArena arena) {
@@ -131,17 +132,27 @@ public final class Inbox {
         return signalCount;
     }
 
-    /** Delivers count-only signals to a packed list of targets and returns their number, which excludes the padding. */
-    int deliverPackedTargets(long address, int length) {
-        int deliveredCount = counts.incrementPacked(address, length);
-        signalCount += deliveredCount;
+    /** Prefetches what {@code expectedCount} scattered signals would load. */
+    void touchCounts(int expectedCount) {
+        counts.touchIfDense(expectedCount);
+    }
+
+    /** Delivers count-only signals to the targets of chunks. {@link #drainPaddingCount} must follow the last call. */
+    void deliverChunks(long address, int chunkCount) {
+        counts.incrementChunks(address, chunkCount);
+        int length = chunkCount * ChunkList.CHUNK_LENGTH;
+        signalCount += length;
         for (int index = 0; !isDense() && index < length; index++) {
-            int target = SignalCounts.getPackedTarget(address, index);
+            int target = counts.getPackedTarget(address, index);
             if (target < vertexCount) {
                 targets.add(target);
             }
         }
-        return deliveredCount;
+    }
+
+    /** Returns how many elements of the delivered chunks were padding instead of signals. */
+    long drainPaddingCount() {
+        return counts.drainPadding();
     }
 
     /** Delivers a batch in which each edge stands for {@code multiplicity} signals that the sender has combined. */

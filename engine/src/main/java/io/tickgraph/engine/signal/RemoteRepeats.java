@@ -25,6 +25,8 @@ final class RemoteRepeats {
     /** The source shards whose batch of this tick continues their repeats. */
     private final BitSet continuedSources = new BitSet();
 
+    private final IndexList pendingToggles = new IndexList();
+
     RemoteRepeats(PayloadFormat format, GraphShard graph, NativeArena arena) {
         this.format = format;
         this.graph = graph;
@@ -63,10 +65,15 @@ final class RemoteRepeats {
         continuedSources.clear();
     }
 
+    /** Records toggles for {@link #applyToggles}. The groups of a tick must be ascending. */
     void toggleBroadcasts(int[] toggledGroups, int count) {
-        for (int index = 0; index < count; index++) {
-            groups.toggle(toggledGroups[index]);
-        }
+        pendingToggles.appendAll(toggledGroups, count);
+    }
+
+    void applyToggles() {
+        groups.touchIfDense(pendingToggles.getSize());
+        groups.toggleAscending(pendingToggles.getValues(), pendingToggles.getSize());
+        pendingToggles.resize(0);
     }
 
     /** Starts or replaces the broadcasts of the ascending {@code startedGroups}, whose payloads {@code input} has next. */

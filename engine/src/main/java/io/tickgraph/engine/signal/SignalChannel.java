@@ -22,6 +22,10 @@ final class SignalChannel {
     private final @Nullable EdgeEvaluator evaluator;
     private final @Nullable TargetCache localCache;
     private final @Nullable TargetCache remoteCache;
+
+    /** For a cached type, the groups that broadcast in this tick only. */
+    private final IndexSet onceGroups;
+
     private @Nullable IndexSet skippedTargets;
     private boolean deliveryStarted;
     private boolean hasQueuedGroups;
@@ -44,6 +48,7 @@ final class SignalChannel {
         boolean cacheable = PayloadFormat.isCountOnly(type) && !type.perEdge();
         localCache = cacheable ? new TargetCache(graph, false, arena) : null;
         remoteCache = cacheable ? new TargetCache(graph, true, arena) : null;
+        onceGroups = new IndexSet(cacheable ? graph.getGroupCount() : 0);
     }
 
     SignalType getType() {
@@ -69,8 +74,15 @@ final class SignalChannel {
 
     /** Ends a delivery and returns the number of signals that it applied. */
     long finishDelivery(Workspace workspace) {
+        repeats.applyToggles();
         repeats.stopSilentSources(workspace.senders);
-        deliverSenders(true, repeats.getGroups(), repeats.getPayloads(), workspace);
+        IndexSet groups = repeats.getGroups();
+        if (!onceGroups.isEmpty()) {
+            onceGroups.addAll(groups);
+            groups = onceGroups;
+        }
+        deliverSenders(true, groups, repeats.getPayloads(), workspace);
+        onceGroups.clear();
         deliveryStarted = false;
         return appliedCount;
     }
@@ -102,8 +114,7 @@ final class SignalChannel {
     void deliverSenders(boolean remote, IndexSet senders, NativeArray[] payloads, Workspace workspace) {
         TargetCache cache = remote ? remoteCache : localCache;
         if (cache != null) {
-            cache.getSenders().addAll(senders);
-            appliedCount += cache.deliverSignals(inbox, workspace);
+            appliedCount += cache.deliverSignals(senders, inbox, workspace);
             return;
         }
         senders.listMembers(workspace.senders);
@@ -201,7 +212,7 @@ final class SignalChannel {
         } else if (role == SectionKind.START) {
             repeats.startBroadcasts(groups, senderCount, input);
         } else if (remoteCache != null) {
-            remoteCache.getSenders().addAscending(groups, senderCount);
+            onceGroups.addAscending(groups, senderCount);
         } else {
             queueBroadcasts(groups, senderCount, input, workspace);
         }

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.signal;
 
+import org.agrona.BitUtil;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeMemory;
@@ -23,37 +24,44 @@ final class SignalCounts {
      */
     static final int PADDING_COUNT = 512;
 
-    /** The number of packed targets that are incremented between two checks for overflow. */
-    private static final int GROUP_LENGTH = 8;
-
-    private static final int GROUP_BYTES = GROUP_LENGTH * GraphShard.TARGET_BYTES;
     private static final VarHandle LONG_VIEW =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int CARRY = 128;
-    private static final int PACKED_BLOCK_LENGTH = 16 << 10;
     private static final long LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
 
     /** Multiplication by this moves the high bit of byte {@code i} to bit {@code 56 + i}. */
     private static final long GATHER_FACTOR = 0x0002040810204081L;
 
-    private final int paddedLength;
+    private final int firstPaddingIndex;
+
+    /** A power of two if chunks are accepted, so that the mask that extracts a target also bounds it. */
+    private final int capacity;
+
     private byte[] counts = new byte[0];
     private final Int2IntOpenHashMap carries = new Int2IntOpenHashMap();
 
     /** The sum of the touched bytes. Storing it keeps the compiler from removing the loads. */
     int touchChecksum;
 
-    SignalCounts(int vertexCount, boolean acceptsPackedTargets) {
-        paddedLength = getFirstPaddingIndex(vertexCount) + (acceptsPackedTargets ? PADDING_COUNT : 0);
+    SignalCounts(int vertexCount, boolean acceptsChunks) {
+        firstPaddingIndex = getFirstPaddingIndex(vertexCount);
+        capacity = acceptsChunks && hasPadding(vertexCount)
+                ? BitUtil.findNextPositivePowerOfTwo(firstPaddingIndex + PADDING_COUNT)
+                : firstPaddingIndex;
+    }
+
+    /** Returns whether 24-bit targets can address the padding counters of a shard. */
+    static boolean hasPadding(int vertexCount) {
+        return getFirstPaddingIndex(vertexCount) + PADDING_COUNT <= GraphShard.MAX_VERTEX_COUNT;
     }
 
     static int getFirstPaddingIndex(int vertexCount) {
         return IndexSet.countWords(vertexCount) * Long.SIZE;
     }
 
-    /** Returns an element of a packed list of 24-bit targets, which one readable byte must follow. */
-    static int getPackedTarget(long address, int index) {
-        return UnsafeApi.getInt(address + (long) index * GraphShard.TARGET_BYTES) & (GraphShard.MAX_VERTEX_COUNT - 1);
+    /** Returns an element of the chunks at {@code address}, which have been passed to {@link #incrementChunks}. */
+    int getPackedTarget(long address, int index) {
+        return getTarget(counts, address, index);
     }
 
     int getCount(int vertex) {
@@ -61,40 +69,48 @@ final class SignalCounts {
         return count >= 0 ? count : Byte.toUnsignedInt(count) + carries.get(vertex);
     }
 
-    void incrementAll(int[] vertices, int vertexCount) {
-        allocateCounts();
-        for (int index = 0; index < vertexCount; index++) {
-            incrementCount(vertices[index]);
+    /** Prefetches all counts if {@code signalCount} signals would read most of their cache lines anyway. */
+    void touchIfDense(int signalCount) {
+        if (signalCount > firstPaddingIndex / NativeMemory.CACHE_LINE_BYTES) {
+            byte[] bytes = allocateCounts();
+            int checksum = 0;
+            for (int vertex = 0; vertex < firstPaddingIndex; vertex += NativeMemory.CACHE_LINE_BYTES) {
+                checksum += bytes[vertex];
+            }
+            touchChecksum = checksum;
         }
     }
 
-    /** Increments the counts of a packed list and returns how many of its elements were not padding. */
-    int incrementPacked(long address, int length) {
+    void incrementAll(int[] vertices, int vertexCount) {
         byte[] bytes = allocateCounts();
-        int groupedLength = length & -GROUP_LENGTH;
-        for (int start = 0; start < groupedLength; start += PACKED_BLOCK_LENGTH) {
-            long group = address + (long) start * GraphShard.TARGET_BYTES;
-            int blockBytes = Math.min(PACKED_BLOCK_LENGTH, groupedLength - start) * GraphShard.TARGET_BYTES;
-            long end = group + blockBytes;
-            touchChecksum += NativeMemory.touchRange(group, blockBytes);
-            for (group = incrementUntilOverflow(bytes, group, end);
-                    group < end;
-                    group = incrementUntilOverflow(bytes, group + GROUP_BYTES, end)) {
-                repairGroup(group);
+        for (int index = incrementUntilOverflow(bytes, vertices, 0, vertexCount);
+                index < vertexCount;
+                index = incrementUntilOverflow(bytes, vertices, index + 1, vertexCount)) {
+            addCarry(vertices[index]);
+        }
+    }
+
+    /** Increments the counts of all elements of the chunks of a {@link ChunkList}, including the padding. */
+    void incrementChunks(long address, int chunkCount) {
+        byte[] bytes = allocateCounts();
+        long end = address + chunkCount * ChunkList.CHUNK_BYTES;
+        for (long chunk = address; chunk < end; chunk += ChunkList.CHUNK_BYTES) {
+            chunk = incrementUntilOverflow(bytes, chunk, end);
+            if (chunk < end) {
+                repairChunk(chunk);
             }
         }
-        for (int index = groupedLength; index < length; index++) {
-            incrementCount(getPackedTarget(address, index));
-        }
-        int signalCount = length;
-        for (int padding = paddedLength - PADDING_COUNT; padding < paddedLength; padding++) {
-            signalCount -= getCount(padding);
-            if (bytes[padding] < 0) {
-                carries.remove(padding);
-            }
+    }
+
+    /** Resets the padding counters and returns their sum. */
+    long drainPadding() {
+        byte[] bytes = allocateCounts();
+        long sum = 0;
+        for (int padding = firstPaddingIndex; padding < firstPaddingIndex + PADDING_COUNT; padding++) {
+            sum += Byte.toUnsignedInt(bytes[padding]) + (bytes[padding] < 0 ? carries.remove(padding) : 0);
             bytes[padding] = 0;
         }
-        return signalCount;
+        return sum;
     }
 
     void addCount(int vertex, int addend) {
@@ -123,7 +139,7 @@ final class SignalCounts {
     void clearCounts(@Nullable IndexList vertices) {
         carries.clear();
         if (vertices == null) {
-            Arrays.fill(counts, (byte) 0);
+            Arrays.fill(counts, 0, firstPaddingIndex, (byte) 0);
             return;
         }
         for (int index = 0; index < vertices.getSize(); index++) {
@@ -131,43 +147,57 @@ final class SignalCounts {
         }
     }
 
-    /** Increments whole groups. Returns the address of the first in which a count wrapped, or {@code end}. */
-    private static long incrementUntilOverflow(byte[] bytes, long start, long end) {
-        for (long group = start; group != end; group += GROUP_BYTES) {
-            int usedBits = 0;
-            for (int lane = 0; lane < GROUP_LENGTH; lane++) {
-                int vertex = getPackedTarget(group, lane);
-                int count = Byte.toUnsignedInt(bytes[vertex]) + 1;
-                bytes[vertex] = (byte) count;
-                usedBits |= count;
-            }
-            if (usedBits >= 2 * CARRY) {
-                return group;
+    /** Returns the index of the first of {@code vertices[start..end)} whose count wrapped, or {@code end}. */
+    private static int incrementUntilOverflow(byte[] bytes, int[] vertices, int start, int end) {
+        for (int index = start; index < end; index++) {
+            if (++bytes[vertices[index]] == 0) {
+                return index;
             }
         }
         return end;
     }
 
-    /** Undoes the wrapping increments of a group and repeats them with carries. */
-    private void repairGroup(long group) {
-        for (int lane = 0; lane < GROUP_LENGTH; lane++) {
-            counts[getPackedTarget(group, lane)]--;
+    /** Increments whole chunks. Returns the address of the first in which a count wrapped, or {@code end}. */
+    private static long incrementUntilOverflow(byte[] bytes, long start, long end) {
+        for (long chunk = start; chunk != end; chunk += ChunkList.CHUNK_BYTES) {
+            int usedBits = 0;
+            for (int lane = 0; lane < ChunkList.CHUNK_LENGTH; lane++) {
+                int vertex = getTarget(bytes, chunk, lane);
+                int count = Byte.toUnsignedInt(bytes[vertex]) + 1;
+                bytes[vertex] = (byte) count;
+                usedBits |= count;
+            }
+            if (usedBits >= 2 * CARRY) {
+                return chunk;
+            }
         }
-        for (int lane = 0; lane < GROUP_LENGTH; lane++) {
-            incrementCount(getPackedTarget(group, lane));
+        return end;
+    }
+
+    private static int getTarget(byte[] bytes, long address, int index) {
+        return UnsafeApi.getInt(address + (long) index * GraphShard.TARGET_BYTES) & (bytes.length - 1);
+    }
+
+    /** Undoes the wrapping increments of a chunk and repeats them with carries. */
+    private void repairChunk(long chunk) {
+        for (int lane = 0; lane < ChunkList.CHUNK_LENGTH; lane++) {
+            counts[getPackedTarget(chunk, lane)]--;
+        }
+        for (int lane = 0; lane < ChunkList.CHUNK_LENGTH; lane++) {
+            if (++counts[getPackedTarget(chunk, lane)] == 0) {
+                addCarry(getPackedTarget(chunk, lane));
+            }
         }
     }
 
-    private void incrementCount(int vertex) {
-        if (++counts[vertex] == 0) {
-            counts[vertex] = (byte) CARRY;
-            carries.addTo(vertex, CARRY);
-        }
+    private void addCarry(int vertex) {
+        counts[vertex] = (byte) CARRY;
+        carries.addTo(vertex, CARRY);
     }
 
     private byte[] allocateCounts() {
-        if (counts.length < paddedLength) {
-            counts = new byte[paddedLength];
+        if (counts.length < capacity) {
+            counts = new byte[capacity];
         }
         return counts;
     }

@@ -11,6 +11,8 @@ import java.util.List;
 final class Workspace {
     private static final ThreadLocal<Workspace> CURRENT = ThreadLocal.withInitial(Workspace::new);
 
+    private final NativeArena arena = new NativeArena();
+
     final IndexList senders = new IndexList();
     final IndexList senderWeights = new IndexList();
     final IndexList boundaryEntries = new IndexList();
@@ -19,11 +21,11 @@ final class Workspace {
     final IndexList wakeUnits = new IndexList();
     final IndexList selectedPositions = new IndexList();
 
+    final ChunkList addedChunks = new ChunkList(arena);
     final EdgeBatch edges = new EdgeBatch();
     final EdgeBatch evaluatedEdges = new EdgeBatch();
     final ByteWriter outbox = new ByteWriter();
 
-    private final NativeArena arena = new NativeArena();
     private final List<SignalLists.Buffers> listBuffers = new ArrayList<>();
     private final List<BroadcastSender.Buffers> senderBuffers = new ArrayList<>();
     private long[] operands = LongArrays.EMPTY_ARRAY;

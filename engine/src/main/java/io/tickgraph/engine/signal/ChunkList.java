@@ -1,0 +1,142 @@
+package io.tickgraph.engine.signal;
+
+import io.tickgraph.engine.memory.IndexList;
+import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.engine.memory.NativeBuffer;
+import io.tickgraph.engine.memory.NativeMemory;
+import io.tickgraph.graph.GraphShard;
+import io.tickgraph.graph.RowBatch;
+import org.agrona.UnsafeApi;
+
+/**
+ * An off-heap list of chunks. A chunk has 24-bit targets of one source, its owner, as the graph stores them. Its unused
+ * elements address the padding counters of {@link SignalCounts}. A chunk is free if its owner does not send.
+ */
+final class ChunkList {
+    static final int CHUNK_LENGTH = RowBatch.PACKED_BLOCK_LENGTH;
+    static final long CHUNK_BYTES = (long) CHUNK_LENGTH * GraphShard.TARGET_BYTES;
+
+    private static final long RETAINED_BYTES = 1 << 20;
+
+    private final NativeBuffer targets;
+    private final NativeBuffer owners;
+    private int count;
+
+    /** The sum of the touched bytes. Storing it keeps the compiler from removing the loads. */
+    int touchChecksum;
+
+    ChunkList(NativeArena arena) {
+        targets = new NativeBuffer(arena);
+        owners = new NativeBuffer(arena);
+    }
+
+    int getCount() {
+        return count;
+    }
+
+    /** Returns the address of a chunk. One readable byte follows the last. */
+    long getAddress(int chunk) {
+        return targets.getAddress() + chunk * CHUNK_BYTES;
+    }
+
+    void clear() {
+        trimCapacity(RETAINED_BYTES);
+    }
+
+    void free() {
+        trimCapacity(0);
+    }
+
+    void touchChunks(int start, int end) {
+        touchChecksum = NativeMemory.touchRange(getOwnerAddress(start), (end - start) * Integer.BYTES)
+                + NativeMemory.touchRange(getAddress(start), (int) ((end - start) * CHUNK_BYTES));
+    }
+
+    /** Appends the rows that {@link RowBatch#locatePackedRows} found. */
+    void appendRows(GraphShard graph, RowBatch batch) {
+        reserveChunks((long) count + batch.rowCount + batch.targetCount / CHUNK_LENGTH + 1);
+        int firstPaddingTarget = SignalCounts.getFirstPaddingIndex(graph.getVertexCount());
+        for (int row = 0; row < batch.rowCount; row++) {
+            int length = batch.getRowLength(row);
+            long address = getAddress(count);
+            batch.copyPackedRow(graph, row, address);
+            writePadding(
+                    address + (long) length * GraphShard.TARGET_BYTES,
+                    firstPaddingTarget + ((row * CHUNK_LENGTH) & (SignalCounts.PADDING_COUNT - 1)));
+            long owner = getOwnerAddress(count);
+            count += Math.ceilDiv(length, CHUNK_LENGTH);
+            // An unsigned comparison keeps the compiler from splitting and unrolling this short loop.
+            for (long end = getOwnerAddress(count); Long.compareUnsigned(owner, end) < 0; owner += Integer.BYTES) {
+                UnsafeApi.putInt(owner, batch.sources[row]);
+            }
+        }
+    }
+
+    /** Lists the free chunks in {@code start..end-1}, ascending. */
+    void listFreeChunks(int start, int end, IndexSet senders, IndexList freeChunks) {
+        int[] values = freeChunks.resize(end - start);
+        int freeCount = 0;
+        for (int chunk = start; chunk < end; chunk++) {
+            values[freeCount] = chunk;
+            freeCount += senders.getComplementBit(UnsafeApi.getInt(getOwnerAddress(chunk)));
+        }
+        freeChunks.resize(freeCount);
+    }
+
+    void removeTrailingFreeChunks(IndexSet senders) {
+        while (count > 0 && !senders.contains(UnsafeApi.getInt(getOwnerAddress(count - 1)))) {
+            count--;
+        }
+    }
+
+    /** Removes the last {@code end - start} chunks and stores them at {@code indexes[start..end)} of {@code output}. */
+    void moveLastChunks(ChunkList output, int[] indexes, int start, int end) {
+        count -= end - start;
+        long source = getAddress(count);
+        long owner = getOwnerAddress(count);
+        for (int position = start; position < end; position++) {
+            int chunk = indexes[position];
+            long destination = output.getAddress(chunk);
+            for (int offset = 0; offset < (int) CHUNK_BYTES; offset += Long.BYTES) {
+                UnsafeApi.putLong(destination + offset, UnsafeApi.getLong(source + offset));
+            }
+            UnsafeApi.putInt(output.getOwnerAddress(chunk), UnsafeApi.getInt(owner));
+            source += CHUNK_BYTES;
+            owner += Integer.BYTES;
+        }
+    }
+
+    /** Appends all chunks to another list and removes them from this one. */
+    void moveAllTo(ChunkList output) {
+        output.reserveChunks((long) output.count + count);
+        UnsafeApi.copyMemory(getAddress(0), output.getAddress(output.count), count * CHUNK_BYTES);
+        UnsafeApi.copyMemory(getOwnerAddress(0), output.getOwnerAddress(output.count), (long) count * Integer.BYTES);
+        output.count += count;
+        count = 0;
+    }
+
+    /** Writes the targets {@code first..first+7}, as three words in which the constants have one field per target. */
+    private static void writePadding(long address, long first) {
+        UnsafeApi.putLong(address, first * 0x0001_000001_000001L + 0x0002_000001_000000L);
+        UnsafeApi.putLong(
+                address + Long.BYTES, (first >>> 16) + first * 0x01_000001_000001_00L + 0x05_000004_000003_00L);
+        UnsafeApi.putLong(
+                address + 2 * Long.BYTES, (first >>> 8) + first * 0x000001_000001_0000L + 0x000007_000006_0000L);
+    }
+
+    private void reserveChunks(long capacity) {
+        targets.reserveBytes(capacity * CHUNK_BYTES + 1);
+        owners.reserveBytes(capacity * Integer.BYTES);
+    }
+
+    private void trimCapacity(long retainedBytes) {
+        count = 0;
+        targets.trimCapacity(retainedBytes);
+        owners.trimCapacity(retainedBytes);
+    }
+
+    private long getOwnerAddress(int chunk) {
+        return owners.getAddress() + (long) chunk * Integer.BYTES;
+    }
+}
