@@ -91,6 +91,10 @@ public final class IndexSet {
         return words.length;
     }
 
+    public int getRegionCount() {
+        return summary.length;
+    }
+
     public long getWord(int wordIndex) {
         return words[wordIndex];
     }
@@ -126,6 +130,23 @@ public final class IndexSet {
         }
     }
 
+
+    /** Counts the members in a time that is proportional to the capacity. */
+    public int countMembers() {
+        int count = 0;
+        for (long word : words) {
+            count += Long.bitCount(word);
+        }
+        return count;
+    }
+
+    /** Replaces the members with the indexes outside {@code excluded}, up to the end of the last word. */
+    public void setComplement(IndexSet excluded) {
+        for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+            words[wordIndex] = ~excluded.words[wordIndex];
+        }
+        updateRegions(0, summary.length);
+    }
 
     /** Adds the members of a set with the same capacity. */
     public void addAll(IndexSet other) {
@@ -260,7 +281,11 @@ public final class IndexSet {
             }
             return;
         }
-        for (int region = wordIndex >>> WORD_SHIFT; region < countWords(endWord); region++) {
+        updateRegions(wordIndex >>> WORD_SHIFT, countWords(endWord));
+    }
+
+    private void updateRegions(int firstRegion, int endRegion) {
+        for (int region = firstRegion; region < endRegion; region++) {
             long bits = 0;
             int first = region << WORD_SHIFT;
             for (int index = Math.min(words.length, first + Long.SIZE) - 1; index >= first; index--) {

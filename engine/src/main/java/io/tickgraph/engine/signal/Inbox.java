@@ -24,10 +24,10 @@ public final class Inbox {
     private final @Nullable WakeFilter wakeFilter;
     private final IndexSet nonWaking;
 
-    /** The vertices with a positive count. In dense mode it is complete only after {@link #wakeRecipients}. */
+    /** The vertices with a positive count. It is incomplete in dense mode. */
     private final IndexSet targets;
 
-    /** The targets that can read their signals. */
+    /** The vertices that can read their signals. In dense mode it includes vertices without any. */
     private final IndexSet recipients;
 
     /** The vertices that cannot be recipients. */
@@ -171,15 +171,31 @@ public final class Inbox {
         if (signalCount == 0) {
             return;
         }
-        if (isDense()) {
-            counts.collectNonZero(targets);
+        if (wakeFilter != null) {
+            wakeFilter.setTick(tick);
         }
-        recipients.addDifference(targets, excluded);
-        if (wakeFilter == null) {
-            activeVertices.addDifference(targets, nonWaking);
-        } else {
-            wakeFilter.wakeVertices(tick, targets, nonWaking, counts, activeVertices);
+        if (!isDense()) {
+            recipients.addDifference(targets, excluded);
+            for (int word = targets.findNextWord(0);
+                    word < targets.getWordCount();
+                    word = targets.findNextWord(word + 1)) {
+                wakeTargets(word, targets.getWord(word), activeVertices);
+            }
+            return;
         }
+        recipients.setComplement(excluded);
+        if (wakeFilter != null && wakeFilter.prefersBulkDraws(signalCount, nonWaking)) {
+            wakeFilter.wakeAllVertices(nonWaking, counts, activeVertices, Workspace.getCurrent().wakeDraws);
+            return;
+        }
+        for (int word = 0; word < targets.getWordCount(); word++) {
+            wakeTargets(word, counts.findNonZero(word), activeVertices);
+        }
+    }
+
+    /** Returns whether {@link #openInbox} has anything to do. */
+    boolean hasListedSignals() {
+        return signalCount > 0 && lists != null;
     }
 
     /** Makes the signals readable for {@code activeVertices}, which must be final. */
@@ -221,6 +237,12 @@ public final class Inbox {
         }
         targets.clear();
         signalCount = 0;
+    }
+
+    private void wakeTargets(int wordIndex, long targetBits, IndexSet activeVertices) {
+        long candidates = targetBits & ~nonWaking.getWord(wordIndex);
+        activeVertices.addWord(
+                wordIndex, wakeFilter == null ? candidates : wakeFilter.selectVertices(wordIndex, candidates, counts));
     }
 
     private boolean isDense() {

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.signal;
 
+import java.util.function.IntConsumer;
 import org.agrona.BitUtil;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
@@ -122,17 +123,25 @@ final class SignalCounts {
         }
     }
 
-    /** Adds every vertex with a positive count to {@code vertices}, reading eight counts at a time. */
-    void collectNonZero(IndexSet vertices) {
-        for (int wordIndex = 0; wordIndex < vertices.getWordCount(); wordIndex++) {
-            long bits = 0;
-            for (int offset = 0; offset < Long.SIZE; offset += Long.BYTES) {
-                long bytes = (long) LONG_VIEW.get(counts, wordIndex * Long.SIZE + offset);
-                long highBits = (((bytes & LOW_BITS) + LOW_BITS) | bytes) & ~LOW_BITS;
-                bits |= ((highBits * GATHER_FACTOR) >>> (Long.SIZE - Byte.SIZE)) << offset;
-            }
-            vertices.addWord(wordIndex, bits);
+    /** Returns a bit for each vertex of a word of an {@link IndexSet} whose count is positive. */
+    long findNonZero(int wordIndex) {
+        long bits = 0;
+        for (int offset = 0; offset < Long.SIZE; offset += Long.BYTES) {
+            long bytes = (long) LONG_VIEW.get(counts, wordIndex * Long.SIZE + offset);
+            long highBits = (((bytes & LOW_BITS) + LOW_BITS) | bytes) & ~LOW_BITS;
+            bits |= ((highBits * GATHER_FACTOR) >>> (Long.SIZE - Byte.SIZE)) << offset;
         }
+        return bits;
+    }
+
+    /** Returns the byte of each vertex. A value of at least 128 is only a lower bound of its count. */
+    byte[] getBytes() {
+        return counts;
+    }
+
+    /** Visits the vertices whose count may exceed their byte. */
+    void forEachCarry(IntConsumer visitor) {
+        carries.keySet().forEach(visitor);
     }
 
     /** Sets all counts to zero. {@code vertices} has every vertex with a positive count, or is null. */

@@ -22,6 +22,7 @@ final class Workspace {
     final IndexList selectedPositions = new IndexList();
 
     final ChunkList addedChunks = new ChunkList(arena);
+    final WakeDraws wakeDraws = new WakeDraws();
     final EdgeBatch edges = new EdgeBatch();
     final EdgeBatch evaluatedEdges = new EdgeBatch();
     final ByteWriter outbox = new ByteWriter();
