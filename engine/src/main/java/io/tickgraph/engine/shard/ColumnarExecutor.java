@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 /** Orders the steps of a shard's tick: deliver signals, find the active vertices, run the model, encode the results. */
 final class ColumnarExecutor implements ShardExecutor {
     private static final int UPDATE_BATCH_SIZE = 128;
+
+    /** The regions whose timers are scanned just before their updates, which then find the timers in the cache. */
+    private static final int STRIPE_REGION_COUNT = 4;
+
     private static final ThreadLocal<IndexList> VERTEX_LIST = ThreadLocal.withInitial(IndexList::new);
 
     private final ModelDefinition model;
@@ -203,27 +207,35 @@ final class ColumnarExecutor implements ShardExecutor {
 
     private void updateVertices(GlobalsView view, IndexSet activeVertices) {
         signals.wakeRecipients(view.tick(), activeVertices);
-        schedule.fireTimers(view.tick());
         if (view.wakesAllVertices()) {
             activeVertices.addRange(0, graph.getVertexCount());
         }
-        signals.openInboxes(activeVertices);
-        IndexList vertices = VERTEX_LIST.get();
-        activeVertices.listMembers(vertices);
-        if (vertices.getSize() > 0) {
-            // A malformed graph can address the padding of the per-vertex arrays.
-            Objects.checkIndex(vertices.getValues()[vertices.getSize() - 1], graph.getVertexCount());
+        int regionCount = activeVertices.getRegionCount();
+        if (signals.hasListedSignals()) {
+            schedule.fireTimers(view.tick(), 0, regionCount);
+            signals.openInboxes(activeVertices);
         }
-        runModelCode(view.tick(), () -> {
-            // Short calls let the JIT compiler replace the loop's code without on-stack replacement.
-            for (int start = 0; start < vertices.getSize(); start += UPDATE_BATCH_SIZE) {
-                int end = Math.min(vertices.getSize(), start + UPDATE_BATCH_SIZE);
-                if (vertices.getSize() < graph.getVertexCount() / 2) {
-                    state.touchVertices(vertices.getValues(), start, end);
-                }
-                updateLoop.updateVertices(cursor, vertices.getValues(), start, end);
+        IndexList vertices = VERTEX_LIST.get();
+        for (int region = 0; region < regionCount; region += STRIPE_REGION_COUNT) {
+            int endRegion = Math.min(regionCount, region + STRIPE_REGION_COUNT);
+            schedule.fireTimers(view.tick(), region, endRegion);
+            activeVertices.listRegions(region, endRegion, vertices);
+            if (vertices.getSize() > 0) {
+                // A malformed graph can address the padding of the per-vertex arrays.
+                Objects.checkIndex(vertices.getValues()[vertices.getSize() - 1], graph.getVertexCount());
+                runModelCode(view.tick(), () -> updateStripe(vertices.getValues(), vertices.getSize()));
             }
-        });
+        }
+    }
+
+    private void updateStripe(int[] vertices, int count) {
+        if (count < STRIPE_REGION_COUNT * IndexSet.REGION_SIZE / 2) {
+            state.touchVertices(vertices, 0, count);
+        }
+        // Short calls let the JIT compiler replace the loop's code without on-stack replacement.
+        for (int start = 0; start < count; start += UPDATE_BATCH_SIZE) {
+            updateLoop.updateVertices(cursor, vertices, start, Math.min(count, start + UPDATE_BATCH_SIZE));
+        }
     }
 
     private void visitAllVertices(int tick, Consumer<Vertex> visitor) {

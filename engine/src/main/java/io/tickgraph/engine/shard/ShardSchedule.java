@@ -61,10 +61,10 @@ final class ShardSchedule {
         return activeVertices;
     }
 
-    /** Adds the vertices with a due timer to the set that {@link #beginTick} returned. */
-    void fireTimers(int tick) {
+    /** Adds the vertices of a range of regions whose timer is due to the set that {@link #beginTick} returned. */
+    void fireTimers(int tick, int firstRegion, int endRegion) {
         for (TimerIndex index : timerIndexes) {
-            index.fireTimers(tick, activeVertices);
+            index.fireTimers(tick, firstRegion, endRegion, activeVertices);
         }
     }
 

@@ -113,6 +113,11 @@ public final class ShardSignals {
         }
     }
 
+    /** Returns whether {@link #openInboxes} is required before the first update of this tick. */
+    public boolean hasListedSignals() {
+        return Arrays.stream(inboxes).anyMatch(Inbox::hasListedSignals);
+    }
+
     /** Makes the delivered signals readable for {@code activeVertices}, which must be final. */
     public void openInboxes(IndexSet activeVertices) {
         for (Inbox inbox : inboxes) {

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.state;
 
+import java.util.Arrays;
 import io.tickgraph.engine.TickResult;
 import io.tickgraph.engine.memory.IndexSet;
 import org.agrona.UnsafeApi;
@@ -15,11 +16,16 @@ public final class TimerIndex {
     private static final int TOUCHED_STRIDE = 16;
     private static final long LANE_LOW_BITS = 0x7FFFFFFF_7FFFFFFFL;
     private static final long EVEN_BITS = 0x55555555_55555555L;
+    private static final int MIN_DENSE_DUE_COUNT = 12;
+    private static final ThreadLocal<TimerMatcher> MATCHER = ThreadLocal.withInitial(TimerMatcher::new);
 
     private final StateColumn column;
     private final int[] blockBounds;
     private final int[] regionBounds;
     private final int[] candidateBlocks = new int[FAN_OUT];
+
+    /** The regions in which so many timers fired last time that the bounds of their blocks would skip little. */
+    private final boolean[] denseRegions;
 
     /** The sum of the touched values. Storing it keeps the compiler from removing the loads. */
     int touchChecksum;
@@ -29,6 +35,7 @@ public final class TimerIndex {
         this.column = column;
         blockBounds = new int[IndexSet.countWords(vertexCount)];
         regionBounds = new int[IndexSet.countWords(blockBounds.length)];
+        denseRegions = new boolean[regionBounds.length];
     }
 
     /** Records that the timer of {@code vertex} is now {@code dueTick}, which is in the future. */
@@ -38,9 +45,9 @@ public final class TimerIndex {
         regionBounds[block >>> FAN_OUT_SHIFT] = Math.min(regionBounds[block >>> FAN_OUT_SHIFT], dueTick);
     }
 
-    /** Adds the vertices whose timer equals {@code tick}, which is positive, to {@code dueVertices}. */
-    public void fireTimers(int tick, IndexSet dueVertices) {
-        for (int region = 0; region < regionBounds.length; region++) {
+    /** Adds the vertices of a range of regions whose timer equals {@code tick}, which is positive, to {@code dueVertices}. */
+    public void fireTimers(int tick, int firstRegion, int endRegion, IndexSet dueVertices) {
+        for (int region = firstRegion; region < endRegion; region++) {
             if (regionBounds[region] <= tick) {
                 fireRegion(region, tick, dueVertices);
             }
@@ -63,15 +70,43 @@ public final class TimerIndex {
     }
 
     private void fireRegion(int region, int tick, IndexSet dueVertices) {
+        int dueCount = denseRegions[region]
+                ? fireAllBlocks(region, tick, dueVertices)
+                : fireCandidateBlocks(region, tick, dueVertices);
+        denseRegions[region] = dueCount >= MIN_DENSE_DUE_COUNT;
+    }
+
+    /** Compares all timers of a region and returns the number of due ones. Computes no minimum. */
+    private int fireAllBlocks(int region, int tick, IndexSet dueVertices) {
+        int firstBlock = region << FAN_OUT_SHIFT;
+        int blockCount = getEndBlock(region) - firstBlock;
+        TimerMatcher matcher = MATCHER.get();
+        matcher.matchTimers(column.getAddress(firstBlock << FAN_OUT_SHIFT), blockCount << FAN_OUT_SHIFT, tick);
+        int dueCount = 0;
+        for (int offset = 0; offset < blockCount; offset++) {
+            long due = matcher.getWord(offset);
+            dueVertices.addWord(firstBlock + offset, due);
+            dueCount += Long.bitCount(due);
+        }
+        Arrays.fill(blockBounds, firstBlock, firstBlock + blockCount, tick + 1);
+        regionBounds[region] = tick + 1;
+        return dueCount;
+    }
+
+    /** Compares the timers of the blocks whose bound has been reached, and returns the number of due ones. */
+    private int fireCandidateBlocks(int region, int tick, IndexSet dueVertices) {
         int candidateCount = selectCandidates(region, tick);
+        int dueCount = 0;
         for (int index = 0; index < candidateCount; index++) {
             int block = candidateBlocks[index];
             long due = matchBlock(block, tick);
             dueVertices.addWord(block, due);
+            dueCount += Long.bitCount(due);
             // A block with a due timer probably has one in the next tick too, so its minimum is not computed.
             blockBounds[block] = due != 0 ? tick + 1 : computeBlockMinimum(block, tick);
         }
         updateRegionBound(region);
+        return dueCount;
     }
 
     /** Makes the bounds exact that determine the region's bound, and returns its new bound. */
