@@ -32,12 +32,13 @@ public final class ShardState {
     /** The sum of the touched bytes. Storing it keeps the compiler from removing the loads. */
     int touchChecksum;
 
-    private long digest;
+    private final IncrementalDigest digest;
     private @Nullable PreservedPages preservedPages;
 
     public ShardState(GraphShard graph, List<Field> declaredFields, NativeArena arena) {
         this.graph = graph;
         this.arena = arena;
+        digest = new IncrementalDigest(graph.getVertexCount());
         fields = declaredFields.stream()
                 .map(field -> new FieldColumn(field, graph.getVertexCount(), arena))
                 .toArray(FieldColumn[]::new);
@@ -58,8 +59,9 @@ public final class ShardState {
 
     /** Sets the zero-extended {@code bits} of a field and updates the digest. */
     public void setField(StateColumn column, int vertex, long vertexId, long bits) {
-        digest += StateDigest.computeChange(vertexId, column.getIndex(), column.get(vertex), bits);
+        long oldBits = column.get(vertex);
         column.setBits(vertex, bits);
+        digest.recordWrite(vertexId, column.getIndex(), oldBits, bits);
     }
 
     /** Prefetches the values of {@code vertices[start..end)}, unless the state is too wide to be used in every update. */
@@ -72,13 +74,13 @@ public final class ShardState {
     }
 
     public long getDigest() {
-        return digest;
+        return digest.computeDigest();
     }
 
     /** Extends the digest to the fields that it does not cover yet, and removes the barrier of a finished capture. */
     public void beginTick() {
         if (digestFieldCount < fields.length) {
-            digest += computeDigest(digestFieldCount, fields.length);
+            digest.addTerms(computeDigest(digestFieldCount, fields.length));
             digestFieldCount = fields.length;
         }
         if (preservedPages != null && preservedPages.isClosed()) {
@@ -138,7 +140,7 @@ public final class ShardState {
                 group.unpackPage(index, restoredColumns.get(index), groupIndex << header.groupShift());
             }
         }
-        digest = computeFullDigest();
+        digest.addTerms(computeFullDigest());
         return blocks.readBlock();
     }
 

@@ -11,7 +11,7 @@ final class StateDigest {
     static long sumTerms(long[] vertexIds, int fieldIndex, long[] bits, int count) {
         long sum = 0;
         for (int row = 0; row < count; row++) {
-            sum += Hashing.mix64(computeSalt(vertexIds[row], fieldIndex) ^ bits[row]);
+            sum += Hashing.mix64(Hashing.mix64(computeSaltInput(vertexIds[row], fieldIndex)) ^ bits[row]);
         }
         return sum;
     }
@@ -22,13 +22,22 @@ final class StateDigest {
         }
     }
 
-    /** Returns the change of the digest when a field changes from {@code oldBits} to {@code newBits}. */
-    static long computeChange(long vertexId, int fieldIndex, long oldBits, long newBits) {
-        long salt = computeSalt(vertexId, fieldIndex);
-        return Hashing.mix64(salt ^ newBits) - Hashing.mix64(salt ^ oldBits);
+    /** Replaces each of {@code count} results of {@link #computeSaltInput} with its salt. */
+    static void convertToSalts(long[] values, int count) {
+        for (int index = 0; index < count; index++) {
+            values[index] = Hashing.mix64(values[index]);
+        }
     }
 
-    private static long computeSalt(long vertexId, int fieldIndex) {
-        return Hashing.mix64(vertexId + (fieldIndex + 1L) * Hashing.GAMMA);
+    static long sumSaltedTerms(long[] salts, long[] bits, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += Hashing.mix64(salts[index] ^ bits[index]);
+        }
+        return sum;
+    }
+
+    static long computeSaltInput(long vertexId, int fieldIndex) {
+        return vertexId + (fieldIndex + 1L) * Hashing.GAMMA;
     }
 }

@@ -41,8 +41,11 @@ public final class TimerIndex {
     /** Records that the timer of {@code vertex} is now {@code dueTick}, which is in the future. */
     public void addTimer(int vertex, int dueTick) {
         int block = vertex >>> FAN_OUT_SHIFT;
-        blockBounds[block] = Math.min(blockBounds[block], dueTick);
-        regionBounds[block >>> FAN_OUT_SHIFT] = Math.min(regionBounds[block >>> FAN_OUT_SHIFT], dueTick);
+        // A region's bound never exceeds those of its blocks.
+        if (dueTick < blockBounds[block]) {
+            blockBounds[block] = dueTick;
+            regionBounds[block >>> FAN_OUT_SHIFT] = Math.min(regionBounds[block >>> FAN_OUT_SHIFT], dueTick);
+        }
     }
 
     /** Adds the vertices of a range of regions whose timer equals {@code tick}, which is positive, to {@code dueVertices}. */
