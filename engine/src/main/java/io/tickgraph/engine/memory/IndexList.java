@@ -6,7 +6,6 @@ import java.util.Arrays;
 /** A reusable list of indexes whose array is exposed to hot loops. */
 public final class IndexList {
     private static final int UNROLL_COUNT = 4;
-    private static final long ARRAY_BASE_OFFSET = UnsafeApi.arrayBaseOffset(int[].class);
 
     private int[] values = new int[2 * Long.SIZE];
     private int size;
@@ -46,7 +45,7 @@ public final class IndexList {
 
     /** Like {@link #appendBits}, at {@code position} of a backing array that has room. Returns the end position. */
     static int writeBits(int base, long bits, int[] output, int position) {
-        long offset = ARRAY_BASE_OFFSET + (long) position * Integer.BYTES;
+        long offset = NativeMemory.INT_ARRAY_OFFSET + (long) position * Integer.BYTES;
         long remaining = bits;
         // Writing surplus elements past the end makes the trip count predictable.
         do {

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.memory;
 
+import org.agrona.UnsafeApi;
 import java.util.Arrays;
 /**
  * A bit set with one summary bit per word, so that scanning and clearing cost in proportion to the members. A
@@ -36,9 +37,10 @@ public final class IndexSet {
         return (int) (words[index >>> WORD_SHIFT] >>> index) & 1;
     }
 
-    /** Returns 0 for a member and 1 otherwise. */
-    public int getComplementBit(int index) {
-        return ~(int) (words[index >>> WORD_SHIFT] >>> index) & 1;
+    /** Like {@link #getBit} without a bounds check, for an index that has been a member of a set of this capacity. */
+    public long getBitUnchecked(long index) {
+        return (UnsafeApi.getLong(words, NativeMemory.LONG_ARRAY_OFFSET + (index >>> WORD_SHIFT) * Long.BYTES) >>> index)
+                & 1;
     }
 
     public void add(int index) {

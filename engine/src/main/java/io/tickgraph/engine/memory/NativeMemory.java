@@ -7,6 +7,11 @@ public final class NativeMemory {
     public static final int LONG_SHIFT = 3;
     public static final int CACHE_LINE_BYTES = 64;
 
+    // The offset of the first element in an array object.
+    public static final long BYTE_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(byte[].class);
+    public static final long INT_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(int[].class);
+    public static final long LONG_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(long[].class);
+
     private NativeMemory() {}
 
     /** Returns the smallest size shift that holds {@code sizeBytes}, which is in 1..8. */

@@ -35,7 +35,7 @@ final class ChunkList {
         return count;
     }
 
-    /** Returns the address of a chunk. One readable byte follows the last. */
+    /** Returns the address of a chunk. Eight readable bytes follow the last. */
     long getAddress(int chunk) {
         return targets.getAddress() + chunk * CHUNK_BYTES;
     }
@@ -76,10 +76,12 @@ final class ChunkList {
     /** Lists the free chunks in {@code start..end-1}, ascending. */
     void listFreeChunks(int start, int end, IndexSet senders, IndexList freeChunks) {
         int[] values = freeChunks.resize(end - start);
+        long address = getOwnerAddress(0);
         int freeCount = 0;
         for (int chunk = start; chunk < end; chunk++) {
             values[freeCount] = chunk;
-            freeCount += senders.getComplementBit(UnsafeApi.getInt(getOwnerAddress(chunk)));
+            long owner = Integer.toUnsignedLong(UnsafeApi.getInt(address + (long) chunk * Integer.BYTES));
+            freeCount += 1 - (int) senders.getBitUnchecked(owner);
         }
         freeChunks.resize(freeCount);
     }
@@ -126,7 +128,7 @@ final class ChunkList {
     }
 
     private void reserveChunks(long capacity) {
-        targets.reserveBytes(capacity * CHUNK_BYTES + 1);
+        targets.reserveBytes(capacity * CHUNK_BYTES + Long.BYTES);
         owners.reserveBytes(capacity * Integer.BYTES);
     }
 

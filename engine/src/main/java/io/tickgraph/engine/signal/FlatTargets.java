@@ -60,7 +60,7 @@ final class FlatTargets implements CachedTargets {
             long entry = UnsafeApi.getLong(source + (long) index * Long.BYTES);
             targets[retainedCount] = (int) entry;
             UnsafeApi.putLong(destination + (long) retainedCount * Long.BYTES, entry);
-            retainedCount += senders.getBit((int) (entry >>> Integer.SIZE));
+            retainedCount += (int) senders.getBitUnchecked(entry >>> Integer.SIZE);
         }
         return retainedCount;
     }

@@ -62,7 +62,7 @@ final class SignalCounts {
 
     /** Returns an element of the chunks at {@code address}, which have been passed to {@link #incrementChunks}. */
     int getPackedTarget(long address, int index) {
-        return getTarget(counts, address, index);
+        return (int) getTarget(address, index, counts.length - 1L);
     }
 
     int getCount(int vertex) {
@@ -168,12 +168,13 @@ final class SignalCounts {
 
     /** Increments whole chunks. Returns the address of the first in which a count wrapped, or {@code end}. */
     private static long incrementUntilOverflow(byte[] bytes, long start, long end) {
+        long mask = bytes.length - 1L;
         for (long chunk = start; chunk != end; chunk += ChunkList.CHUNK_BYTES) {
             int usedBits = 0;
             for (int lane = 0; lane < ChunkList.CHUNK_LENGTH; lane++) {
-                int vertex = getTarget(bytes, chunk, lane);
-                int count = Byte.toUnsignedInt(bytes[vertex]) + 1;
-                bytes[vertex] = (byte) count;
+                long offset = NativeMemory.BYTE_ARRAY_OFFSET + getTarget(chunk, lane, mask);
+                int count = Byte.toUnsignedInt(UnsafeApi.getByte(bytes, offset)) + 1;
+                UnsafeApi.putByte(bytes, offset, (byte) count);
                 usedBits |= count;
             }
             if (usedBits >= 2 * CARRY) {
@@ -183,8 +184,8 @@ final class SignalCounts {
         return end;
     }
 
-    private static int getTarget(byte[] bytes, long address, int index) {
-        return UnsafeApi.getInt(address + (long) index * GraphShard.TARGET_BYTES) & (bytes.length - 1);
+    private static long getTarget(long address, int index, long mask) {
+        return UnsafeApi.getLong(address + (long) index * GraphShard.TARGET_BYTES) & mask;
     }
 
     /** Undoes the wrapping increments of a chunk and repeats them with carries. */

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.signal;
 
+import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.engine.memory.IndexSet;
@@ -32,10 +33,10 @@ final class WakeDraws {
     void drawRange(byte[] counts, int firstVertex, int vertexCount, long firstState, int unitsPerSignal) {
         UnsafeApi.copyMemory(
                 counts,
-                UnsafeApi.arrayBaseOffset(byte[].class)
+                NativeMemory.BYTE_ARRAY_OFFSET
                         + Objects.checkFromIndexSize(firstVertex, vertexCount, counts.length),
                 countGroups,
-                UnsafeApi.arrayBaseOffset(long[].class),
+                NativeMemory.LONG_ARRAY_OFFSET,
                 vertexCount);
         int groupCount = vertexCount / Long.BYTES;
         Arrays.fill(successes, 0, groupCount, 0);

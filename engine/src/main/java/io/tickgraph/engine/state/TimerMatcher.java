@@ -1,5 +1,6 @@
 package io.tickgraph.engine.state;
 
+import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.engine.memory.IndexSet;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -7,7 +8,6 @@ import org.agrona.UnsafeApi;
 
 /** Compares the timers of a region with a tick, in a loop that the JIT compiler vectorizes. */
 final class TimerMatcher {
-    private static final long ARRAY_BASE_OFFSET = UnsafeApi.arrayBaseOffset(int[].class);
     private static final int[] LANE_BITS =
             IntStream.range(0, IndexSet.REGION_SIZE).map(index -> 1 << index).toArray();
 
@@ -17,13 +17,13 @@ final class TimerMatcher {
     void matchTimers(long address, int count, int tick) {
         Objects.checkFromIndexSize(0, count, matches.length);
         // The compiler vectorizes the comparison only on an array.
-        UnsafeApi.copyMemory(null, address, matches, ARRAY_BASE_OFFSET, (long) count * Integer.BYTES);
+        UnsafeApi.copyMemory(null, address, matches, NativeMemory.INT_ARRAY_OFFSET, (long) count * Integer.BYTES);
         compareTimers(matches, count, tick);
     }
 
     /** Returns a bit for each of 64 timers that is due. */
     long getWord(int wordIndex) {
-        long offset = ARRAY_BASE_OFFSET + (wordIndex & (Long.SIZE - 1L)) * Long.SIZE * Integer.BYTES;
+        long offset = NativeMemory.INT_ARRAY_OFFSET + (wordIndex & (Long.SIZE - 1L)) * Long.SIZE * Integer.BYTES;
         return combineMatches(offset) | (combineMatches(offset + Integer.SIZE * Integer.BYTES) << Integer.SIZE);
     }
 
