@@ -1,5 +1,6 @@
 package io.tickgraph.storage;
 
+import io.tickgraph.engine.memory.HugePageMemory;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

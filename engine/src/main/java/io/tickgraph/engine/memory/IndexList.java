@@ -1,7 +1,7 @@
 package io.tickgraph.engine.memory;
 
-import org.agrona.UnsafeApi;
 import java.util.Arrays;
+import org.agrona.UnsafeApi;
 
 /** A reusable list of indexes whose array is exposed to hot loops. */
 public final class IndexList {

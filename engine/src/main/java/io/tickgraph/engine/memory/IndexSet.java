@@ -1,7 +1,8 @@
 package io.tickgraph.engine.memory;
 
-import org.agrona.UnsafeApi;
 import java.util.Arrays;
+import org.agrona.UnsafeApi;
+
 /**
  * A bit set with one summary bit per word, so that scanning and clearing cost in proportion to the members. A
  * <b>region</b> is the 64 words of one summary word.
@@ -39,7 +40,8 @@ public final class IndexSet {
 
     /** Like {@link #getBit} without a bounds check, for an index that has been a member of a set of this capacity. */
     public long getBitUnchecked(long index) {
-        return (UnsafeApi.getLong(words, NativeMemory.LONG_ARRAY_OFFSET + (index >>> WORD_SHIFT) * Long.BYTES) >>> index)
+        return (UnsafeApi.getLong(words, NativeMemory.LONG_ARRAY_OFFSET + (index >>> WORD_SHIFT) * Long.BYTES)
+                        >>> index)
                 & 1;
     }
 
@@ -131,7 +133,6 @@ public final class IndexSet {
                     (-1L << Math.max(0, start - first)) & (-1L >>> Math.max(0, first + Long.SIZE - end)));
         }
     }
-
 
     /** Counts the members in a time that is proportional to the capacity. */
     public int countMembers() {

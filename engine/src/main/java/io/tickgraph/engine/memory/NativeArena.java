@@ -1,6 +1,6 @@
 package io.tickgraph.engine.memory;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.lang.ref.Cleaner;
 import org.agrona.UnsafeApi;
 
@@ -10,9 +10,29 @@ import org.agrona.UnsafeApi;
  */
 public final class NativeArena implements AutoCloseable {
     private static final Cleaner CLEANER = Cleaner.create();
+    private static final HugePagePool POOL = new HugePagePool();
+    private static final long MIN_POOLED_BYTES = 64 << 10;
 
-    private final LongOpenHashSet blocks = new LongOpenHashSet();
-    private final Cleaner.Cleanable cleanable = CLEANER.register(this, createDeallocator(blocks));
+    /** The size of each block, by address. */
+    private final Long2LongOpenHashMap blocks = new Long2LongOpenHashMap();
+
+    private final Cleaner.Cleanable cleanable;
+    private final boolean usesHugePages;
+
+    /** Creates an arena for short-lived blocks. */
+    public NativeArena() {
+        this(false);
+    }
+
+    private NativeArena(boolean usesHugePages) {
+        this.usesHugePages = usesHugePages;
+        cleanable = CLEANER.register(this, createDeallocator(usesHugePages, blocks));
+    }
+
+    /** Creates an arena for long-lived blocks that are accessed at random, where huge pages spare most TLB misses. */
+    public static NativeArena createWithHugePages() {
+        return new NativeArena(CLibrary.IS_LINUX);
+    }
 
     /** Returns the address of {@code sizeBytes} zero bytes. */
     public long allocateZeroed(long sizeBytes) {
@@ -23,16 +43,26 @@ public final class NativeArena implements AutoCloseable {
 
     /** Resizes the block at {@code address}, or allocates one if it is 0. Added bytes are uninitialized. */
     public synchronized long reallocate(long address, long sizeBytes) {
-        long resized = UnsafeApi.reallocateMemory(address, Math.max(1, sizeBytes));
-        blocks.remove(address);
-        blocks.add(resized);
+        long previousBytes = blocks.get(address);
+        long resized;
+        if (isPooled(usesHugePages, Math.max(previousBytes, sizeBytes))) {
+            resized = isPooled(usesHugePages, sizeBytes)
+                    ? POOL.allocateBlock(sizeBytes)
+                    : UnsafeApi.allocateMemory(Math.max(1, sizeBytes));
+            UnsafeApi.copyMemory(address, resized, Math.min(previousBytes, sizeBytes));
+            free(address);
+        } else {
+            resized = UnsafeApi.reallocateMemory(address, Math.max(1, sizeBytes));
+            blocks.remove(address);
+        }
+        blocks.put(resized, sizeBytes);
         return resized;
     }
 
     /** Frees the block at {@code address}; does nothing for 0. */
     public synchronized void free(long address) {
-        if (blocks.remove(address)) {
-            UnsafeApi.freeMemory(address);
+        if (blocks.containsKey(address)) {
+            freeBlock(usesHugePages, address, blocks.remove(address));
         }
     }
 
@@ -41,9 +71,22 @@ public final class NativeArena implements AutoCloseable {
         cleanable.clean();
     }
 
-    private static Runnable createDeallocator(LongOpenHashSet blocks) {
+    private static boolean isPooled(boolean usesHugePages, long sizeBytes) {
+        return usesHugePages && sizeBytes >= MIN_POOLED_BYTES;
+    }
+
+    private static void freeBlock(boolean usesHugePages, long address, long sizeBytes) {
+        if (isPooled(usesHugePages, sizeBytes)) {
+            POOL.freeBlock(address, sizeBytes);
+        } else {
+            UnsafeApi.freeMemory(address);
+        }
+    }
+
+    private static Runnable createDeallocator(boolean usesHugePages, Long2LongOpenHashMap blocks) {
         return () -> {
-            blocks.longStream().forEach(UnsafeApi::freeMemory);
+            blocks.long2LongEntrySet()
+                    .forEach(block -> freeBlock(usesHugePages, block.getLongKey(), block.getLongValue()));
             blocks.clear();
         };
     }

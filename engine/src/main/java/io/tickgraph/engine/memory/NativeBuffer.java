@@ -2,6 +2,7 @@ package io.tickgraph.engine.memory;
 
 /** A growable off-heap block. */
 public final class NativeBuffer {
+    private static final long MIN_SHRINKAGE_BYTES = 4 << 10;
 
     private final NativeArena arena;
     private long address;
@@ -24,6 +25,15 @@ public final class NativeBuffer {
             capacityBytes = grownBytes;
         }
         return address;
+    }
+
+    /** Frees the memory of an earlier peak if {@code usedBytes} is far below the capacity, retaining those bytes. */
+    public void shrinkCapacity(long usedBytes) {
+        if (capacityBytes > 2 * usedBytes + MIN_SHRINKAGE_BYTES) {
+            long shrunkBytes = usedBytes + usedBytes / 4;
+            address = arena.reallocate(address, shrunkBytes);
+            capacityBytes = shrunkBytes;
+        }
     }
 
     /** Discards the content, and frees the memory if it exceeds {@code retainedBytes}. */

@@ -44,7 +44,7 @@ final class ColumnarExecutor implements ShardExecutor {
     private final DeclaredPlan plan;
     private final GraphShard graph;
     private final MemorySegment shardFile;
-    private final NativeArena arena = new NativeArena();
+    private final NativeArena arena = NativeArena.createWithHugePages();
     private final ShardState state;
     private final ShardSchedule schedule;
     private final ShardSignals signals;

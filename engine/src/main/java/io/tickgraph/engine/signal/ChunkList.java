@@ -48,6 +48,11 @@ final class ChunkList {
         trimCapacity(0);
     }
 
+    void shrinkCapacity() {
+        targets.shrinkCapacity(count * CHUNK_BYTES + Long.BYTES);
+        owners.shrinkCapacity((long) count * Integer.BYTES);
+    }
+
     void touchChunks(int start, int end) {
         touchChecksum = NativeMemory.touchRange(getOwnerAddress(start), (end - start) * Integer.BYTES)
                 + NativeMemory.touchRange(getAddress(start), (int) ((end - start) * CHUNK_BYTES));

@@ -10,7 +10,7 @@ import io.tickgraph.graph.GraphShard;
  * block by block, so that each cache line is loaded once per tick.
  */
 final class ChunkedTargets implements CachedTargets {
-    private static final int BLOCK_CHUNK_COUNT = Integer.getInteger("blk", 1024);
+    private static final int BLOCK_CHUNK_COUNT = 4096;
 
     private final GraphShard graph;
     private final ChunkList chunks;
@@ -40,6 +40,7 @@ final class ChunkedTargets implements CachedTargets {
             deliveredCount = Math.min(end, chunks.getCount());
             inbox.deliverChunks(chunks.getAddress(start), deliveredCount - start);
         }
+        chunks.shrinkCapacity();
         return (long) deliveredCount * ChunkList.CHUNK_LENGTH - inbox.drainPaddingCount();
     }
 

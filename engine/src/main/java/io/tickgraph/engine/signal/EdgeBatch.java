@@ -7,11 +7,11 @@ import io.tickgraph.graph.RowBatch;
 
 /** Signals on their way to an inbox, as rows: consecutive edges of one source that carry the same words. */
 final class EdgeBatch extends RowBatch {
-    /** Rows per batch, chosen so that a batch of typical rows fits the first-level cache. */
-    static final int TARGET_ROW_COUNT = 128;
+    /** Rows per batch, a compromise between overlapping many cache misses and fitting the first-level cache. */
+    static final int TARGET_ROW_COUNT = 256;
 
     /** Rows per batch of incoming groups, which have few edges each. */
-    static final int TARGET_GROUP_COUNT = 512;
+    static final int TARGET_GROUP_COUNT = 2048;
 
     static final NativeArray[] NO_PAYLOADS = new NativeArray[0];
 

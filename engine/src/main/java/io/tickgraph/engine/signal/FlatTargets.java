@@ -44,6 +44,7 @@ final class FlatTargets implements CachedTargets {
             inbox.deliverBatch(batch);
             appendEntries(batch);
         }
+        entries.shrinkCapacity((long) entryCount * Long.BYTES);
         return entryCount;
     }
 

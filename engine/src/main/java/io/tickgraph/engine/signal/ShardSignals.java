@@ -35,9 +35,8 @@ public final class ShardSignals {
         channels = new SignalChannel[types.size()];
         for (SignalType type : types) {
             int index = type.index();
-            senders[index] = type.perEdge()
-                    ? new EdgeSender(type, graph, outEdges)
-                    : new BroadcastSender(type, topology, state);
+            senders[index] =
+                    type.perEdge() ? new EdgeSender(type, graph, outEdges) : new BroadcastSender(type, topology, state);
             inboxes[index] = new Inbox(type, graph, topology.getMaxDegree(), arena);
             channels[index] =
                     new SignalChannel(type, program.getEdgeLoop(type), graph, senders[index], inboxes[index], arena);

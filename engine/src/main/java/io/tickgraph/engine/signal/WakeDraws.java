@@ -1,9 +1,9 @@
 package io.tickgraph.engine.signal;
 
-import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.engine.memory.NativeMemory;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.LongStream;
@@ -33,8 +33,7 @@ final class WakeDraws {
     void drawRange(byte[] counts, int firstVertex, int vertexCount, long firstState, int unitsPerSignal) {
         UnsafeApi.copyMemory(
                 counts,
-                NativeMemory.BYTE_ARRAY_OFFSET
-                        + Objects.checkFromIndexSize(firstVertex, vertexCount, counts.length),
+                NativeMemory.BYTE_ARRAY_OFFSET + Objects.checkFromIndexSize(firstVertex, vertexCount, counts.length),
                 countGroups,
                 NativeMemory.LONG_ARRAY_OFFSET,
                 vertexCount);

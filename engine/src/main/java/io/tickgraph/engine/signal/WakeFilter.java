@@ -1,9 +1,9 @@
 package io.tickgraph.engine.signal;
 
-import io.tickgraph.engine.jit.VectorSupport;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RandomWake;
+import io.tickgraph.engine.jit.VectorSupport;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
@@ -64,7 +64,11 @@ final class WakeFilter {
         for (int first = 0; first < paddedCount; first += WakeDraws.MAX_VERTEX_COUNT) {
             int count = Math.min(WakeDraws.MAX_VERTEX_COUNT, paddedCount - first);
             draws.drawRange(
-                    counts.getBytes(), first, count, tickKey + graph.getVertexId(first) * Hashing.GAMMA, unitsPerSignal);
+                    counts.getBytes(),
+                    first,
+                    count,
+                    tickKey + graph.getVertexId(first) * Hashing.GAMMA,
+                    unitsPerSignal);
             for (int offset = 0; offset < count / Long.SIZE; offset++) {
                 int word = first / Long.SIZE + offset;
                 activeVertices.addWord(word, draws.getWord(offset) & ~nonWaking.getWord(word));

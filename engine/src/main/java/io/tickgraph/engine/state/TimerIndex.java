@@ -1,8 +1,8 @@
 package io.tickgraph.engine.state;
 
-import java.util.Arrays;
 import io.tickgraph.engine.TickResult;
 import io.tickgraph.engine.memory.IndexSet;
+import java.util.Arrays;
 import org.agrona.UnsafeApi;
 
 /**

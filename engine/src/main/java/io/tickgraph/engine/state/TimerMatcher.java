@@ -1,7 +1,7 @@
 package io.tickgraph.engine.state;
 
-import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.engine.memory.NativeMemory;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.agrona.UnsafeApi;

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the sharded engine with the reference engine, and with itself across shardings, captures and forks. */
 final class ReferenceEquivalenceTest {
@@ -30,6 +31,9 @@ final class ReferenceEquivalenceTest {
     private static final int[] VERTEX_COUNTS = {3, 40, 300, 70, 1200};
     private static final int[] SHARD_COUNTS = {2, 1, 7, 19};
     private static final int[] RARITIES = {4, 60, 1};
+
+    /** Large enough for several stripes, blocks of chunks, bulk draws and pooled memory in each of two shards. */
+    private static final int LARGE_VERTEX_COUNT = 50_001;
 
     @TempDir
     Path directory;
@@ -70,7 +74,21 @@ final class ReferenceEquivalenceTest {
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
     void matchesReferenceWithEpidemic(int seed) throws IOException {
-        assertMatchesReference(seed, ReferenceEquivalenceTest::removeRandomWakes, """
+        assertMatchesReference(seed, ReferenceEquivalenceTest::removeRandomWakes, formatEpidemicTable(seed));
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void matchesReferenceWithEpidemicOnLargeShards(int seed) throws IOException {
+        assertMatchesReference(
+                TestGraph.createRandom(directory, seed, LARGE_VERTEX_COUNT, 2),
+                seed,
+                ReferenceEquivalenceTest::removeRandomWakes,
+                formatEpidemicTable(seed));
+    }
+
+    private static String formatEpidemicTable(int seed) {
+        return """
         name = 'epidemic'
         states = ['S', 'I', 'R']
         weight_attribute = %s
@@ -81,14 +99,21 @@ final class ReferenceEquivalenceTest {
           { from = 'R', to = 'S', dwell = { distribution = 'geometric', mean = 9 } },
         ]
         seeds = [{ tick = 0, state = 'I', fraction = 0.2 }]
-        """.formatted(seed % 3 == 0));
+        """.formatted(seed % 3 == 0);
     }
 
     private void assertMatchesReference(
             int seed, Function<ModelDefinition, ModelDefinition> referenceModel, String modelTable) throws IOException {
+        assertMatchesReference(
+                createGraph(seed, SHARD_COUNTS[seed % SHARD_COUNTS.length]), seed, referenceModel, modelTable);
+    }
+
+    /** Closes {@code graph}. */
+    private static void assertMatchesReference(
+            TestGraph graph, int seed, Function<ModelDefinition, ModelDefinition> referenceModel, String modelTable) {
         var random = new SplittableRandom(seed);
         int forkTick = random.nextInt(TICK_COUNT);
-        try (TestGraph graph = createGraph(seed, SHARD_COUNTS[seed % SHARD_COUNTS.length])) {
+        try (graph) {
             ModelDefinition model = graph.loadModel(seed, modelTable);
             // Restored executors use cloned loops, as on a large graph.
             ShardProgram program = new ModelProgram(model, graph.graph().getManifest(), true);

@@ -1,4 +1,4 @@
-package io.tickgraph.storage;
+package io.tickgraph.engine.memory;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
