@@ -31,7 +31,13 @@ final class GrayFailureDetector {
         lastQuietNanos = ledger.getNanos();
     }
 
-    void checkWorkers(boolean isStalled) {
+    /**
+     * Updates the penalties of all workers.
+     *
+     * @param isRebuilding whether a primary is still restoring committed ticks. Isolating a worker then gains no time,
+     *     and the takeovers and repairs that follow would congest further links.
+     */
+    void checkWorkers(boolean isStalled, boolean isRebuilding) {
         List<WorkerLink> available =
                 links.getAll().stream().filter(link -> link.isAvailable).toList();
         if (isStalled) {
@@ -41,8 +47,7 @@ final class GrayFailureDetector {
             });
         }
         checkDisks(available);
-        checkConnectivity(available);
-    }
+        if (isRebuilding) { lastQuietNanos = ledger.getNanos(); } else { checkConnectivity(available); } }
 
     private void checkDisks(List<WorkerLink> available) {
         long nowNanos = ledger.getNanos();

@@ -30,7 +30,7 @@ final class LoadBalancer {
 
     private final Planning planning;
     private final CostModel costs;
-    private int lastCompletedTick = -1;
+    private int lastCompletedTick;
 
     /** For each worker that has been overloaded in every recent round, the run time that this has cost. */
     private final Map<String, Double> lostNanosByWorker = new HashMap<>();
@@ -46,7 +46,7 @@ final class LoadBalancer {
 
     LoadBalancer(Planning planning) {
         this.planning = planning;
-        costs = planning.costs();
+        costs = planning.costs(); lastCompletedTick = planning.window().getCompleted().tick();
     }
 
     void startMigrations() {

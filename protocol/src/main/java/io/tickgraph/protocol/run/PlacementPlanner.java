@@ -20,6 +20,8 @@ final class PlacementPlanner {
 
     private static final long FAILOVER_DISCOVERY_NANOS = 600 * MILLISECOND_NANOS;
 
+    private static final long MAX_DISCOVERY_NANOS = 20 * SECOND_NANOS;
+
     final Auditor auditor;
     final StallMonitor stalls;
     final PoolPlanner pool;
@@ -72,7 +74,7 @@ final class PlacementPlanner {
         }
         planning.capacity().startRound();
         standbys.startRound();
-        grayFailures.checkWorkers(hasShortage);
+        grayFailures.checkWorkers(hasShortage, !hasShortage && assignments.shards.stream().anyMatch(this::isRebuilding));
         var shortages = new EnumMap<Stall.Resource, List<Integer>>(Stall.Resource.class);
         boolean isUnderReplicated = false;
         isOperational = true;
@@ -106,6 +108,12 @@ final class PlacementPlanner {
         return assignments.publish();
     }
 
+    private boolean isRebuilding(Assignments.Shard shard) {
+        Member primary = shard.findPrimary();
+        return primary != null && primary.link.isAvailable && primary.hasInputs() && !primary.lacksMemory()
+                && primary.getExecutorTick() < planning.window().getCommitted().getPosition(shard.index).tick();
+    }
+
     /** Keeps yielding for a while after the other run has resumed, until heartbeats show the memory that it took. */
     private boolean isYieldingMemory() {
         if (stalls.shouldYieldMemory()) {
@@ -137,8 +145,11 @@ final class PlacementPlanner {
                 .filter(link -> link.status == null && link.view.isLive())
                 .count();
         boolean isFailover = !ledger.run.activity().shards().isEmpty() && 4 * silentCount <= links.size();
-        if (silentCount > 0
-                && ledger.getNanos() - startNanos < (isFailover ? FAILOVER_DISCOVERY_NANOS : NEW_RUN_DISCOVERY_NANOS)) {
+        // Restarted workers answer one by one, once they have read their logs. The first must not get all shards.
+        long waitedNanos = links.stream().filter(link -> link.isAvailable && !isFailover)
+                .mapToLong(link -> ledger.getNanos() - link.availabilityChangeNanos)
+                .reduce(ledger.getNanos() - startNanos, Math::min);
+        if (silentCount > 0 && ledger.getNanos() - startNanos < MAX_DISCOVERY_NANOS && waitedNanos < (isFailover ? FAILOVER_DISCOVERY_NANOS : NEW_RUN_DISCOVERY_NANOS)) {
             return false;
         }
         hasStarted = true;
