@@ -41,7 +41,7 @@ class FaultLoad:
 
     def apply_to_run(self, run_id: str) -> None:
         """Returns when the run has ended and every fault is repaired."""
-        previous_tick = 0
+        previous_tick = max(0, get_json(read_cluster(self.cluster_path), f"runs/{run_id}")["committed_tick"])
         try:
             for _, status in watch_run(read_cluster(self.cluster_path), run_id, interval_seconds=0.25):
                 for tick in range(previous_tick + 1, min(status["committed_tick"] + 1, status["final_tick"])):
