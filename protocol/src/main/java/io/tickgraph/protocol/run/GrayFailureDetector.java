@@ -47,7 +47,12 @@ final class GrayFailureDetector {
             });
         }
         checkDisks(available);
-        if (isRebuilding) { lastQuietNanos = ledger.getNanos(); } else { checkConnectivity(available); } }
+        if (isRebuilding) {
+            lastQuietNanos = ledger.getNanos();
+        } else {
+            checkConnectivity(available);
+        }
+    }
 
     private void checkDisks(List<WorkerLink> available) {
         long nowNanos = ledger.getNanos();

@@ -46,7 +46,8 @@ final class LoadBalancer {
 
     LoadBalancer(Planning planning) {
         this.planning = planning;
-        costs = planning.costs(); lastCompletedTick = planning.window().getCompleted().tick();
+        costs = planning.costs();
+        lastCompletedTick = planning.window().getCompleted().tick();
     }
 
     void startMigrations() {

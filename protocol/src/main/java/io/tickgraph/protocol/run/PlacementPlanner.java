@@ -74,7 +74,8 @@ final class PlacementPlanner {
         }
         planning.capacity().startRound();
         standbys.startRound();
-        grayFailures.checkWorkers(hasShortage, !hasShortage && assignments.shards.stream().anyMatch(this::isRebuilding));
+        grayFailures.checkWorkers(
+                hasShortage, !hasShortage && assignments.shards.stream().anyMatch(this::isRebuilding));
         var shortages = new EnumMap<Stall.Resource, List<Integer>>(Stall.Resource.class);
         boolean isUnderReplicated = false;
         isOperational = true;
@@ -110,8 +111,15 @@ final class PlacementPlanner {
 
     private boolean isRebuilding(Assignments.Shard shard) {
         Member primary = shard.findPrimary();
-        return primary != null && primary.link.isAvailable && primary.hasInputs() && !primary.lacksMemory()
-                && primary.getExecutorTick() < planning.window().getCommitted().getPosition(shard.index).tick();
+        return primary != null
+                && primary.link.isAvailable
+                && primary.hasInputs()
+                && !primary.lacksMemory()
+                && primary.getExecutorTick()
+                        < planning.window()
+                                .getCommitted()
+                                .getPosition(shard.index)
+                                .tick();
     }
 
     /** Keeps yielding for a while after the other run has resumed, until heartbeats show the memory that it took. */
@@ -146,10 +154,13 @@ final class PlacementPlanner {
                 .count();
         boolean isFailover = !ledger.run.activity().shards().isEmpty() && 4 * silentCount <= links.size();
         // Restarted workers answer one by one, once they have read their logs. The first must not get all shards.
-        long waitedNanos = links.stream().filter(link -> link.isAvailable && !isFailover)
+        long waitedNanos = links.stream()
+                .filter(link -> link.isAvailable && !isFailover)
                 .mapToLong(link -> ledger.getNanos() - link.availabilityChangeNanos)
                 .reduce(ledger.getNanos() - startNanos, Math::min);
-        if (silentCount > 0 && ledger.getNanos() - startNanos < MAX_DISCOVERY_NANOS && waitedNanos < (isFailover ? FAILOVER_DISCOVERY_NANOS : NEW_RUN_DISCOVERY_NANOS)) {
+        if (silentCount > 0
+                && ledger.getNanos() - startNanos < MAX_DISCOVERY_NANOS
+                && waitedNanos < (isFailover ? FAILOVER_DISCOVERY_NANOS : NEW_RUN_DISCOVERY_NANOS)) {
             return false;
         }
         hasStarted = true;
