@@ -62,8 +62,7 @@ A wrong guess: that a checkpoint without an fsync before its commit is unsafe. I
 the same descriptor before its rename, and the log is truncated only after the directory's fsync. No defect was found
 in the Raft code or in blob deletion.
 
-Instrumenting a jar's bytecode would let a worker stop a loop and intercept `System.exit`. It was not built;
-`docs/guarantees.md` lists what a defective model can still do.
+A jar's bytecode is now instrumented against `System.exit` and a full heap; see [model-isolation.md](model-isolation.md).
 
 ## Two test changes
 

@@ -59,9 +59,31 @@ class UserModelTest extends SystemTestBase {
     @ValueSource(strings = {"vertex.setLong(value, new long[1_000_000_000].hashCode());", HEAP_EXHAUSTION})
     void failsOnlyRunWhoseModelExhaustsHeap(String statement) throws Exception {
         assertMatches(
-                "shard 0 at tick 30.*OutOfMemoryError",
+                "shard 0 at tick 30.*exhausted the .*heap",
                 runFaultyModel("if (vertex.getTick() == 30 && vertex.getId() == 0) {" + statement + "}")
                         .reason());
+    }
+
+    @Test
+    void failsOnlyRunWhoseModelExits() throws Exception {
+        assertMatches(
+                "at tick 30.*tried to exit the process with status 3",
+                runFaultyModel("if (vertex.getTick() == 30) System.exit(3);").reason());
+    }
+
+    /** Small arrays leave no heap for any other thread. The second run needs the heap that the first one filled. */
+    @Test
+    void failsOnlyRunWhoseModelKeepsHeapFull() throws Exception {
+        Path jar = buildFaultyJar(
+                "", "if (vertex.getTick() >= 30 && vertex.getId() < 500) HISTORY.add(new long[20_000]);");
+        TestRun healthy = startAuditRun(1, 3, "--worker-memory", "1G");
+        Workload workload = createJarWorkload(jar, "FaultyModel");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            RunStatus failed = submitRun(workload).waitForState(RunState.FAILED);
+            assertMatches("exhausted the heap.*static fields", failed.reason());
+            assertEquals(-1, failed.firstSuspectTick());
+        }
+        assertRunContinues(healthy);
     }
 
     /** The eight shards outnumber the cluster's six compute threads. */
@@ -83,7 +105,7 @@ class UserModelTest extends SystemTestBase {
         Path jar = buildFaultyJar("""
                 long defect = builder.getParameters().get("defect").asLong();
                 if (defect == 1) throw new Error("planted defect");
-                if (defect == 2) System.exit(3);
+                if (defect == 2) try { System.class.getMethod("exit", int.class).invoke(null, 3); } catch (Exception _) {}
                 if (defect == 3) { %s }
                 if (defect == 4) { %s }
                 """.formatted(HEAP_EXHAUSTION, INFINITE_LOOP), "");
@@ -110,6 +132,8 @@ class UserModelTest extends SystemTestBase {
                 import io.tickgraph.api.*;
 
                 public final class FaultyModel implements Model {
+                    static final java.util.Queue<Object> HISTORY = new java.util.concurrent.ConcurrentLinkedQueue<>();
+
                     public String getName() {
                         return "faulty";
                     }

@@ -7,6 +7,7 @@ import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
 import io.tickgraph.api.Trigger;
+import io.tickgraph.engine.guard.ModelAbortError;
 
 /** The argument of an edge function: it reads {@code payload} and writes {@code words}. */
 final class EdgeSignalCursor extends EdgeCursor implements EdgeSignal {
@@ -36,7 +37,7 @@ final class EdgeSignalCursor extends EdgeCursor implements EdgeSignal {
         wakeUnits = defaultWakeUnits;
         try {
             return function.apply(this);
-        } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError cause) {
+        } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError | ModelAbortError cause) {
             throw new ModelFailureException(getTick(), getSourceId(), cause);
         }
     }

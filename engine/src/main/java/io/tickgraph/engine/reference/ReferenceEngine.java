@@ -3,6 +3,7 @@ package io.tickgraph.engine.reference;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexProgram;
+import io.tickgraph.engine.guard.ModelAbortError;
 import io.tickgraph.engine.results.OutputSink;
 import io.tickgraph.engine.results.StateView;
 import io.tickgraph.graph.Graph;
@@ -126,7 +127,7 @@ public final class ReferenceEngine implements AutoCloseable {
             cursor.selectVertex(vertex);
             try {
                 step.accept(cursor);
-            } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError cause) {
+            } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError | ModelAbortError cause) {
                 throw new ModelFailureException(cursor.getTick(), cursor.getId(), cause);
             }
         }

@@ -6,6 +6,7 @@ import io.tickgraph.api.Model;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.Models;
 import io.tickgraph.api.Parameter;
+import io.tickgraph.engine.guard.ModelClassLoader;
 import io.tickgraph.graph.GraphManifest;
 import java.io.IOException;
 import java.util.List;
@@ -29,8 +30,11 @@ public final class ModelLoader {
         TrackedParameter parameters = scenario.createModelParameters();
         ModelDefinition definition;
         try {
-            definition =
-                    ModelDefinition.configure(findModel(parameters, modelJar), parameters, graph, scenario.getSeed());
+            Model model = findModel(parameters, modelJar);
+            definition = ModelDefinition.configure(model, parameters, graph, scenario.getSeed());
+            if (model.getClass().getClassLoader() instanceof ModelClassLoader loader) {
+                loader.recordDefinition(definition);
+            }
         } catch (InvalidInputException exception) {
             throw exception;
         } catch (RuntimeException | Error exception) {

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,7 +21,7 @@ class ModelJarTest {
 
     @BeforeAll
     static void buildJar() throws IOException {
-        Path source = Files.writeString(directory.resolve("Custom.java"), """
+        ModelJars.buildJar(directory, """
                 package lab;
                 import io.tickgraph.api.*;
                 public final class Custom implements Model, VertexProgram {
@@ -35,11 +34,6 @@ class ModelJarTest {
                     public void update(Vertex vertex) {}
                 }
                 """);
-        Path classes = directory.resolve("classes");
-        Path services = Files.createDirectories(classes.resolve("META-INF/services"));
-        Files.writeString(services.resolve(Model.class.getName()), "lab.Custom");
-        runTool("javac", "-cp", System.getProperty("java.class.path"), "-d", classes.toString(), source.toString());
-        runTool("jar", "-cf", directory.resolve("model.jar").toString(), "-C", classes.toString(), ".");
         Files.writeString(directory.resolve("s.toml"), "ticks = 1\n[model]\njar = 'model.jar'\ndivisor = 2");
     }
 
@@ -71,9 +65,5 @@ class ModelJarTest {
     private static ModelDefinition loadModel(String... overrides) {
         Scenario scenario = Scenario.readFile(directory.resolve("s.toml"), List.of(overrides));
         return ModelLoader.loadModel(Scenario.parseJson(scenario.toJson()), GRAPH, scenario.getModelJar());
-    }
-
-    private static void runTool(String name, String... arguments) {
-        assertEquals(0, ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments));
     }
 }

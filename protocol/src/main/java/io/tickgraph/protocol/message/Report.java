@@ -89,8 +89,8 @@ public sealed interface Report extends Message {
      */
     record ExecutorStatus(int loadedTick, int tick, long busyNanos, long workUnits) {}
 
-    /** A model exception, or a result that differs from the recorded one. */
-    record Fault(int shard, int tick, String cause) {}
+    /** A model exception, or a result that differs from the recorded one. A permanent fault fails the run without a second attempt. */
+    record Fault(int shard, int tick, String cause, boolean isPermanent) {}
 
     /** The worker discarded an executor whose state did not match its digest, or a damaged replica. */
     record Corruption(Sender sender, int shard, int tick, String detail) implements Report {}

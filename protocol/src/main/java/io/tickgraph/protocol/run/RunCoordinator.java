@@ -111,12 +111,8 @@ public final class RunCoordinator {
             commits.recordStatus(status);
             status.replicas().forEach(replica -> barrier.checkPosition(link, replica.shard(), replica.durable()));
             status.fault()
-                    .filter(fault -> concernsCommittedHistory(link, fault))
-                    .ifPresent(fault -> ledger.reportFault(
-                            fault.shard(),
-                            fault.tick(),
-                            planning.describeExecutors(link, fault.shard()),
-                            fault.cause()));
+                    .filter(fault -> fault.isPermanent() || concernsCommittedHistory(link, fault))
+                    .ifPresent(fault -> ledger.reportFault(fault, planning.describeExecutors(link, fault.shard())));
         }
     }
 

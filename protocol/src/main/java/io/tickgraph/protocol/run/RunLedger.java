@@ -3,6 +3,7 @@ package io.tickgraph.protocol.run;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 
 import io.tickgraph.protocol.TaskScope;
+import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.RunEpoch;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
@@ -78,13 +79,19 @@ final class RunLedger {
     }
 
     void reportFault(int shard, int tick, String workers, String cause) {
+        reportFault(new Report.Fault(shard, tick, cause, false), workers);
+    }
+
+    void reportFault(Report.Fault fault, String workers) {
         if (!hasFault) {
             hasFault = true;
+            int shard = fault.shard();
+            int tick = fault.tick();
             String reason = "Fault in " + (shard < 0 ? "" : "shard " + shard + " at ") + "tick " + tick
-                    + (workers.isEmpty() ? "" : " on " + workers) + ": " + cause;
+                    + (workers.isEmpty() ? "" : " on " + workers) + ": " + fault.cause();
             LOGGER.warn("runId={}: {}", run.id(), reason);
             addEvent(RunEvent.Type.DIVERGENCE, shard, tick, tick, "", reason);
-            addChange(new RunChange.ReportFault(tick, reason));
+            addChange(fault.isPermanent() ? new RunChange.Fail(reason) : new RunChange.ReportFault(tick, reason));
         }
     }
 

@@ -30,6 +30,9 @@ public sealed interface RunChange {
      */
     record ReportFault(int tick, String reason) implements RunChange {}
 
+    /** Fails the run for a cause that leaves its committed ticks valid. */
+    record Fail(String reason) implements RunChange {}
+
     /** Completes a run whose final tick is committed. */
     record Complete() implements RunChange {}
 

@@ -35,6 +35,7 @@ final class RunUpdates {
                 run.withArchive(run.archive().addSnapshot(added.snapshot(), run.getSpec()));
             case RunChange.SealOutputs seal -> sealOutputs(run, seal);
             case RunChange.ReportFault fault -> applyFault(run, fault);
+            case RunChange.Fail fail -> retireRun(run, run.lifecycle().withFailure(fail.reason()));
             case RunChange.Complete _ ->
                 run.lifecycle().acceptsCommits()
                                 && run.getCommittedTick() == run.getSpec().finalTick()

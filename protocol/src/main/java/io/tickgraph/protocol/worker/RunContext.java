@@ -114,8 +114,17 @@ final class RunContext {
 
     /** Keeps the first fault of each shard. Every later status repeats the earliest. */
     void reportFault(int shard, int tick, String cause) {
-        LOGGER.warn("Fault in runId={} shard={} tick={}: {}", generation.runId(), shard, tick, cause);
-        faultsByShard.putIfAbsent(shard, new Report.Fault(shard, tick, cause));
+        reportFault(new Report.Fault(shard, tick, cause, false));
+    }
+
+    void reportFault(Report.Fault fault) {
+        LOGGER.warn(
+                "Fault in runId={} shard={} tick={}: {}",
+                generation.runId(),
+                fault.shard(),
+                fault.tick(),
+                fault.cause());
+        faultsByShard.putIfAbsent(fault.shard(), fault);
     }
 
     void withdrawFault(int shard, int tick) {

@@ -5,6 +5,8 @@ import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.engine.guard.HeapExhaustionError;
+import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.Role;
 import io.tickgraph.storage.CheckpointFile;
 import io.tickgraph.storage.LogPosition;
@@ -201,7 +203,7 @@ final class ShardRunner {
                 },
                 failure -> {
                     pinned.release().run();
-                    if (failure instanceof ModelException) {
+                    if (failure instanceof ModelException && !isPermanent(failure)) {
                         handleMismatch(
                                 failedTick.getAsInt(),
                                 "a replay failed where the recorded execution did not: " + failure.getMessage());
@@ -319,10 +321,13 @@ final class ShardRunner {
         } else {
             isFaulted = true;
 
-            context.reportFault(
-                    shard,
-                    tick,
-                    failure instanceof ModelException ? String.valueOf(failure.getMessage()) : failure.toString());
+            String cause =
+                    failure instanceof ModelException ? String.valueOf(failure.getMessage()) : failure.toString();
+            context.reportFault(new Report.Fault(shard, tick, cause, isPermanent(failure)));
         }
+    }
+
+    private static boolean isPermanent(Throwable failure) {
+        return failure.getCause() instanceof HeapExhaustionError;
     }
 }

@@ -120,11 +120,12 @@ public final class ServerProcess {
     }
 
     private void superviseProcess() throws InterruptedException {
+        String haltReason = "A thread failed"; // The first use of a string literal allocates.
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
             try {
                 LOG.error("Uncaught exception in thread {}", thread.getName(), failure);
             } finally {
-                runtime.halt("A thread failed"); // Also if the heap has no room for the log message.
+                runtime.halt(haltReason); // Also if the heap has no room for the log message.
             }
         });
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopProcess, "shutdown"));

@@ -1,6 +1,7 @@
-package io.tickgraph.engine.scenario;
+package io.tickgraph.engine.guard;
 
 import io.tickgraph.api.Model;
+import io.tickgraph.api.ModelDefinition;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,10 +11,12 @@ import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLConnection;
 import java.net.URLStreamHandler;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
@@ -22,15 +25,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a user's jar from memory. Its classes link against the JDK and the model API only, so the jar may bundle any
- * version of a library that tickgraph also uses. This is not a sandbox: model code has the process's permissions.
+ * version of a library that tickgraph also uses. They are instrumented against mistakes that would end the process.
+ * This is not a sandbox: model code has the process's permissions.
  */
-final class ModelClassLoader extends ClassLoader {
+public final class ModelClassLoader extends ClassLoader {
     private static final int MAX_UNCOMPRESSED_BYTES = 256 << 20;
     private static final String API_PREFIX = Model.class.getPackageName() + ".";
 
     private final Map<String, byte[]> entries = new HashMap<>();
+    private final Collection<Class<?>> classes = new ConcurrentLinkedQueue<>();
+    private volatile @Nullable RetainedMemory retainedMemory;
 
-    ModelClassLoader(byte[] jar) throws IOException {
+    public ModelClassLoader(byte[] jar) throws IOException {
         super("model-jar", ClassLoader.getPlatformClassLoader());
         int remainingBytes = MAX_UNCOMPRESSED_BYTES;
         try (var input = new ZipInputStream(new ByteArrayInputStream(jar))) {
@@ -48,16 +54,35 @@ final class ModelClassLoader extends ClassLoader {
         }
     }
 
+    /** Records how much heap the configured model retains. If the heap fills up, growth beyond that is its fault. */
+    public void recordDefinition(ModelDefinition definition) {
+        retainedMemory = new RetainedMemory(definition, classes);
+    }
+
+    /** Returns null while the model is being configured. */
+    @Nullable
+    RetainedMemory getRetainedMemory() {
+        return retainedMemory;
+    }
+
     @Override
     protected Class<?> findClass(String name) throws ClassNotFoundException {
-        if (name.startsWith(API_PREFIX)) {
-            return Class.forName(name, false, Model.class.getClassLoader());
+        if (name.startsWith(API_PREFIX) || name.equals(ModelHooks.class.getName())) {
+            return Class.forName(name, false, ModelHooks.class.getClassLoader());
         }
         byte[] classFile = entries.get(name.replace('.', '/') + ".class");
         if (classFile == null) {
             throw new ClassNotFoundException(name);
         }
-        return defineClass(name, classFile, 0, classFile.length);
+        try {
+            classFile = ModelInstrumenter.instrumentClass(classFile);
+        } catch (IllegalArgumentException exception) {
+            throw new LinkageError(
+                    "Cannot load class " + name + " of the model jar: " + exception.getMessage(), exception);
+        }
+        Class<?> type = defineClass(name, classFile, 0, classFile.length);
+        classes.add(type);
+        return type;
     }
 
     @Override

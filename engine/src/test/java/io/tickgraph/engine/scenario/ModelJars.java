@@ -1,0 +1,27 @@
+package io.tickgraph.engine.scenario;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.tickgraph.api.Model;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.spi.ToolProvider;
+
+final class ModelJars {
+    private ModelJars() {}
+
+    /** Writes {@code directory/model.jar}. {@code source} declares the model {@code lab.Custom}. */
+    static void buildJar(Path directory, String source) throws IOException {
+        Path sourceFile = Files.writeString(directory.resolve("Custom.java"), source);
+        Path classes = directory.resolve("classes");
+        Path services = Files.createDirectories(classes.resolve("META-INF/services"));
+        Files.writeString(services.resolve(Model.class.getName()), "lab.Custom");
+        runTool("javac", "-cp", System.getProperty("java.class.path"), "-d", classes.toString(), sourceFile.toString());
+        runTool("jar", "-cf", directory.resolve("model.jar").toString(), "-C", classes.toString(), ".");
+    }
+
+    private static void runTool(String name, String... arguments) {
+        assertEquals(0, ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments));
+    }
+}
