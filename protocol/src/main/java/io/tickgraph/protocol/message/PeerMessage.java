@@ -50,7 +50,7 @@ public sealed interface PeerMessage extends Message {
     /**
      * The end of a follower's log.
      *
-     * @param isRestart false for a periodic reminder, which records in transit may have outdated
+     * @param isRestart false for a periodic resubscription, which records in transit may have outdated
      */
     record Cursor(int shard, LogPosition position, int checkpointTick, boolean isRestart) {}
 

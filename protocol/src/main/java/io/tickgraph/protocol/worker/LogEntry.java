@@ -14,6 +14,10 @@ final class LogEntry {
     /** Set once the record is durable. */
     LogStore.@Nullable Segment segment;
 
+    /** The replica's preceding entry, which may have been removed. */
+    @Nullable
+    LogEntry previous;
+
     long offset;
     boolean isRemoved;
 

@@ -11,16 +11,16 @@ import java.util.TreeMap;
 
 /** Keeps this worker's replicas subscribed to their sources, and appends the records that arrive. */
 final class LogFollower {
-    static final long REMINDER_INTERVAL_NANOS = 200 * MILLISECOND_NANOS;
+    static final long RESUBSCRIBE_INTERVAL_NANOS = 200 * MILLISECOND_NANOS;
 
     private final RunContext context;
     private final ReplicaStore store;
     private final PeerMonitor peers;
 
-    /** The shards that have received a record since the last reminder. */
+    /** The shards that have received a record in this resubscription interval. */
     private final BitSet advancedShards = new BitSet();
 
-    /** The shards that have restarted their subscription after a gap since the last reminder. */
+    /** The shards that have restarted their subscription after a gap in this resubscription interval. */
     private final BitSet restartedShards = new BitSet();
 
     LogFollower(RunContext context, ReplicaStore store, PeerMonitor peers) {
@@ -58,7 +58,7 @@ final class LogFollower {
     }
 
     /** Repeats the subscriptions that have been silent, because their last record or the subscription may be lost. */
-    void remindSources() {
+    void resubscribeSilentShards() {
         if (!store.log.isOverflowing()) {
             subscribe(
                     context.placement.memberShards.stream()

@@ -17,8 +17,13 @@ import java.util.concurrent.Callable;
 
 /** Streams this worker's logs to the followers that subscribe to them, and offers them its checkpoints. */
 final class LogSender {
-    /** Records wait this long, so that one message carries several ticks. */
-    private static final long SEND_DELAY_NANOS = 60 * MILLISECOND_NANOS;
+    /** Small records leave with a tick's frames, to share their packets, but no more often than this. */
+    private static final long MIN_SEND_INTERVAL_NANOS = 50 * MILLISECOND_NANOS;
+
+    private static final long MAX_SEND_DELAY_NANOS = 150 * MILLISECOND_NANOS;
+
+    /** A larger record fills packets of its own, and does not wait for frames. */
+    private static final int MAX_DELAYED_RECORD_BYTES = 256 << 10;
 
     /** After this time, a record that the follower lacks is taken as lost. */
     private static final long TRANSIT_TIMEOUT_NANOS = 500 * MILLISECOND_NANOS;
@@ -31,6 +36,8 @@ final class LogSender {
     private final ReplicaStore store;
     private final Map<String, LinkedHashMap<Integer, Subscription>> subscriptionsByAddress = new TreeMap<>();
     private boolean isSendScheduled;
+    private long sendDeadlineNanos;
+    private long lastSendNanos;
 
     private static final class Subscription {
         /** The last position sent. */
@@ -48,6 +55,7 @@ final class LogSender {
     LogSender(RunContext context, ReplicaStore store) {
         this.context = context;
         this.store = store;
+        lastSendNanos = context.scope.getNanos();
     }
 
     void handleSubscribe(String address, PeerMessage.Subscribe subscribe) {
@@ -73,7 +81,7 @@ final class LogSender {
             }
         }
         sendRecords(address);
-        scheduleSend();
+        scheduleSend(MAX_SEND_DELAY_NANOS);
     }
 
     void handlePlacement() {
@@ -93,28 +101,41 @@ final class LogSender {
         });
     }
 
-    void scheduleSend() {
-        scheduleSend(SEND_DELAY_NANOS);
+    void handleAppend(int shard) {
+        scheduleSend(
+                store.getReplica(shard).getLastRecordBytes() > MAX_DELAYED_RECORD_BYTES
+                        ? CONGESTED_DELAY_NANOS
+                        : MAX_SEND_DELAY_NANOS);
+    }
+
+    void handleFramesSent() {
+        if (isSendScheduled && context.scope.getNanos() - lastSendNanos >= MIN_SEND_INTERVAL_NANOS) {
+            sendToAllFollowers(CONGESTED_DELAY_NANOS);
+        }
     }
 
     private void scheduleSend(long delayNanos) {
-        if (!isSendScheduled) {
+        long deadlineNanos = context.scope.getNanos() + delayNanos;
+        if (!isSendScheduled || deadlineNanos - sendDeadlineNanos < 0) {
             isSendScheduled = true;
+            sendDeadlineNanos = deadlineNanos;
             context.scope.schedule(delayNanos, () -> {
-                isSendScheduled = false;
-                boolean hasFilledQueue = false;
-                boolean isBlocked = false;
-                for (String address : subscriptionsByAddress.keySet()) {
-                    boolean wasFull = isQueueFull(address);
-                    sendRecords(address);
-                    isBlocked |= isQueueFull(address);
-                    hasFilledQueue |= !wasFull && isQueueFull(address);
-                }
-                if (isBlocked) {
-                    // Backs off toward the normal delay while a paused follower's queue stays full.
-                    scheduleSend(hasFilledQueue ? CONGESTED_DELAY_NANOS : Math.min(2 * delayNanos, SEND_DELAY_NANOS));
+                if (isSendScheduled && sendDeadlineNanos == deadlineNanos) {
+                    // Backs off while a paused follower's queue stays full.
+                    sendToAllFollowers(Math.min(2 * delayNanos, MIN_SEND_INTERVAL_NANOS));
                 }
             });
+        }
+    }
+
+    private void sendToAllFollowers(long retryDelayNanos) {
+        isSendScheduled = false;
+        lastSendNanos = context.scope.getNanos();
+        for (String address : subscriptionsByAddress.keySet()) {
+            sendRecords(address);
+            if (isQueueFull(address)) {
+                scheduleSend(retryDelayNanos);
+            }
         }
     }
 

@@ -34,7 +34,7 @@ final class LogStore {
     static final String LIMIT_SEPARATOR = "-until-";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
-    private static final long GROUP_DELAY_NANOS = 40 * MILLISECOND_NANOS;
+    private static final long MIN_WRITE_INTERVAL_NANOS = 40 * MILLISECOND_NANOS;
     private static final long RETRY_DELAY_NANOS = 500 * MILLISECOND_NANOS;
     private static final long MAX_SEGMENT_AGE_NANOS = 2 * SECOND_NANOS;
     private static final long MAX_SEGMENT_BYTES = 64L << 20;
@@ -48,6 +48,7 @@ final class LogStore {
     private long currentSinceNanos;
     private int nextSegmentNumber;
     private boolean isWriting;
+    private long lastWriteNanos;
     private String error = "";
     private final Set<Segment> openSegments = new LinkedHashSet<>();
 
@@ -71,6 +72,7 @@ final class LogStore {
 
     LogStore(RunContext context) {
         this.context = context;
+        lastWriteNanos = context.scope.getNanos();
     }
 
     /** Takes over the segments found at start-up, after the replicas have referenced their entries. */
@@ -87,13 +89,15 @@ final class LogStore {
         backlogBytes += entry.sizeBytes;
         if (!isWriting) {
             isWriting = true;
-            context.scope.schedule(GROUP_DELAY_NANOS, this::writeGroup);
+            scheduleWrite();
         }
         return entry;
     }
 
     void remove(LogEntry entry) {
         entry.isRemoved = true;
+        entry.previous = null;
+        entry.record = null;
         if (entry.segment != null) {
             releaseSegment(entry.segment);
         }
@@ -149,6 +153,11 @@ final class LogStore {
         return openSegments.stream().map(segment -> segment.file).toList();
     }
 
+    private void scheduleWrite() {
+        long delayNanos = lastWriteNanos + MIN_WRITE_INTERVAL_NANOS - context.scope.getNanos();
+        context.scope.schedule(backlogBytes >= MAX_SEGMENT_BYTES ? 0 : Math.max(0, delayNanos), this::writeGroup);
+    }
+
     private void writeGroup() {
         while (!backlog.isEmpty() && backlog.getFirst().entry().isRemoved) {
             backlogBytes -= backlog.removeFirst().entry().sizeBytes;
@@ -200,6 +209,7 @@ final class LogStore {
     }
 
     private void writeBacklog(Segment segment) {
+        lastWriteNanos = context.scope.getNanos();
         var group = new ArrayList<LogRecord>();
         long groupBytes = 0;
         for (Iterator<Pending> iterator = backlog.iterator(); iterator.hasNext() && groupBytes < MAX_SEGMENT_BYTES; ) {
@@ -219,7 +229,7 @@ final class LogStore {
                         backlogBytes -= entry.sizeBytes;
                     }
                     error = "";
-                    context.scope.schedule(Math.max(0, GROUP_DELAY_NANOS - getBacklogNanos()), this::writeGroup);
+                    scheduleWrite();
                 },
                 failure -> abandonSegment(segment, failure));
     }

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The index of one shard's files on this worker: a checkpoint and the unbroken chain of records after it. */
 final class Replica {
@@ -31,14 +32,19 @@ final class Replica {
     /** Renames and deletions of the checkpoint file; the first one is running. */
     final ArrayDeque<Runnable> fileOperations = new ArrayDeque<>();
 
+    /** Spares each poll and append a search of {@link #entries}, from which only prefixes are removed. */
+    private @Nullable LogEntry lastEntry;
+
     Replica(int shard) {
         this.shard = shard;
     }
 
     LogPosition getLastPosition() {
-        return entries.isEmpty()
-                ? checkpoint
-                : entries.lastEntry().getValue().header.position();
+        return lastEntry == null || lastEntry.isRemoved ? checkpoint : lastEntry.header.position();
+    }
+
+    int getLastRecordBytes() {
+        return lastEntry == null ? 0 : lastEntry.sizeBytes;
     }
 
     boolean hasBase(CheckpointLayout.Base base) {
@@ -50,6 +56,9 @@ final class Replica {
     }
 
     boolean contains(LogPosition position) {
+        if (position.equals(getLastPosition())) {
+            return true;
+        }
         LogEntry entry = entries.get(position.tick());
         return position.equals(entry == null ? checkpoint : entry.header.position());
     }
@@ -62,8 +71,8 @@ final class Replica {
     }
 
     LogPosition getDurablePosition(int maxTick) {
-        for (LogEntry entry : entries.headMap(maxTick, true).descendingMap().values()) {
-            if (entry.segment != null) {
+        for (LogEntry entry = lastEntry; entry != null && !entry.isRemoved; entry = entry.previous) {
+            if (entry.segment != null && entry.header.position().tick() <= maxTick) {
                 return entry.header.position();
             }
         }
@@ -87,15 +96,17 @@ final class Replica {
     void addEntry(LogEntry entry) {
         entries.put(entry.header.position().tick(), entry);
         logBytes += entry.sizeBytes;
+        entry.previous = lastEntry;
+        lastEntry = entry;
     }
 
     /** Drops the in-memory copies of the durable records up to {@code maxTick}. */
     void evictRecords(int maxTick) {
-        for (LogEntry entry : entries.headMap(maxTick, true).descendingMap().values()) {
+        for (LogEntry entry = lastEntry; entry != null && !entry.isRemoved; entry = entry.previous) {
             if (entry.record == null) {
                 return;
             }
-            if (entry.segment != null) {
+            if (entry.segment != null && entry.header.position().tick() <= maxTick) {
                 entry.record = null;
             }
         }

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Obtains the blobs that this worker's replicas need, loads the model, and seeds replicas from snapshots. */
 final class RunInputs {
+    static final long RETRY_INTERVAL_NANOS = SECOND_NANOS / 4;
+
     private final RunContext context;
     private final ReplicaStore store;
     private final Runnable onChange;

@@ -32,6 +32,7 @@ final class TickExchange {
     private final PeerMonitor peers;
     private final IntFunction<@Nullable LoadedShard> executors;
     private final IntConsumer onInboxComplete;
+    private final Runnable onFramesSent;
     private final BatchSender sender;
     private final TreeMap<Integer, ReleasedTick> releases = new TreeMap<>();
     private final TreeMap<Integer, Map<Integer, Inbox>> inboxesByTick = new TreeMap<>();
@@ -73,11 +74,13 @@ final class TickExchange {
             RunContext context,
             PeerMonitor peers,
             IntFunction<@Nullable LoadedShard> executors,
-            IntConsumer onInboxComplete) {
+            IntConsumer onInboxComplete,
+            Runnable onFramesSent) {
         this.context = context;
         this.peers = peers;
         this.executors = executors;
         this.onInboxComplete = onInboxComplete;
+        this.onFramesSent = onFramesSent;
         sender = new BatchSender(context, this::findPrimary, this::receiveLocalOutboxes);
     }
 
@@ -225,6 +228,7 @@ final class TickExchange {
         if (!sources.isEmpty()) {
             sender.sendOutboxes(released.tick, sources);
             lastEncodeNanos = context.scope.getNanos() - executedNanos;
+            onFramesSent.run();
         }
     }
 

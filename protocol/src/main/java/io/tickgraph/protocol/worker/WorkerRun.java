@@ -7,9 +7,7 @@ import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.Role;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -28,26 +26,27 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
     private final CheckpointDownloader checkpointDownloader;
     private final CheckpointWriter checkpointWriter;
     private final JobRunner jobs;
-    private final Map<Integer, ShardRunner> runners = new HashMap<>();
+    private final @Nullable ShardRunner[] runners;
 
     private int placementEpoch;
 
     WorkerRun(RunContext context, ReplicaRecovery recovery) {
         this.context = context;
-
+        runners = new ShardRunner[context.spec.getShardCount()];
         store = new ReplicaStore(context, recovery, this);
         inputs = new RunInputs(context, store, this::advanceAll);
         peers = new PeerMonitor(context.scope);
-        exchange = new TickExchange(
-                context, peers, this::findExecutor, shard -> getRunner(shard).advance());
         logSender = new LogSender(context, store);
+        exchange = new TickExchange(
+                context, peers, this::findExecutor, shard -> getRunner(shard).advance(), logSender::handleFramesSent);
         logFollower = new LogFollower(context, store, peers);
         checkpointServer = new CheckpointServer(context, store);
         checkpointDownloader = new CheckpointDownloader(context, store, this::findExecutor);
         checkpointWriter = new CheckpointWriter(context, store, this::getRunner, checkpointServer::isBeingDownloaded);
         jobs = new JobRunner(context, this::getRunner);
         context.scope.scheduleRepeatedly(TickExchange.FETCH_INTERVAL_NANOS / 2, exchange::fetchMissingBatches);
-        context.scope.scheduleRepeatedly(LogFollower.REMINDER_INTERVAL_NANOS, logFollower::remindSources);
+        context.scope.scheduleRepeatedly(LogFollower.RESUBSCRIBE_INTERVAL_NANOS, logFollower::resubscribeSilentShards);
+        context.scope.scheduleRepeatedly(RunInputs.RETRY_INTERVAL_NANOS, inputs::advance);
     }
 
     /** Handles an order of the current epoch. */
@@ -102,7 +101,11 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
         var resources = new ArrayList<AutoCloseable>(store.log.getOpenFiles());
         resources.addAll(checkpointDownloader.getOpenFiles());
         resources.addAll(checkpointWriter.getOpenFiles());
-        runners.values().forEach(runner -> resources.addAll(runner.slot.takeResources()));
+        for (ShardRunner runner : runners) {
+            if (runner != null) {
+                resources.addAll(runner.slot.takeResources());
+            }
+        }
         return resources;
     }
 
@@ -173,7 +176,7 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
                 peers.getUnreachableAddresses(),
                 context.findEarliestFault(),
                 isLogFull()));
-        advanceAll();
+        advanceRunners();
         checkpointWriter.advance();
     }
 
@@ -220,11 +223,20 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
 
     private void advanceAll() {
         inputs.advance();
+        advanceRunners();
+    }
+
+    private void advanceRunners() {
         context.placement.memberShards.forEach(shard -> getRunner(shard).advance());
     }
 
     private ShardRunner getRunner(int shard) {
-        return runners.computeIfAbsent(shard, _ -> new ShardRunner(context, store, shard, this));
+        ShardRunner runner = runners[shard];
+        if (runner == null) {
+            runner = new ShardRunner(context, store, shard, this);
+            runners[shard] = runner;
+        }
+        return runner;
     }
 
     private @Nullable LoadedShard findExecutor(int shard) {
@@ -233,7 +245,7 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
 
     @Override
     public void handleAppend(int shard) {
-        logSender.scheduleSend();
+        logSender.handleAppend(shard);
         getRunner(shard).advance();
     }
 

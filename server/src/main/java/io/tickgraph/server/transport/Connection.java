@@ -63,7 +63,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        writeBuffer(Unpooled.wrappedBuffer(Objects.requireNonNull(handshake).getGreeting()));
+        writeBuffer(Unpooled.wrappedBuffer(Objects.requireNonNull(handshake).getHelloMessage()));
         transport.getLoop().schedule(MILLISECONDS.toNanos(HANDSHAKE_TIMEOUT_MILLIS), () -> {
             if (!isAuthenticated()) {
                 close();

@@ -13,8 +13,8 @@ import java.util.function.Consumer;
 /**
  * One side of the mutual authentication that precedes all frames, with or without TLS.
  *
- * <p>Each side sends a greeting of fixed size (magic number, protocol version, nonce, its address), then an HMAC of its
- * role and both greetings. An unauthenticated peer thus controls no allocation.
+ * <p>Each side sends a hello message of fixed size (magic number, protocol version, nonce, its address), then an HMAC of its
+ * role and both hello messages. An unauthenticated peer thus controls no allocation.
  */
 final class Handshake {
     static final int MAX_ADDRESS_BYTES = 264;
@@ -22,14 +22,14 @@ final class Handshake {
     private static final int PROTOCOL_VERSION = 1;
     private static final int NONCE_BYTES = 16;
     private static final int ADDRESS_OFFSET = 2 * Integer.BYTES + NONCE_BYTES;
-    private static final int GREETING_BYTES = ADDRESS_OFFSET + MAX_ADDRESS_BYTES;
+    private static final int HELLO_BYTES = ADDRESS_OFFSET + MAX_ADDRESS_BYTES;
     private static final int PROOF_BYTES = 32;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final ClusterCredentials credentials;
     private final boolean initiator;
-    private final ByteBuffer localGreeting = ByteBuffer.allocate(GREETING_BYTES);
-    private final ByteBuffer remoteGreeting = ByteBuffer.allocate(GREETING_BYTES);
+    private final ByteBuffer localHello = ByteBuffer.allocate(HELLO_BYTES);
+    private final ByteBuffer remoteHello = ByteBuffer.allocate(HELLO_BYTES);
     private final ByteBuffer remoteProof = ByteBuffer.allocate(PROOF_BYTES);
 
     Handshake(ClusterCredentials credentials, String localAddress, boolean initiator) {
@@ -37,11 +37,11 @@ final class Handshake {
         this.initiator = initiator;
         byte[] nonce = new byte[NONCE_BYTES];
         RANDOM.nextBytes(nonce);
-        localGreeting.putInt(MAGIC).putInt(PROTOCOL_VERSION).put(nonce).put(localAddress.getBytes(UTF_8));
+        localHello.putInt(MAGIC).putInt(PROTOCOL_VERSION).put(nonce).put(localAddress.getBytes(UTF_8));
     }
 
-    byte[] getGreeting() {
-        return localGreeting.array();
+    byte[] getHelloMessage() {
+        return localHello.array();
     }
 
     /**
@@ -51,25 +51,25 @@ final class Handshake {
      * @throws MalformedDataException if the peer has another protocol or other credentials
      */
     Optional<String> readBytes(ByteBuf input, Consumer<byte[]> output) {
-        if (remoteGreeting.hasRemaining()) {
-            if (!fillBuffer(remoteGreeting, input)) {
+        if (remoteHello.hasRemaining()) {
+            if (!fillBuffer(remoteHello, input)) {
                 return Optional.empty();
             }
-            if (remoteGreeting.getLong(0) != localGreeting.getLong(0)) {
+            if (remoteHello.getLong(0) != localHello.getLong(0)) {
                 throw new MalformedDataException(
                         "The peer does not use version " + PROTOCOL_VERSION + " of the tickgraph transport protocol");
             }
-            output.accept(credentials.computeProof(
-                    createChallenge(initiator, localGreeting.array(), remoteGreeting.array())));
+            output.accept(
+                    credentials.computeProof(createChallenge(initiator, localHello.array(), remoteHello.array())));
         }
         if (!fillBuffer(remoteProof, input)) {
             return Optional.empty();
         }
         if (!credentials.verifyProof(
-                createChallenge(!initiator, remoteGreeting.array(), localGreeting.array()), remoteProof.array())) {
+                createChallenge(!initiator, remoteHello.array(), localHello.array()), remoteProof.array())) {
             throw new MalformedDataException("The peer does not have the credentials of this cluster");
         }
-        return Optional.of(new String(remoteGreeting.array(), ADDRESS_OFFSET, MAX_ADDRESS_BYTES, UTF_8).trim());
+        return Optional.of(new String(remoteHello.array(), ADDRESS_OFFSET, MAX_ADDRESS_BYTES, UTF_8).trim());
     }
 
     private static boolean fillBuffer(ByteBuffer target, ByteBuf input) {
@@ -79,11 +79,11 @@ final class Handshake {
         return !target.hasRemaining();
     }
 
-    private static byte[] createChallenge(boolean proverIsInitiator, byte[] proverGreeting, byte[] verifierGreeting) {
-        return ByteBuffer.allocate(1 + 2 * GREETING_BYTES)
+    private static byte[] createChallenge(boolean proverIsInitiator, byte[] proverHello, byte[] verifierHello) {
+        return ByteBuffer.allocate(1 + 2 * HELLO_BYTES)
                 .put((byte) (proverIsInitiator ? 1 : 0))
-                .put(proverGreeting)
-                .put(verifierGreeting)
+                .put(proverHello)
+                .put(verifierHello)
                 .array();
     }
 }

@@ -111,7 +111,7 @@ class TransportTest {
             socket.getOutputStream()
                     .write(Payload.generate(Priority.TICK, 1, 1000).content());
             assertEquals(
-                    new Handshake(RecordingNode.CREDENTIALS, "", true).getGreeting().length,
+                    new Handshake(RecordingNode.CREDENTIALS, "", true).getHelloMessage().length,
                     socket.getInputStream().readAllBytes().length);
             exchangeMessage(sender, receiver);
         }
