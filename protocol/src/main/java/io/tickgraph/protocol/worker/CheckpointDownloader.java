@@ -178,7 +178,7 @@ final class CheckpointDownloader {
                         Stream.of(download), waiting.values().stream().filter(this::isThrottled))
                 .mapToInt(other -> other.offer.shard())
                 .mapToDouble(shard -> store.getReplica(shard).logBytes / context.computeLogLimitBytes(shard))
-                .reduce(1, Math::max);
+                .reduce(Math.max(1, 2 * store.computeLogFillFraction()), Math::max);
         double slowdown = Math.pow(2 / logFraction, THROTTLE_EXPONENT);
         long chunkNanos = context.worker.checkpointBudget.computeDurationNanos(THROTTLED_CHUNK_BYTES);
         return Math.clamp((long) ((slowdown - 1) * (double) chunkNanos), 0, MAX_THROTTLE_NANOS);

@@ -40,6 +40,11 @@ final class ReplicaStore {
         return context.directory + "/" + RunFiles.TEMPORARY_PREFIX + temporaryFileCount++;
     }
 
+    /** Returns the size of all logs relative to the size at which ticks wait for checkpoints. */
+    double computeLogFillFraction() {
+        return 4.0 * (double) log.getStoredBytes() / (double) Math.max(1, context.worker.freeDiskBytes);
+    }
+
     Replica getReplica(int shard) {
         return replicas[shard];
     }

@@ -185,7 +185,7 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
      * is for the ticks in the window and for other workers on the same disk.
      */
     private boolean isLogFull() {
-        return store.log.getStoredBytes() > context.worker.freeDiskBytes / 4
+        return store.computeLogFillFraction() > 1
                 && context.placement.memberShards.stream()
                         .anyMatch(shard -> store.getReplica(shard).logBytes > context.computeLogLimitBytes(shard)
                                 && (context.placement.hasRole(shard, Role.PRIMARY)
