@@ -4,9 +4,11 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.protocol.directory.WorkerView;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -59,6 +61,22 @@ class EnsembleTest {
                 return state.runs().getLast().lifecycle().isRetired();
             });
             assertEquals(3, liveRunCounts.getLast());
+        }
+    }
+
+    @Test
+    void keepsWorkersLiveAtLongerHeartbeatInterval() {
+        try (var ensemble = new EnsembleSimulation(3, WORKLOAD, 260, AMPLE_MEMORY_BYTES)) {
+            ensemble.cluster.workers.getLast().cutPower();
+            ensemble.finishRuns();
+            var workerCounts = new ArrayList<Long>();
+            ensemble.cluster.world.queue.schedule(
+                    5 * SECOND_NANOS,
+                    () -> ensemble.cluster.callCoordinator(service -> workerCounts.add(service.getWorkers().stream()
+                            .filter(WorkerView::isLive)
+                            .count())));
+            ensemble.runUntil("the answer of a coordinator", _ -> !workerCounts.isEmpty());
+            assertEquals(List.of(519L), workerCounts);
         }
     }
 

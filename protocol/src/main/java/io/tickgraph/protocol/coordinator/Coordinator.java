@@ -134,7 +134,9 @@ public final class Coordinator implements Node, ClusterService {
     private void handleWorkerHeartbeat(ClusterMessage.WorkerHeartbeat heartbeat) {
         directory.handleHeartbeat(heartbeat);
         log.observeWorker(heartbeat.witnessedSequence());
-        if (heartbeat.capacity().runs().isEmpty() || !isActingLeader()) {
+        long intervalNanos = directory.getWorkerHeartbeatIntervalNanos();
+        if ((heartbeat.capacity().runs().isEmpty() && heartbeat.intervalNanos() == intervalNanos)
+                || !isActingLeader()) {
             return;
         }
         ClusterState state = log.getLocalState();
@@ -151,7 +153,8 @@ public final class Coordinator implements Node, ClusterService {
                 new ClusterMessage.HeartbeatReply(
                         state.sequence(),
                         obsoleteRunIds,
-                        directory.countBusyWorkers(heartbeat.worker().machine())));
+                        directory.countBusyWorkers(heartbeat.worker().machine()),
+                        intervalNanos));
     }
 
     private void handleState() {

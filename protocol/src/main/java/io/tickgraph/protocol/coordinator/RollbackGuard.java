@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * catches the rollback of more coordinator disks than the quorum tolerates.
  */
 final class RollbackGuard implements CommitLog<ClusterState, Command> {
-    /** Every running worker sends a heartbeat within this time of the first one. */
+    /** Every running worker, or hundreds in a larger cluster, sends a heartbeat within this time of the first one. */
     private static final long WITNESS_ROUND_NANOS = Worker.HEARTBEAT_INTERVAL_NANOS * 6 / 5;
 
     private static final long MAX_WITNESS_WAIT_NANOS = 5 * SECOND_NANOS;

@@ -8,6 +8,7 @@ import io.tickgraph.protocol.LiveNodes;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.WorkerCapacity;
 import io.tickgraph.protocol.message.ClusterMessage;
+import io.tickgraph.protocol.worker.Worker;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,7 +24,9 @@ import java.util.stream.Stream;
 public final class NodeDirectory implements LiveNodes {
     public static final long COORDINATOR_TIMEOUT_NANOS = 700 * MILLISECOND_NANOS;
 
-    private static final long WORKER_TIMEOUT_NANOS = 2 * SECOND_NANOS;
+    private static final int TIMEOUT_HEARTBEAT_COUNT = 4;
+    private static final int WORKERS_PER_INTERVAL_STEP = 512;
+    private static final int MAX_INTERVAL_STEP_COUNT = 4;
 
     private final Environment environment;
     private final NodeIdentity self;
@@ -51,7 +54,8 @@ public final class NodeDirectory implements LiveNodes {
         var previous = workers.put(worker.name(), new Heard<>(heartbeat, environment.getNanos()));
         if (previous == null
                 || !previous.heartbeat().worker().equals(worker)
-                || !isLive(worker, previous.nanos(), WORKER_TIMEOUT_NANOS)) {
+                || previous.heartbeat().intervalNanos() != heartbeat.intervalNanos()
+                || !isLive(previous)) {
             workerNamesByMachine
                     .computeIfAbsent(worker.machine(), _ -> new TreeSet<>())
                     .add(worker.name());
@@ -73,6 +77,12 @@ public final class NodeDirectory implements LiveNodes {
 
     public void setDrainedWorkerNames(List<String> names) {
         drainedWorkerNames = names;
+    }
+
+    /** Returns the interval at which up to 2,048 workers send a coordinator at most 1,024 heartbeats per second. */
+    public long getWorkerHeartbeatIntervalNanos() {
+        return Worker.HEARTBEAT_INTERVAL_NANOS
+                * Math.clamp(Math.ceilDiv(liveWorkers.size(), WORKERS_PER_INTERVAL_STEP), 1, MAX_INTERVAL_STEP_COUNT);
     }
 
     public Optional<WorkerView> findWorker(String name) {
@@ -126,13 +136,13 @@ public final class NodeDirectory implements LiveNodes {
     @Override
     public List<NodeIdentity> getWorkers() {
         if (environment.getNanos() - liveWorkersExpiryNanos >= 0) {
-            liveWorkersExpiryNanos = environment.getNanos() + WORKER_TIMEOUT_NANOS;
+            liveWorkersExpiryNanos = environment.getNanos() + SECOND_NANOS;
             var current = new ArrayList<NodeIdentity>();
             for (var heard : workers.values()) {
-                if (isLive(heard.heartbeat().worker(), heard.nanos(), WORKER_TIMEOUT_NANOS)) {
+                if (isLive(heard)) {
                     current.add(heard.heartbeat().worker());
                     liveWorkersExpiryNanos +=
-                            Math.min(0, heard.nanos() + WORKER_TIMEOUT_NANOS - liveWorkersExpiryNanos);
+                            Math.min(0, heard.nanos() + getTimeoutNanos(heard.heartbeat()) - liveWorkersExpiryNanos);
                 }
             }
             if (!current.equals(liveWorkers)) {
@@ -160,10 +170,15 @@ public final class NodeDirectory implements LiveNodes {
 
     private WorkerView createView(Heard<ClusterMessage.WorkerHeartbeat> heard) {
         NodeIdentity worker = heard.heartbeat().worker();
-        return new WorkerView(
-                worker,
-                isLive(worker, heard.nanos(), WORKER_TIMEOUT_NANOS),
-                heard.heartbeat().capacity());
+        return new WorkerView(worker, isLive(heard), heard.heartbeat().capacity());
+    }
+
+    private static long getTimeoutNanos(ClusterMessage.WorkerHeartbeat heartbeat) {
+        return TIMEOUT_HEARTBEAT_COUNT * heartbeat.intervalNanos();
+    }
+
+    private boolean isLive(Heard<ClusterMessage.WorkerHeartbeat> heard) {
+        return isLive(heard.heartbeat().worker(), heard.nanos(), getTimeoutNanos(heard.heartbeat()));
     }
 
     private boolean isLive(NodeIdentity node, long heardNanos, long timeoutNanos) {

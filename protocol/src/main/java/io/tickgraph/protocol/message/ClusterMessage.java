@@ -11,17 +11,19 @@ public sealed interface ClusterMessage extends Message {
      * From a worker to every coordinator.
      *
      * @param witnessedSequence the highest commit-log sequence that the worker has seen
+     * @param intervalNanos the time until its next heartbeat
      */
-    record WorkerHeartbeat(NodeIdentity worker, WorkerCapacity capacity, long witnessedSequence)
+    record WorkerHeartbeat(NodeIdentity worker, WorkerCapacity capacity, long witnessedSequence, long intervalNanos)
             implements ClusterMessage {}
 
     /**
-     * The leader's answer to a worker that holds data of a run or has not seen the current sequence.
+     * The leader's answer to a worker that holds data of a run or should change its heartbeat interval.
      *
      * @param obsoleteRunIds the worker's runs that are retired or deleted
      * @param busyWorkerCount the workers of the machine that hold runs and so share its checkpoint budget
      */
-    record HeartbeatReply(long sequence, List<Long> obsoleteRunIds, int busyWorkerCount) implements ClusterMessage {}
+    record HeartbeatReply(long sequence, List<Long> obsoleteRunIds, int busyWorkerCount, long intervalNanos)
+            implements ClusterMessage {}
 
     /** From a coordinator to every other. */
     record CoordinatorHeartbeat(NodeIdentity coordinator, long sequence, int liveWorkerCount)

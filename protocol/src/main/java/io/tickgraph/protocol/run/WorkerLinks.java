@@ -31,6 +31,9 @@ final class WorkerLinks {
     private static final long TRANSFER_NANOS_PER_BYTE = 12;
     private static final double SILENCE_HALF_LIFE_NANOS = 5.0 * SECOND_NANOS;
 
+    /** In a cluster with about this many links or more, every second poll is omitted to relieve the coordinators. */
+    private static final int MAX_FULL_RATE_LINK_COUNT = 256;
+
     private final RunLedger ledger;
     private final TickWindow window;
     private final Runnable onChange;
@@ -133,6 +136,9 @@ final class WorkerLinks {
         long nowNanos = ledger.getNanos();
         long elapsedNanos = nowNanos - lastCheckNanos;
         lastCheckNanos = nowNanos;
+        long minIntervalNanos = ledger.cluster.getLiveRuns().size() * links.size() > MAX_FULL_RATE_LINK_COUNT
+                ? POLL_INTERVAL_NANOS * 3 / 2
+                : 0;
         longestSilenceNanos *= StrictMath.pow(0.5, elapsedNanos / SILENCE_HALF_LIFE_NANOS);
         for (WorkerLink link : links.values()) {
             if (elapsedNanos > 2 * POLL_INTERVAL_NANOS) {
@@ -144,7 +150,8 @@ final class WorkerLinks {
             if (silenceNanos > getTimeoutNanos()) {
                 setAvailable(link, false, "it is silent");
             }
-            if (silenceNanos < MAX_BENIGN_SILENCE_NANOS || nowNanos - link.lastPollNanos >= RESEND_INTERVAL_NANOS) {
+            if (nowNanos - link.lastPollNanos
+                    >= (silenceNanos < MAX_BENIGN_SILENCE_NANOS ? minIntervalNanos : RESEND_INTERVAL_NANOS)) {
                 link.lastPollNanos = nowNanos;
                 send(
                         link,

@@ -35,7 +35,9 @@ public final class Worker implements Node {
     private final SequenceWitness witness;
     private final GenerationWorker generation;
     private final Map<Long, RunSlot> runs = new TreeMap<>();
+    private long heartbeatIntervalNanos = HEARTBEAT_INTERVAL_NANOS;
     private boolean isStarted;
+    private volatile boolean hasRuns;
 
     private record StoredState(List<Long> runIds, long witnessedSequence, long freeDiskBytes) {}
 
@@ -75,7 +77,6 @@ public final class Worker implements Node {
         witness.observe(stored.witnessedSequence());
         resources.freeDiskBytes = stored.freeDiskBytes();
         sendHeartbeats();
-        environment.scheduleRepeatedly(HEARTBEAT_INTERVAL_NANOS, this::sendHeartbeats);
         measureFreeDiskLater();
     }
 
@@ -94,6 +95,7 @@ public final class Worker implements Node {
             generation.handleRequest(senderAddress, request);
         } else if (message instanceof ClusterMessage.HeartbeatReply reply && isStarted) {
             witness.observe(reply.sequence());
+            heartbeatIntervalNanos = reply.intervalNanos();
             resources.checkpointBudget.setSharingWorkerCount(reply.busyWorkerCount(), environment.getNanos());
             reply.obsoleteRunIds().stream()
                     .filter(runs::containsKey)
@@ -104,6 +106,11 @@ public final class Worker implements Node {
     @Override
     public void handleDisconnect(String address) {
         // Every request is repeated on a timer, so a lost connection needs no action.
+    }
+
+    /** Returns whether the last heartbeat listed a run. Thread-safe. */
+    public boolean hasRuns() {
+        return hasRuns;
     }
 
     private RunSlot getSlot(long runId) {
@@ -122,8 +129,11 @@ public final class Worker implements Node {
                 settings.checkpointBytesPerSecond(),
                 resources.checkpointBudget.getWrittenBytes(),
                 usage);
-        var heartbeat = new ClusterMessage.WorkerHeartbeat(settings.identity(), capacity, witness.getSequence());
+        var heartbeat = new ClusterMessage.WorkerHeartbeat(
+                settings.identity(), capacity, witness.getSequence(), heartbeatIntervalNanos);
         settings.coordinatorAddresses().forEach(address -> environment.send(address, heartbeat));
+        hasRuns = !usage.isEmpty();
+        environment.schedule(heartbeatIntervalNanos, this::sendHeartbeats);
     }
 
     private void measureFreeDiskLater() {

@@ -28,6 +28,7 @@ import io.tickgraph.protocol.state.StateFixture;
 import io.tickgraph.protocol.state.TickHistory;
 import io.tickgraph.protocol.state.TickSummary;
 import io.tickgraph.protocol.state.TickTimings;
+import io.tickgraph.protocol.worker.Worker;
 import io.tickgraph.storage.LogPosition;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -223,7 +224,8 @@ class PlanningTest {
 
     private void sendHeartbeat(NodeIdentity worker) {
         var capacity = new WorkerCapacity(1, 1L << 30, 1L << 30, 1L << 30, 1, 0, List.of());
-        directory.handleHeartbeat(new ClusterMessage.WorkerHeartbeat(worker, capacity, 0));
+        directory.handleHeartbeat(
+                new ClusterMessage.WorkerHeartbeat(worker, capacity, 0, Worker.HEARTBEAT_INTERVAL_NANOS));
     }
 
     private void reportPosition(WorkerLink link, LogPosition durable) {

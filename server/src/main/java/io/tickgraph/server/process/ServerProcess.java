@@ -61,18 +61,19 @@ public final class ServerProcess {
     /** Runs a worker until the JVM exits. */
     public static void runWorker(ProcessOptions options, WorkerLimits limits) throws IOException, InterruptedException {
         var process = new ServerProcess(options, ClusterFile.ProcessEntry.WORKER, limits.threadCount());
-        process.startWorker(limits);
-        process.superviseProcess();
+        Worker worker = process.startWorker(limits);
+        var releaser = new IdleMemoryReleaser();
+        process.superviseProcess(() -> releaser.releaseIfDue(!worker.hasRuns()));
     }
 
     /** Runs a coordinator until the JVM exits. */
     public static void runCoordinator(ProcessOptions options, int apiPort) throws IOException, InterruptedException {
         var process = new ServerProcess(options, ClusterFile.ProcessEntry.COORDINATOR, 1);
         process.startCoordinator(apiPort);
-        process.superviseProcess();
+        process.superviseProcess(() -> {});
     }
 
-    private void startWorker(WorkerLimits limits) throws IOException {
+    private Worker startWorker(WorkerLimits limits) throws IOException {
         var settings = new WorkerSettings(
                 identity,
                 credentials.clusterId(),
@@ -83,9 +84,15 @@ public final class ServerProcess {
                 limits.checkpointBytesPerSecond(),
                 WorkerSettings.DEFAULT_MIN_DELTA_STATE_BYTES,
                 limits.allowsFaultInjection());
-        LOG.info("{}", limits);
-        runtime.start(
-                new Worker(runtime, new LocalDisk(dataDirectory.getStorePath(), limits.diskBytes()), engine, settings));
+        LOG.info(
+                "Using {} compute threads and up to {} MiB of memory, of the machine's {} MiB",
+                limits.threadCount(),
+                limits.memoryBytes() >> 20,
+                limits.machineMemoryBytes() >> 20);
+        var worker =
+                new Worker(runtime, new LocalDisk(dataDirectory.getStorePath(), limits.diskBytes()), engine, settings);
+        runtime.start(worker);
+        return worker;
     }
 
     /** The remaining quarter is for the JVM and its heap. */
@@ -119,7 +126,7 @@ public final class ServerProcess {
         return resource;
     }
 
-    private void superviseProcess() throws InterruptedException {
+    private void superviseProcess(Runnable periodicTask) throws InterruptedException {
         String haltReason = "A thread failed"; // The first use of a string literal allocates.
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
             try {
@@ -139,6 +146,7 @@ public final class ServerProcess {
                 options.dataDirectory());
         // Writes to deleted files succeed, so without this check the process would confirm data that no longer exists.
         while (dataDirectory.isIntact()) {
+            periodicTask.run();
             Thread.sleep(DIRECTORY_CHECK_INTERVAL);
         }
         runtime.halt("The data directory " + options.dataDirectory() + " was deleted or replaced");

@@ -1,0 +1,44 @@
+package io.tickgraph.server.process;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.engine.memory.CLibrary;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.ValueLayout;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Returns the free memory of an idle process to the system. Neither the collector nor the C library does so by itself. */
+final class IdleMemoryReleaser {
+    private static final Logger LOGGER = LoggerFactory.getLogger(IdleMemoryReleaser.class);
+
+    /** Outlasts the time between two runs of a script, which would have to grow the heap again. */
+    private static final long MIN_DELAY_NANOS = 10 * SECOND_NANOS;
+
+    private static final long MAX_DELAY_NANOS = 120 * SECOND_NANOS;
+
+    private long delayNanos = MIN_DELAY_NANOS;
+    private long delayStartNanos = System.nanoTime();
+
+    /** Called periodically, outside the event loop. */
+    void releaseIfDue(boolean isIdle) {
+        if (!isIdle) {
+            delayNanos = MIN_DELAY_NANOS;
+            delayStartNanos = System.nanoTime();
+        } else if (System.nanoTime() - delayStartNanos >= delayNanos) {
+            delayNanos = Math.min(MAX_DELAY_NANOS, 2 * delayNanos);
+            delayStartNanos = System.nanoTime();
+            System.gc();
+            trimNativeHeap();
+        }
+    }
+
+    private static void trimNativeHeap() {
+        try {
+            CLibrary.callFunction(
+                    "malloc_trim", FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG), 0L);
+        } catch (IllegalStateException unsupported) {
+            LOGGER.debug("The C library has no malloc_trim", unsupported);
+        }
+    }
+}
