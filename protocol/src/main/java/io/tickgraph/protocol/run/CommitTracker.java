@@ -45,6 +45,11 @@ final class CommitTracker {
         return intervalNanos;
     }
 
+    /** Returns whether so many runs share the commit log that other changes should wait for the next commit. */
+    boolean isRateLimited() {
+        return intervalNanos > MIN_INTERVAL_NANOS;
+    }
+
     void recordStatus(Report.Status status) {
         status.replicas()
                 .forEach(replica -> replica.executor().ifPresent(executor -> executorNanos += executor.busyNanos()));

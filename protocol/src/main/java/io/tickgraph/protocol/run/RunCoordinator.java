@@ -159,10 +159,13 @@ public final class RunCoordinator {
         barrier.advance();
         barrier.resendOverdueReleases();
         jobs.resendOverdueRequests();
-        if (!ledger.isIdle()) {
+        long nowNanos = ledger.getNanos();
+        boolean isUrgent =
+                getWindowFill() > 0.5 || planning.window().getCompleted().tick() == ledger.spec.finalTick();
+        boolean isCommitDue = isUrgent || nowNanos - lastCommitNanos >= commits.getIntervalNanos();
+        if (!ledger.isIdle() || (!isCommitDue && commits.isRateLimited())) {
             return;
         }
-        long nowNanos = ledger.getNanos();
         boolean raisesReplicaCount = false;
         if (planner.hasStarted() && !ledger.hasFault()) {
             if (nowNanos - nextLayoutNanos >= 0) {
@@ -171,9 +174,7 @@ public final class RunCoordinator {
             }
             archiver.advance();
         }
-        boolean isCommitDue = nowNanos - lastCommitNanos >= commits.getIntervalNanos()
-                || getWindowFill() > 0.5
-                || planning.window().getCompleted().tick() == ledger.spec.finalTick();
+
         if (isCommitDue && !raisesReplicaCount && mayCommit() && commits.addCommit()) {
             lastCommitNanos = nowNanos;
         }

@@ -36,7 +36,8 @@ public final class JvmOptions {
      * An {@link OutOfMemoryError} halts a worker only outside a task, so that one model cannot stop every worker. */
     public static List<String> listWorkerOptions(WorkerLimits limits) {
         return addCommonOptions(
-                limits.memoryBytes() / 4, "-XX:ActiveProcessorCount=" + Math.max(2, limits.threadCount()));
+                limits.memoryBytes() / 4,
+                "-XX:ActiveProcessorCount=" + Math.max(Math.min(2, LocalHost.getCoreCount()), limits.threadCount()));
     }
 
     /** For the short-lived process in which a coordinator configures the model of a jar. Its stdout carries data. */
