@@ -1,5 +1,6 @@
 package io.tickgraph.simulation;
 
+import io.tickgraph.protocol.message.Order;
 import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.protocol.Node;
@@ -32,16 +33,19 @@ final class SimulatedCluster implements AutoCloseable {
 
     private final Map<String, Host> hosts = new TreeMap<>();
     private final Engine engine;
+private final int minRelayWorkerCount;
 
     SimulatedCluster(World world, Workload workload) {
         this.world = world;
-        this.workload = workload;
+        this.workload = workload; minRelayWorkerCount = world.drawChance(0.7) ? 3 : WorkerSettings.DEFAULT_MIN_RELAY_WORKER_COUNT;
         engine = new TrackingEngine(new ShardedEngine(), world.nativeResources);
         var durability = new DurabilityOracle(world);
         network = new SimulatedNetwork(world, hosts, (host, message) -> {
             if (message instanceof Report.Status status) {
                 durability.checkStatus(host, status);
-            } else if (message instanceof PeerMessage.RejectCursor) {
+            } else if (message instanceof PeerMessage.Bundle bundle && bundle.relayVersion() == Order.Release.NO_RELAY) {
+world.recordPath("observed: frames relayed", host.name);
+} else if (message instanceof PeerMessage.RejectCursor) {
                 world.recordPath("recovery: forked replica rejected", message);
             }
         });
@@ -80,6 +84,7 @@ final class SimulatedCluster implements AutoCloseable {
                                 memoryBytes,
                                 checkpointBytesPerSecond,
                                 world.drawChance(0.7) ? 0 : WorkerSettings.DEFAULT_MIN_DELTA_STATE_BYTES,
+                                minRelayWorkerCount,
                                 true)));
     }
 

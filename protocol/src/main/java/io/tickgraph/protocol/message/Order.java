@@ -49,8 +49,14 @@ public sealed interface Order extends Message {
     /** A worker that keeps a replica. */
     record Member(int workerIndex, Role role) {}
 
-    /** Lets the receiver's primaries execute {@code tick}. One that has executed it repeats its report. */
-    record Release(RunEpoch run, int tick, long[] globals, List<ShardRelease> shards) implements Order {}
+    /**
+     * Lets the receiver's primaries execute {@code tick}. One that has executed it repeats its report.
+     *
+     * @param relayVersion the placement whose workers all execute this tick and may relay its frames, or {@link #NO_RELAY}
+     */
+    record Release(RunEpoch run, int tick, long[] globals, List<ShardRelease> shards, int relayVersion) implements Order {
+    public static final int NO_RELAY = -1;
+    }
 
     /**
      * The manifest of one shard's tick.

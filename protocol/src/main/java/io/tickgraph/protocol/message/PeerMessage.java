@@ -31,6 +31,21 @@ public sealed interface PeerMessage extends Message {
     }
 
     /**
+     * Frames of {@code tick} on their way through a relay.
+     *
+     * @param relayVersion as in {@link Order.Release} on the first hop, and {@code NO_RELAY} on the second
+     */
+    record Bundle(RunGeneration run, int tick, int relayVersion, List<RoutedFrame> frames) implements PeerMessage {
+        @Override
+        public Priority getPriority() {
+            return Priority.BATCH;
+        }
+    }
+
+    /** A frame, whose number is unused, and the address of its receiver. */
+    record RoutedFrame(String destination, Batches batches) {}
+
+    /**
      * Requests the retained batches of {@code firstTick..lastTick} from {@code sources} to {@code destinations}.
      *
      * @param lastFrameNumber of the last frame received from the peer; absent if no frame in transit can have the batches

@@ -79,6 +79,11 @@ final class Assignments {
                 .toList();
     }
 
+    /** Returns the version of the last published placement. */
+    int getVersion() {
+        return version;
+    }
+
     /** Returns the shard's member on {@code link}, which is added if there is none. */
     Member ensureMember(Shard shard, WorkerLink link) {
         Member member = shard.findMember(other -> other.link.equals(link));

@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.run;
 
+import io.tickgraph.protocol.message.Order;
 import io.tickgraph.engine.GlobalPlan;
 import io.tickgraph.protocol.message.Job;
 import io.tickgraph.protocol.message.Report;
@@ -18,6 +19,9 @@ final class Barrier {
     /** Bounds the time for which ticks in which all shards sleep occupy the event loop. */
     private static final int MAX_TICKS_PER_CALL = 512;
 
+    /** Sending a larger frame twice costs more than the packets that relaying saves. */
+    private static final long MAX_RELAYED_FRAME_BYTES = 6 << 10;
+
     final TickTimes tickTimes;
 
     private final Planning planning;
@@ -33,6 +37,7 @@ final class Barrier {
     private @Nullable OpenTick open;
     private boolean isInSetup;
     private long lastReleaseNanos;
+private long lastReportNanos;
 
     Barrier(Planning planning, Jobs jobs, GlobalPlan plan, BooleanSupplier mayRelease) {
         this.planning = planning;
@@ -43,7 +48,8 @@ final class Barrier {
         window = planning.window();
         tickTimes = new TickTimes(ledger.services.environment());
         lastReleaseNanos = ledger.getNanos();
-        Frontier committed = window.getCommitted();
+        lastReportNanos = lastReleaseNanos;
+Frontier committed = window.getCommitted();
         next = ledger.spec
                 .origin()
                 .filter(origin -> origin.tick() == committed.tick())
@@ -72,8 +78,7 @@ final class Barrier {
             if (tick.pendingShards.isEmpty()) {
                 complete(tick);
             } else {
-                lastReleaseNanos = ledger.getNanos();
-                sendReleases(() -> tick.manifests, member -> tick.pendingShards.get(member.shard));
+                lastReleaseNanos = ledger.getNanos(); sendReleases(() -> tick.manifests, member -> tick.pendingShards.get(member.shard), selectRelayVersion(tick));
             }
         }
     }
@@ -92,7 +97,11 @@ final class Barrier {
                 checkPosition(link, shard.shard(), shard.result().position());
             }
         }
-        if (tick != null && isForOpenTick && tick.pendingShards.isEmpty() && !ledger.hasFault()) {
+        long waitNanos = ledger.getNanos() - lastReportNanos;
+lastReportNanos += waitNanos;
+if (tick != null && isForOpenTick && tick.pendingShards.isEmpty() && !ledger.hasFault()) {
+// A worker that waits for a batch is not at fault.
+StragglerDetector.recordDelay(link, waitNanos - report.exchangeNanos());
             tick.recordLastReport(report, ledger.getNanos());
             complete(tick);
             advance();
@@ -133,16 +142,33 @@ final class Barrier {
                 sendReleases(
                         () -> new Manifests(past.before()),
                         member -> member.link.getLastTick(member.shard) < tick
-                                && past.after().getPosition(member.shard).tick() == tick);
+                                && past.after().getPosition(member.shard).tick() == tick, Order.Release.NO_RELAY);
             }
         }
         OpenTick tick = open;
-        if (tick != null) {
-            sendReleases(() -> tick.manifests, member -> tick.pendingShards.get(member.shard));
+        if (tick != null) { sendReleases(() -> tick.manifests, member -> tick.pendingShards.get(member.shard), Order.Release.NO_RELAY); } }
+
+    /** Frames are relayed if they are small and every worker with primaries, being a relay, takes part in the tick. */
+    private int selectRelayVersion(OpenTick tick) {
+        long workerCount = 0;
+        for (WorkerLink link : planning.links().getAll()) {
+            boolean hasPrimary = false;
+            boolean isAwake = false;
+            for (Member member : link.members) {
+                hasPrimary |= member.role == Role.PRIMARY;
+                isAwake |= member.role == Role.PRIMARY && tick.pendingShards.get(member.shard);
+            }
+            if (hasPrimary && !isAwake) {
+                return Order.Release.NO_RELAY;
+            }
+            workerCount += hasPrimary ? 1 : 0;
         }
+        return window.getLastTickLogBytes() <= MAX_RELAYED_FRAME_BYTES * workerCount * workerCount
+                ? planning.assignments().getVersion()
+                : Order.Release.NO_RELAY;
     }
 
-    private void sendReleases(Supplier<Manifests> manifestsSupplier, Predicate<Member> isReleased) {
+    private void sendReleases(Supplier<Manifests> manifestsSupplier, Predicate<Member> isReleased, int relayVersion) {
         Manifests manifests = null;
         var shards = new ArrayList<Integer>();
         for (WorkerLink link : planning.links().getAll()) {
@@ -154,7 +180,7 @@ final class Barrier {
             }
             if (!shards.isEmpty() && link.isAvailable) {
                 manifests = manifests == null ? manifestsSupplier.get() : manifests;
-                planning.links().send(link, manifests.createRelease(ledger.epoch, shards));
+                planning.links().send(link, manifests.createRelease(ledger.epoch, shards, relayVersion));
             }
         }
     }

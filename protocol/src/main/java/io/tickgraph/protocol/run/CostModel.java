@@ -74,6 +74,16 @@ final class CostModel {
 
     /** Returns that time if {@code addedShard}, unless it is -1, also runs on {@code link}. */
     double estimateTimeWith(WorkerLink link, int addedShard) {
+        double slowness = (link.busyNanos + PRIOR_BUSY_NANOS) / (link.workUnits * medianNanosPerWorkUnit + PRIOR_BUSY_NANOS);
+        return slowness * estimateLoadWith(link, addedShard);
+    }
+
+    /** Returns the tick time that {@code link} would have at the median speed. */
+    double estimateLoad(WorkerLink link) {
+        return estimateLoadWith(link, -1);
+    }
+
+    private double estimateLoadWith(WorkerLink link, int addedShard) {
         double totalWork = addedShard < 0 ? 0 : shardWork[addedShard];
         double largestWork = totalWork;
         for (Member member : link.members) {
@@ -82,15 +92,10 @@ final class CostModel {
                 largestWork = Math.max(largestWork, shardWork[member.shard]);
             }
         }
-        double slowness =
-                (link.busyNanos + PRIOR_BUSY_NANOS) / (link.workUnits * medianNanosPerWorkUnit + PRIOR_BUSY_NANOS);
         int coreCount = link.view.capacity().coreCount();
         return totalWork == 0
                 ? 0
-                : slowness
-                        * (Math.max(totalWork / coreCount, largestWork)
-                                + SERIAL_FRACTION * totalWork
-                                + exchangeWork / coreCount);
+                : Math.max(totalWork / coreCount, largestWork) + SERIAL_FRACTION * totalWork + exchangeWork / coreCount;
     }
 
     boolean isFuturePrimary(Member member) {

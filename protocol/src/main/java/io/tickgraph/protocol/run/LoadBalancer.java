@@ -30,6 +30,7 @@ final class LoadBalancer {
 
     private final Planning planning;
     private final CostModel costs;
+private final StragglerDetector stragglers;
     private int lastCompletedTick;
 
     /** For each worker that has been overloaded in every recent round, the run time that this has cost. */
@@ -46,7 +47,7 @@ final class LoadBalancer {
 
     LoadBalancer(Planning planning) {
         this.planning = planning;
-        costs = planning.costs();
+        costs = planning.costs(); stragglers = new StragglerDetector(planning);
         lastCompletedTick = planning.window().getCompleted().tick();
     }
 
@@ -56,23 +57,22 @@ final class LoadBalancer {
                 .toList();
         List<WorkerLink> healthy =
                 available.stream().filter(WorkerLink::isHealthy).toList();
-        for (WorkerLink link : available) {
-            if (link.isAvoided()) {
-                getMovableShards(link)
-                        .forEach(shard -> findFirstFeasible(listMoves(shard, healthy)
-                                        .sorted(Comparator.comparingLong(Move::costNanos)
-                                                .thenComparingDouble(Move::targetTime)))
-                                .ifPresent(this::startMove));
-            }
-        }
-        int completedTick = planning.window().getCompleted().tick();
+        available.stream().filter(WorkerLink::isAvoided).forEach(link -> getMovableShards(link).forEach(shard -> evacuateShard(shard, healthy)));
+int completedTick = planning.window().getCompleted().tick();
         if (completedTick > lastCompletedTick
                 && completedTick < planning.ledger().spec.finalTick()) {
             lastCompletedTick = completedTick;
             costs.ageMeasurements();
-            balanceWorkers(
-                    healthy, healthy.stream().filter(link -> link.isInPool).toList());
-        }
+            List<WorkerLink> pool = healthy.stream().filter(link -> link.isInPool).toList();
+stragglers.checkWorkers(pool);
+List<WorkerLink> targets = pool.stream().filter(link -> !link.isStraggler).toList();
+pool.stream().filter(link -> link.isStraggler).flatMap(link -> getMovableShards(link).stream())
+  .filter(shard -> !planning.ledger().spec.isHeavy(shard)).forEach(shard -> evacuateShard(shard, targets));
+balanceWorkers(healthy, targets); } }
+
+    private void evacuateShard(int shard, List<WorkerLink> targets) {
+        findFirstFeasible(listMoves(shard, targets).sorted(Comparator.comparingLong(Move::costNanos).thenComparingDouble(Move::targetTime)))
+                .ifPresent(this::startMove);
     }
 
     private void balanceWorkers(List<WorkerLink> workers, List<WorkerLink> targets) {

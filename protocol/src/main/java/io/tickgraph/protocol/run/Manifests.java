@@ -41,12 +41,12 @@ final class Manifests {
         return awake;
     }
 
-    Order.Release createRelease(RunEpoch epoch, List<Integer> shards) {
+    Order.Release createRelease(RunEpoch epoch, List<Integer> shards, int relayVersion) {
         var releases = new ArrayList<Order.ShardRelease>(shards.size());
         for (int shard : shards) {
             releases.add(new Order.ShardRelease(
                     shard, before.getPosition(shard).tick(), BitSet.valueOf(sourceWords[shard])));
         }
-        return new Order.Release(epoch, before.tick() + 1, before.globals(), releases);
+        return new Order.Release(epoch, before.tick() + 1, before.globals(), releases, relayVersion);
     }
 }

@@ -111,7 +111,7 @@ private Optional<WorkerLink> selectExecutor(Assignments.Shard shard, Collection<
                         .thenComparing(link -> getExecutorTick(link, index), Comparator.reverseOrder())
                         .thenComparing(link -> shard.findMember(member -> member.link.equals(link)) == null)
                         .thenComparing(link -> !planning.capacity().holdsTopology(link, index))
-                        .thenComparing(link -> !link.isInPool)
+                        .thenComparing(link -> !link.isInPool || link.isStraggler)
                         .thenComparingDouble(link -> planning.costs().estimateTimeWith(link, index)))
                 .filter(link -> link.isAvailable
                         && !link.memoryPenalty.isActive(ledger.getNanos())

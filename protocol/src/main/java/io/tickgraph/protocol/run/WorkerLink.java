@@ -36,6 +36,13 @@ final class WorkerLink {
     /** Whether the worker's disk has failed or is far slower than the others. */
     boolean hasBadDisk;
 
+    /** Whether the worker should have no primary, although it may store replicas. */
+    boolean isStraggler;
+
+    /** A decaying sum of the times for which the barrier waited for this worker alone. */
+    double barrierDelayNanos;
+
+    final Penalty stragglerPenalty;
     final Penalty diskPenalty;
     final Penalty memoryPenalty;
     final Penalty isolation;
@@ -54,7 +61,8 @@ final class WorkerLink {
         name = view.identity().name();
         lastTicks = new int[shardCount];
         diskPenalty = new Penalty(10 * SECOND_NANOS, 600 * SECOND_NANOS, nowNanos);
-        memoryPenalty = new Penalty(2 * SECOND_NANOS, 16 * SECOND_NANOS, nowNanos);
+        stragglerPenalty = new Penalty(60 * SECOND_NANOS, 960 * SECOND_NANOS, nowNanos);
+memoryPenalty = new Penalty(2 * SECOND_NANOS, 16 * SECOND_NANOS, nowNanos);
         isolation = new Penalty(5 * SECOND_NANOS, 60 * SECOND_NANOS, nowNanos);
         availabilityChangeNanos = nowNanos;
         lastHeardNanos = nowNanos;

@@ -173,7 +173,7 @@ final class ExecutorSlot {
                 failure -> {
                     loaded = null;
                     if (topology == null && failure instanceof IOException) {
-                        repairTopology(failure);
+                        context.repairTopology(shard, failure); context.scope.schedule(RETRY_DELAY_NANOS, this::finishTask);
                         return;
                     }
                     onFailure.accept(failure);
@@ -186,14 +186,7 @@ final class ExecutorSlot {
                 });
     }
 
-    /** Has the blob store verify its copy, which it deletes and fetches again if it is corrupt. */
-    private void repairTopology(Throwable failure) {
-        context.reportCorruption(shard, -1, failure.toString());
-        LocalBlobs blobs = context.worker.blobs;
-        blobs.invalidateVerification(topologyBlob);
-        blobs.map(topologyBlob, MappedFile::close, _ -> {});
-        context.scope.schedule(RETRY_DELAY_NANOS, this::finishTask);
-    }
+    
 
     private void finishTask() {
         isBusy = false;

@@ -24,7 +24,9 @@ final class LocalPlacement {
     /** The shards of each primary, by its address. Peers come in an order that differs between workers. */
     final Map<String, int[]> shardsByPrimary = new LinkedHashMap<>();
 
-    private final @Nullable Role[] roles;
+    final RelayGrid relayGrid;
+
+private final @Nullable Role[] roles;
     private final List<NodeIdentity> workers;
     private final List<Order.ShardPlacement> shards;
     private final int ownIndex;
@@ -37,7 +39,7 @@ final class LocalPlacement {
         shards = Collections.nCopies(
                 shardCount,
                 new Order.ShardPlacement(List.of(), -1, LogPosition.INITIAL, false, false, Optional.empty()));
-        ownIndex = 0;
+        ownIndex = 0; relayGrid = new RelayGrid(List.of(), "");
     }
 
     LocalPlacement(Order.Placement placement, int ownIndex) {
@@ -64,6 +66,7 @@ final class LocalPlacement {
         shardsByDistance.forEach((distance, primaryShards) -> shardsByPrimary.put(
                 workers.get((ownIndex + 1 + distance) % workers.size()).address(),
                 primaryShards.stream().toArray()));
+relayGrid = new RelayGrid(workers.stream().map(NodeIdentity::address).filter(shardsByPrimary::containsKey).distinct().toList(), workers.get(ownIndex).address());
     }
 
     Order.ShardPlacement getShard(int shard) {

@@ -1,5 +1,7 @@
 package io.tickgraph.protocol.worker;
 
+import io.tickgraph.storage.BlobRef;
+import io.tickgraph.storage.MappedFile;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.protocol.Environment;
@@ -102,6 +104,14 @@ final class RunContext {
             storageError = failure.toString();
             storageErrorNanos = scope.getNanos();
         }
+    }
+
+    /** Has the blob store verify the shard's graph file, which it deletes and fetches again if it is corrupt. */
+    void repairTopology(int shard, Throwable failure) {
+        reportCorruption(shard, -1, failure.toString());
+        BlobRef blob = graph.shards().get(shard);
+        worker.blobs.invalidateVerification(blob);
+        worker.blobs.map(blob, MappedFile::close, _ -> {});
     }
 
     String getRecentStorageError() {

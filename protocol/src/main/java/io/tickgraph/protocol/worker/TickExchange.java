@@ -34,6 +34,7 @@ final class TickExchange {
     private final IntConsumer onInboxComplete;
     private final Runnable onFramesSent;
     private final BatchSender sender;
+private final FrameRelay relay;
     private final TreeMap<Integer, ReleasedTick> releases = new TreeMap<>();
     private final TreeMap<Integer, Map<Integer, Inbox>> inboxesByTick = new TreeMap<>();
 
@@ -56,15 +57,17 @@ final class TickExchange {
     private static final class ReleasedTick {
         final int tick;
         final long[] globals;
-        final long releaseNanos;
+        final int relayVersion;
+final long releaseNanos;
         final Map<Integer, Order.ShardRelease> manifests = new HashMap<>();
         final BitSet unreported = new BitSet();
         final BitSet unsent = new BitSet();
         long lastStartNanos;
+boolean hasRelayed;
 
-        ReleasedTick(Order.Release release, long nowNanos) {
+ReleasedTick(Order.Release release, long nowNanos) {
             tick = release.tick();
-            globals = release.globals();
+            globals = release.globals(); relayVersion = release.relayVersion();
             releaseNanos = nowNanos;
             lastStartNanos = nowNanos;
         }
@@ -81,7 +84,7 @@ final class TickExchange {
         this.executors = executors;
         this.onInboxComplete = onInboxComplete;
         this.onFramesSent = onFramesSent;
-        sender = new BatchSender(context, this::findPrimary, this::receiveLocalOutboxes);
+        sender = new BatchSender(context, this::findPrimary, this::receiveLocalOutboxes); relay = new FrameRelay(context, this::receiveFrame);
     }
 
     void handleRelease(Order.Release release) {
@@ -102,6 +105,14 @@ final class TickExchange {
 
     void handleBatches(String address, PeerMessage.Batches batches) {
         lastFrameNumbers.put(address, batches.frameNumber());
+receiveFrame(batches);
+}
+
+void handleBundle(String address, PeerMessage.Bundle bundle) {
+relay.handleBundle(address, bundle);
+}
+
+private void receiveFrame(PeerMessage.Batches batches) {
         if (batches.tick() >= context.committedTick && batches.sources().length > 0) {
             BatchFrames.decode(batches, getInboxes(batches.tick()));
             notifyCompleteInboxes(batches.tick(), batches.destinations());
@@ -163,7 +174,8 @@ final class TickExchange {
             context.placement.shardsByPrimary.keySet().forEach(address -> peers.sendRequest(address, fetch));
         }
         fetchDelayNanos = FETCH_INTERVAL_NANOS;
-        releases.values().forEach(this::finishIfExecuted);
+        relay.handlePlacement();
+releases.values().forEach(this::finishIfExecuted);
     }
 
     /** Asks again for the batches that shards have been waiting for, since a frame or a placement may be lost or late. */
@@ -194,7 +206,7 @@ final class TickExchange {
                     .forEach(manifest -> successors.remove(new Step(manifest.shard(), manifest.previousTick())));
         }
         committed.clear();
-        inboxesByTick.headMap(context.committedTick).clear();
+        inboxesByTick.headMap(context.committedTick).clear(); relay.dropCommittedTicks();
     }
 
     private void finishIfExecuted(ReleasedTick released) {
@@ -225,8 +237,11 @@ final class TickExchange {
                     executedNanos - released.lastStartNanos,
                     lastEncodeNanos));
         }
-        if (!sources.isEmpty()) {
-            sender.sendOutboxes(released.tick, sources);
+        // Relays wait for this worker even if all of its outboxes were large and have been sent already.
+boolean isRelayed = !reports.isEmpty() && !released.hasRelayed && relay.isEnabled(released.relayVersion);
+if (isRelayed || !sources.isEmpty()) { 
+if (isRelayed) { released.hasRelayed = true; relay.sendFrames(released.tick, sender.routeOutboxes(released.tick, sources)); } else {
+sender.sendOutboxes(released.tick, sources); }
             lastEncodeNanos = context.scope.getNanos() - executedNanos;
             onFramesSent.run();
         }

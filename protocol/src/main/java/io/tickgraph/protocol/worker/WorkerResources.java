@@ -26,6 +26,12 @@ final class WorkerResources {
     final CheckpointBudget checkpointBudget;
     long freeDiskBytes;
 
+    /** The workers of this machine that have runs. */
+    int busyWorkerCount = 1;
+
+    /** The size of the copies that {@link WarmTopologies} holds, some of which executors share. */
+    long warmBytes;
+
     private final Map<Long, Long> memoryBytesByRun = new HashMap<>();
     private long usedMemoryBytes;
 
@@ -63,6 +69,12 @@ final class WorkerResources {
         }
         addMemory(runId, sizeBytes);
         return true;
+    }
+
+    /** Warm copies get a quarter of this worker's share of memory, and less once executors use over a quarter. */
+    long getFreeWarmBytes() {
+        long shareBytes = Math.min(settings.memoryLimitBytes(), settings.machineMemoryBytes() / Math.max(1, busyWorkerCount));
+        return Math.min(shareBytes / 4, shareBytes / 2 - usedMemoryBytes) - warmBytes;
     }
 
     void releaseMemory(long runId, long sizeBytes) {

@@ -26,6 +26,7 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
     private final CheckpointDownloader checkpointDownloader;
     private final CheckpointWriter checkpointWriter;
     private final JobRunner jobs;
+private final WarmTopologies warmTopologies;
     private final @Nullable ShardRunner[] runners;
 
     private int placementEpoch;
@@ -44,7 +45,9 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
         checkpointDownloader = new CheckpointDownloader(context, store, this::findExecutor);
         checkpointWriter = new CheckpointWriter(context, store, this::getRunner, checkpointServer::isBeingDownloaded);
         jobs = new JobRunner(context, this::getRunner);
-        context.scope.scheduleRepeatedly(TickExchange.FETCH_INTERVAL_NANOS / 2, exchange::fetchMissingBatches);
+        warmTopologies = new WarmTopologies(context);
+context.scope.scheduleRepeatedly(Worker.HEARTBEAT_INTERVAL_NANOS, warmTopologies::updateCopies);
+context.scope.scheduleRepeatedly(TickExchange.FETCH_INTERVAL_NANOS / 2, exchange::fetchMissingBatches);
         context.scope.scheduleRepeatedly(LogFollower.RESUBSCRIBE_INTERVAL_NANOS, logFollower::resubscribeSilentShards);
         context.scope.scheduleRepeatedly(RunInputs.RETRY_INTERVAL_NANOS, inputs::advance);
     }
@@ -79,7 +82,8 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
     void handlePeerMessage(String address, PeerMessage message) {
         switch (message) {
             case PeerMessage.Batches batches -> exchange.handleBatches(address, batches);
-            case PeerMessage.FetchBatches fetch -> {
+            case PeerMessage.Bundle bundle -> exchange.handleBundle(address, bundle);
+case PeerMessage.FetchBatches fetch -> {
                 context.scope.send(address, new PeerMessage.Acknowledgement(context.generation));
                 exchange.handleFetch(address, fetch);
             }
@@ -100,7 +104,7 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
     List<AutoCloseable> takeResources() {
         var resources = new ArrayList<AutoCloseable>(store.log.getOpenFiles());
         resources.addAll(checkpointDownloader.getOpenFiles());
-        resources.addAll(checkpointWriter.getOpenFiles());
+        resources.addAll(checkpointWriter.getOpenFiles()); resources.addAll(warmTopologies.takeResources());
         for (ShardRunner runner : runners) {
             if (runner != null) {
                 resources.addAll(runner.slot.takeResources());

@@ -12,10 +12,13 @@ public record WorkerSettings(
         long machineMemoryBytes,
         long memoryLimitBytes,
         long checkpointBytesPerSecond,
-        long minDeltaStateBytes,
+        long minDeltaStateBytes, int minRelayWorkerCount,
         boolean allowsFaultInjection) {
     /** About a quarter of the write bandwidth of a small machine's disk. */
     public static final long DEFAULT_CHECKPOINT_BYTES_PER_SECOND = 64L << 20;
+
+    /** Fewer workers send their frames directly; see journal/frame-relay.md. */
+    public static final int DEFAULT_MIN_RELAY_WORKER_COUNT = 20;
 
     /** A smaller state is always checkpointed whole; see journal/incremental-checkpoints.md. */
     public static final long DEFAULT_MIN_DELTA_STATE_BYTES = 64L << 20;

@@ -83,6 +83,7 @@ public final class ServerProcess {
                 getExecutorBytes(limits.memoryBytes()),
                 limits.checkpointBytesPerSecond(),
                 WorkerSettings.DEFAULT_MIN_DELTA_STATE_BYTES,
+                WorkerSettings.DEFAULT_MIN_RELAY_WORKER_COUNT,
                 limits.allowsFaultInjection());
         LOG.info(
                 "Using {} compute threads and up to {} MiB of memory, of the machine's {} MiB",

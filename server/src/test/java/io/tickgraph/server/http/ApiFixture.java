@@ -69,6 +69,7 @@ final class ApiFixture implements AutoCloseable {
                         1L << 30,
                         WorkerSettings.DEFAULT_CHECKPOINT_BYTES_PER_SECOND,
                         WorkerSettings.DEFAULT_MIN_DELTA_STATE_BYTES,
+                        WorkerSettings.DEFAULT_MIN_RELAY_WORKER_COUNT,
                         false)));
         api = HttpApi.start(
                 new HttpApi.Options("127.0.0.1", 0, true, CREDENTIALS), coordinatorRuntime, coordinator, engine);

@@ -1,0 +1,102 @@
+package io.tickgraph.protocol.worker;
+
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.storage.BlobRef;
+import io.tickgraph.storage.MappedFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+/**
+ * Keeps the graph files of this worker's replicas in memory while memory is plentiful. Reading and verifying one is
+ * otherwise a third of a takeover.
+ */
+final class WarmTopologies {
+    /** A shorter run is unlikely to see a takeover. */
+    private static final long START_DELAY_NANOS = 5 * SECOND_NANOS;
+
+    private final RunContext context;
+    private final Map<Integer, MappedFile> copies = new TreeMap<>();
+    private final BitSet failedShards = new BitSet();
+    private final long startNanos;
+    private long reservedBytes;
+    private boolean isLoading;
+
+    /** Written by the loading task, so that closing the run finds it even if the task's callback is dropped. */
+    private volatile @Nullable MappedFile loadedCopy;
+
+    WarmTopologies(RunContext context) {
+        this.context = context;
+        startNanos = context.scope.getNanos();
+    }
+
+    /** Frees the copies that are obsolete or whose memory is needed, and starts loading the next one. */
+    void updateCopies() {
+        for (int shard : List.copyOf(copies.keySet())) {
+            if (!context.placement.isMember(shard) || context.worker.getFreeWarmBytes() < 0) {
+                context.worker.closeResources(List.of(Objects.requireNonNull(copies.remove(shard))), () -> {});
+                addReservedBytes(-getBlob(shard).sizeBytes());
+            }
+        }
+        if (!isLoading && context.scope.getNanos() - startNanos > START_DELAY_NANOS) {
+            context.placement.memberShards.stream()
+                    .filter(shard -> !copies.containsKey(shard)
+                            && !failedShards.get(shard)
+                            && getBlob(shard).sizeBytes() <= context.worker.getFreeWarmBytes()
+                            && context.worker.blobs.contains(getBlob(shard)))
+                    .findFirst()
+                    .ifPresent(this::loadCopy);
+        }
+    }
+
+    /** Returns what must be closed once the run has no pending task. */
+    List<AutoCloseable> takeResources() {
+        var resources = new ArrayList<AutoCloseable>(copies.values());
+        Optional.ofNullable(loadedCopy).ifPresent(resources::add);
+        addReservedBytes(-reservedBytes);
+        return resources;
+    }
+
+    private void loadCopy(int shard) {
+        BlobRef blob = getBlob(shard);
+        isLoading = true;
+        addReservedBytes(blob.sizeBytes());
+        context.scope.submit(
+                Environment.Lane.BACKGROUND,
+                () -> {
+                    MappedFile copy = context.worker.topologies.load(blob);
+                    loadedCopy = copy;
+                    return copy;
+                },
+                copy -> {
+                    isLoading = false;
+                    loadedCopy = null;
+                    copies.put(shard, copy);
+                    updateCopies();
+                },
+                failure -> {
+                    isLoading = false;
+                    failedShards.set(shard);
+                    addReservedBytes(-blob.sizeBytes());
+                    if (failure instanceof IOException) {
+                        context.repairTopology(shard, failure);
+                    }
+                });
+    }
+
+    private void addReservedBytes(long deltaBytes) {
+        reservedBytes += deltaBytes;
+        context.worker.warmBytes += deltaBytes;
+    }
+
+    private BlobRef getBlob(int shard) {
+        return context.graph.shards().get(shard);
+    }
+}
