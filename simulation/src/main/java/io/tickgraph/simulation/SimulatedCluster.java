@@ -1,12 +1,12 @@
 package io.tickgraph.simulation;
 
-import io.tickgraph.protocol.message.Order;
 import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.protocol.Node;
 import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.coordinator.Coordinator;
 import io.tickgraph.protocol.coordinator.CoordinatorSettings;
+import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.worker.Worker;
@@ -33,19 +33,21 @@ final class SimulatedCluster implements AutoCloseable {
 
     private final Map<String, Host> hosts = new TreeMap<>();
     private final Engine engine;
-private final int minRelayWorkerCount;
+    private final int minRelayWorkerCount;
 
     SimulatedCluster(World world, Workload workload) {
         this.world = world;
-        this.workload = workload; minRelayWorkerCount = world.drawChance(0.7) ? 3 : WorkerSettings.DEFAULT_MIN_RELAY_WORKER_COUNT;
+        this.workload = workload;
+        minRelayWorkerCount = world.drawChance(0.7) ? 3 : WorkerSettings.DEFAULT_MIN_RELAY_WORKER_COUNT;
         engine = new TrackingEngine(new ShardedEngine(), world.nativeResources);
         var durability = new DurabilityOracle(world);
         network = new SimulatedNetwork(world, hosts, (host, message) -> {
             if (message instanceof Report.Status status) {
                 durability.checkStatus(host, status);
-            } else if (message instanceof PeerMessage.Bundle bundle && bundle.relayVersion() == Order.Release.NO_RELAY) {
-world.recordPath("observed: frames relayed", host.name);
-} else if (message instanceof PeerMessage.RejectCursor) {
+            } else if (message instanceof PeerMessage.Bundle bundle
+                    && bundle.relayVersion() == Order.Release.NO_RELAY) {
+                world.recordPath("observed: frames relayed", host.name);
+            } else if (message instanceof PeerMessage.RejectCursor) {
                 world.recordPath("recovery: forked replica rejected", message);
             }
         });

@@ -76,11 +76,11 @@ public final class StoredCheckpoint implements Closeable {
     }
 
     /** Returns the position, and verifies only the header blocks. */
-public LogPosition readPosition(long runKey, int shard) throws IOException {
-    return openReader(runKey, shard).header().position();
-}
+    public LogPosition readPosition(long runKey, int shard) throws IOException {
+        return openReader(runKey, shard).header().position();
+    }
 
-/** Verifies every block, and returns the position. */
+    /** Verifies every block, and returns the position. */
     public LogPosition verify(long runKey, int shard) throws IOException {
         LogPosition basePosition = CheckpointFile.verify(mainFile, runKey, shard);
         return delta == null ? basePosition : delta.verify(runKey, shard);

@@ -54,8 +54,9 @@ public sealed interface Order extends Message {
      *
      * @param relayVersion the placement whose workers all execute this tick and may relay its frames, or {@link #NO_RELAY}
      */
-    record Release(RunEpoch run, int tick, long[] globals, List<ShardRelease> shards, int relayVersion) implements Order {
-    public static final int NO_RELAY = -1;
+    record Release(RunEpoch run, int tick, long[] globals, List<ShardRelease> shards, int relayVersion)
+            implements Order {
+        public static final int NO_RELAY = -1;
     }
 
     /**

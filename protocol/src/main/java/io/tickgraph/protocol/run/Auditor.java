@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Has idle replicas replay sampled intervals, which exposes a nondeterministic model or a faulty machine. */
 final class Auditor {
-    private static final long MIN_REST_NANOS = 3 * SECOND_NANOS;
+    private static final long MIN_IDLE_NANOS = 3 * SECOND_NANOS;
 
-    /** The rest after an audit is this many times its duration. */
-    private static final int REST_RATIO = 10;
+    /** The idle time after an audit is this many times its duration. */
+    private static final int IDLE_RATIO = 10;
 
     private static final long TIMEOUT_NANOS = 20 * SECOND_NANOS;
 
@@ -49,7 +49,7 @@ final class Auditor {
                     planning.assignments().setRole(current, Role.STORAGE);
                 }
                 auditor = null;
-                nextAuditNanos = nowNanos + Math.max(MIN_REST_NANOS, REST_RATIO * lastDurationNanos);
+                nextAuditNanos = nowNanos + Math.max(MIN_IDLE_NANOS, IDLE_RATIO * lastDurationNanos);
             }
         } else if (planning.window().getCommitted().tick()
                 == planning.ledger().spec.finalTick()) {
@@ -82,7 +82,7 @@ final class Auditor {
     private @Nullable Member findCandidate(Assignments.Shard shard) {
         return shard.findMember(member -> member.role == Role.STORAGE
                 && member.getCheckpointTick() < planning.getRequiredTick(shard.index)
-                && member.getExecutorTick() < -1
+                && !member.hasLoadedExecutor()
                 && member.link.isHealthy()
                 && member.isInSync(planning.window())
                 && shard.findMember(other -> other.role == Role.STANDBY && other.link.isAvailable) == null

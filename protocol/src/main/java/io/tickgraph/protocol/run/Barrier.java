@@ -1,8 +1,8 @@
 package io.tickgraph.protocol.run;
 
-import io.tickgraph.protocol.message.Order;
 import io.tickgraph.engine.GlobalPlan;
 import io.tickgraph.protocol.message.Job;
+import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.state.Frontier;
@@ -37,7 +37,7 @@ final class Barrier {
     private @Nullable OpenTick open;
     private boolean isInSetup;
     private long lastReleaseNanos;
-private long lastReportNanos;
+    private long lastReportNanos;
 
     Barrier(Planning planning, Jobs jobs, GlobalPlan plan, BooleanSupplier mayRelease) {
         this.planning = planning;
@@ -49,7 +49,7 @@ private long lastReportNanos;
         tickTimes = new TickTimes(ledger.services.environment());
         lastReleaseNanos = ledger.getNanos();
         lastReportNanos = lastReleaseNanos;
-Frontier committed = window.getCommitted();
+        Frontier committed = window.getCommitted();
         next = ledger.spec
                 .origin()
                 .filter(origin -> origin.tick() == committed.tick())
@@ -76,9 +76,11 @@ Frontier committed = window.getCommitted();
             var tick = new OpenTick(next, plan.wakesAllShards(next.tick() + 1, next.globals()), ledger.getNanos());
             open = tick;
             if (tick.pendingShards.isEmpty()) {
-                complete(tick);
+                completeTick(tick);
             } else {
-                lastReleaseNanos = ledger.getNanos(); sendReleases(() -> tick.manifests, member -> tick.pendingShards.get(member.shard), selectRelayVersion(tick));
+                lastReleaseNanos = ledger.getNanos();
+                sendReleases(
+                        () -> tick.manifests, member -> tick.pendingShards.get(member.shard), selectRelayVersion(tick));
             }
         }
     }
@@ -98,12 +100,12 @@ Frontier committed = window.getCommitted();
             }
         }
         long waitNanos = ledger.getNanos() - lastReportNanos;
-lastReportNanos += waitNanos;
-if (tick != null && isForOpenTick && tick.pendingShards.isEmpty() && !ledger.hasFault()) {
-// A worker that waits for a batch is not at fault.
-StragglerDetector.recordDelay(link, waitNanos - report.exchangeNanos());
+        lastReportNanos += waitNanos;
+        if (tick != null && isForOpenTick && tick.pendingShards.isEmpty() && !ledger.hasFault()) {
+            // A worker that waits for a batch is not at fault.
+            StragglerDetector.recordDelay(link, waitNanos - report.exchangeNanos());
             tick.recordLastReport(report, ledger.getNanos());
-            complete(tick);
+            completeTick(tick);
             advance();
         }
     }
@@ -142,11 +144,15 @@ StragglerDetector.recordDelay(link, waitNanos - report.exchangeNanos());
                 sendReleases(
                         () -> new Manifests(past.before()),
                         member -> member.link.getLastTick(member.shard) < tick
-                                && past.after().getPosition(member.shard).tick() == tick, Order.Release.NO_RELAY);
+                                && past.after().getPosition(member.shard).tick() == tick,
+                        Order.Release.NO_RELAY);
             }
         }
         OpenTick tick = open;
-        if (tick != null) { sendReleases(() -> tick.manifests, member -> tick.pendingShards.get(member.shard), Order.Release.NO_RELAY); } }
+        if (tick != null) {
+            sendReleases(() -> tick.manifests, member -> tick.pendingShards.get(member.shard), Order.Release.NO_RELAY);
+        }
+    }
 
     /** Frames are relayed if they are small and every worker with primaries, being a relay, takes part in the tick. */
     private int selectRelayVersion(OpenTick tick) {
@@ -185,7 +191,7 @@ StragglerDetector.recordDelay(link, waitNanos - report.exchangeNanos());
         }
     }
 
-    private void complete(OpenTick tick) {
+    private void completeTick(OpenTick tick) {
         if (!tick.isDeliveryExact()) {
             ledger.reportFault(
                     -1,

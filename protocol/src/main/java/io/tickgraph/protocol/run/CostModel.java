@@ -74,7 +74,8 @@ final class CostModel {
 
     /** Returns that time if {@code addedShard}, unless it is -1, also runs on {@code link}. */
     double estimateTimeWith(WorkerLink link, int addedShard) {
-        double slowness = (link.busyNanos + PRIOR_BUSY_NANOS) / (link.workUnits * medianNanosPerWorkUnit + PRIOR_BUSY_NANOS);
+        double slowness =
+                (link.busyNanos + PRIOR_BUSY_NANOS) / (link.workUnits * medianNanosPerWorkUnit + PRIOR_BUSY_NANOS);
         return slowness * estimateLoadWith(link, addedShard);
     }
 

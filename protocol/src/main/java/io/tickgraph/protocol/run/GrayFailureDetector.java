@@ -15,8 +15,8 @@ final class GrayFailureDetector {
     private static final long MAX_LOG_BACKLOG_NANOS = 2 * SECOND_NANOS;
     private static final int MAX_BACKLOG_RATIO = 5;
 
-    /** A complaint counts only if both workers have been available for longer than it can be old. */
-    private static final long COMPLAINT_AGE_NANOS = 800 * MILLISECOND_NANOS;
+    /** A report of an unreachable peer counts only if both workers have been available for longer than it can be old. */
+    private static final long REPORT_AGE_NANOS = 800 * MILLISECOND_NANOS;
 
     /** A process that has just started takes seconds for its TLS handshakes with all peers. */
     private static final long CONNECT_GRACE_NANOS = 6 * SECOND_NANOS;
@@ -99,7 +99,7 @@ final class GrayFailureDetector {
 
     private boolean isSettled(WorkerLink link) {
         long nowNanos = ledger.getNanos();
-        return nowNanos - link.availabilityChangeNanos > COMPLAINT_AGE_NANOS
+        return nowNanos - link.availabilityChangeNanos > REPORT_AGE_NANOS
                 && nowNanos - link.firstPollNanos > CONNECT_GRACE_NANOS;
     }
 

@@ -30,7 +30,7 @@ final class LoadBalancer {
 
     private final Planning planning;
     private final CostModel costs;
-private final StragglerDetector stragglers;
+    private final StragglerDetector stragglers;
     private int lastCompletedTick;
 
     /** For each worker that has been overloaded in every recent round, the run time that this has cost. */
@@ -47,7 +47,8 @@ private final StragglerDetector stragglers;
 
     LoadBalancer(Planning planning) {
         this.planning = planning;
-        costs = planning.costs(); stragglers = new StragglerDetector(planning);
+        costs = planning.costs();
+        stragglers = new StragglerDetector(planning);
         lastCompletedTick = planning.window().getCompleted().tick();
     }
 
@@ -57,21 +58,31 @@ private final StragglerDetector stragglers;
                 .toList();
         List<WorkerLink> healthy =
                 available.stream().filter(WorkerLink::isHealthy).toList();
-        available.stream().filter(WorkerLink::isAvoided).forEach(link -> getMovableShards(link).forEach(shard -> evacuateShard(shard, healthy)));
-int completedTick = planning.window().getCompleted().tick();
+        available.stream()
+                .filter(WorkerLink::isAvoided)
+                .forEach(link -> getMovableShards(link).forEach(shard -> evacuateShard(shard, healthy)));
+        int completedTick = planning.window().getCompleted().tick();
         if (completedTick > lastCompletedTick
                 && completedTick < planning.ledger().spec.finalTick()) {
             lastCompletedTick = completedTick;
             costs.ageMeasurements();
-            List<WorkerLink> pool = healthy.stream().filter(link -> link.isInPool).toList();
-stragglers.checkWorkers(pool);
-List<WorkerLink> targets = pool.stream().filter(link -> !link.isStraggler).toList();
-pool.stream().filter(link -> link.isStraggler).flatMap(link -> getMovableShards(link).stream())
-  .filter(shard -> !planning.ledger().spec.isHeavy(shard)).forEach(shard -> evacuateShard(shard, targets));
-balanceWorkers(healthy, targets); } }
+            List<WorkerLink> pool =
+                    healthy.stream().filter(link -> link.isInPool).toList();
+            stragglers.checkWorkers(pool);
+            List<WorkerLink> targets =
+                    pool.stream().filter(link -> !link.isStraggler).toList();
+            pool.stream()
+                    .filter(link -> link.isStraggler)
+                    .flatMap(link -> getMovableShards(link).stream())
+                    .filter(shard -> !planning.ledger().spec.isHeavy(shard))
+                    .forEach(shard -> evacuateShard(shard, targets));
+            balanceWorkers(healthy, targets);
+        }
+    }
 
     private void evacuateShard(int shard, List<WorkerLink> targets) {
-        findFirstFeasible(listMoves(shard, targets).sorted(Comparator.comparingLong(Move::costNanos).thenComparingDouble(Move::targetTime)))
+        findFirstFeasible(listMoves(shard, targets)
+                        .sorted(Comparator.comparingLong(Move::costNanos).thenComparingDouble(Move::targetTime)))
                 .ifPresent(this::startMove);
     }
 

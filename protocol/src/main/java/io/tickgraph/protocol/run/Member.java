@@ -44,12 +44,12 @@ final class Member {
         return status == null ? -1 : status.checkpointTick();
     }
 
-    /** Returns the tick of the member's executor, or {@link Integer#MIN_VALUE} if it has none. */
+    boolean hasLoadedExecutor() {
+        return link.hasLoadedExecutor(shard);
+    }
+
     int getExecutorTick() {
-        Report.ReplicaStatus status = findStatus();
-        return status == null || status.executor().isEmpty()
-                ? Integer.MIN_VALUE
-                : status.executor().get().tick();
+        return link.getExecutorTick(shard);
     }
 
     /** Returns the tick of the durable position if {@code window} confirms its hash, else {@link Integer#MIN_VALUE}. */

@@ -95,7 +95,7 @@ final class PlacementPlanner {
         }
         hasShortage = !shortages.isEmpty();
         isOperational &= !hasShortage;
-        replicas.releaseStrayReplicas();
+        replicas.releaseOrphanedReplicas();
         pool.adjustPool(hasShortage, isUnderReplicated);
         if (stalls.isCommitLogFull()) {
             shortages.put(Stall.Resource.COMMIT_LOG, List.of());
@@ -167,7 +167,7 @@ final class PlacementPlanner {
         for (WorkerLink link : links) {
             for (int shard : new TreeSet<>(link.getReplicaShards())) {
                 Member member = assignments.ensureMember(assignments.shards.get(shard), link);
-                if (member.getExecutorTick() >= -1) {
+                if (member.hasLoadedExecutor()) {
                     assignments.setRole(member, Role.STANDBY);
                 }
             }

@@ -2,7 +2,6 @@ package io.tickgraph.protocol.run;
 
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 
-import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.state.Activity;
 import io.tickgraph.protocol.state.Archive;
@@ -24,7 +23,7 @@ final class PrimaryPlanner {
 
     private static final long RESTART_GRACE_NANOS = 5000 * MILLISECOND_NANOS;
 
-private final Planning planning;
+    private final Planning planning;
     private final RunLedger ledger;
     private final Assignments assignments;
 
@@ -71,9 +70,9 @@ private final Planning planning;
             return Optional.of(hasWorker ? Stall.Resource.REPLICA : Stall.Resource.MACHINE);
         }
         if (primary == null && shouldAwaitMoreHolders(shard.index, holders)) {
-    return Optional.empty();
-}
-Optional<WorkerLink> chosen = selectExecutor(shard, holders);
+            return Optional.empty();
+        }
+        Optional<WorkerLink> chosen = selectExecutor(shard, holders);
         if (primary != null) {
             demote(primary);
         }
@@ -90,25 +89,28 @@ Optional<WorkerLink> chosen = selectExecutor(shard, holders);
             Assignments.Shard shard = assignments.shards.get(index);
             String name = inheritedLayout.get(index).worker();
             Member member = shard.findMember(other -> other.link.name.equals(name));
-            if (member != null && holdsState(member.link, shard) && member.getExecutorTick() >= -1) {
+            if (member != null && holdsState(member.link, shard) && member.hasLoadedExecutor()) {
                 promote(shard, member);
             }
         }
     }
 
     /** After a restart of the whole cluster, the first workers to return would otherwise replay all heavy shards. */
-private boolean shouldAwaitMoreHolders(int shard, List<WorkerLink> holders) {
-    return ledger.spec.isHeavy(shard)
-        && planning.getRequiredTick(shard) >= 0
-        && holders.size() < Submission.FULL_REPLICA_COUNT
-        && holders.stream().allMatch(link -> getExecutorTick(link, shard) < -1 && ledger.getNanos() - link.availabilityChangeNanos < RESTART_GRACE_NANOS);
-}
+    private boolean shouldAwaitMoreHolders(int shard, List<WorkerLink> holders) {
+        return ledger.spec.isHeavy(shard)
+                && planning.getRequiredTick(shard) >= 0
+                && holders.size() < Submission.FULL_REPLICA_COUNT
+                && holders.stream()
+                        .allMatch(link -> !link.hasLoadedExecutor(shard)
+                                && ledger.getNanos() - link.availabilityChangeNanos < RESTART_GRACE_NANOS);
+    }
 
-private Optional<WorkerLink> selectExecutor(Assignments.Shard shard, Collection<WorkerLink> candidates) {
+    private Optional<WorkerLink> selectExecutor(Assignments.Shard shard, Collection<WorkerLink> candidates) {
         int index = shard.index;
         return candidates.stream()
                 .sorted(Comparator.comparing(WorkerLink::isAvoided)
-                        .thenComparing(link -> getExecutorTick(link, index), Comparator.reverseOrder())
+                        // A successor that is still replaying may be minutes behind a hot standby.
+                        .thenComparing(link -> link.getExecutorTick(index), Comparator.reverseOrder())
                         .thenComparing(link -> shard.findMember(member -> member.link.equals(link)) == null)
                         .thenComparing(link -> !planning.capacity().holdsTopology(link, index))
                         .thenComparing(link -> !link.isInPool || link.isStraggler)
@@ -174,7 +176,7 @@ private Optional<WorkerLink> selectExecutor(Assignments.Shard shard, Collection<
                 ? inheritedLayout.get(shard.index).worker()
                 : lastPrimaryNames[shard.index];
         lastPrimaryNames[shard.index] = name;
-        boolean hasExecutor = member.getExecutorTick() >= -1;
+        boolean hasExecutor = member.hasLoadedExecutor();
         int toTick = Math.max(
                 planning.window().getCompleted().getPosition(shard.index).tick(), member.link.getLastTick(shard.index));
         int fromTick = Math.min(toTick, Math.max(member.getExecutorTick(), member.getCheckpointTick()) + 1);
@@ -214,14 +216,6 @@ private Optional<WorkerLink> selectExecutor(Assignments.Shard shard, Collection<
             primary.link.memoryPenalty.start(ledger.getNanos());
         }
         return hasRefused;
-    }
-
-    /** A successor that is still replaying may be minutes behind a hot standby. */
-    private static int getExecutorTick(WorkerLink link, int shard) {
-        Report.ReplicaStatus replica = link.findReplica(shard);
-        return replica == null
-                ? Integer.MIN_VALUE
-                : replica.executor().map(Report.ExecutorStatus::tick).orElse(Integer.MIN_VALUE);
     }
 
     private boolean holdsState(WorkerLink link, Assignments.Shard shard) {

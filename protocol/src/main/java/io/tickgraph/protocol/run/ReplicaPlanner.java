@@ -99,18 +99,18 @@ final class ReplicaPlanner {
     }
 
     /** Lets workers delete the replicas of which they are no longer members, once those are unnecessary. */
-    void releaseStrayReplicas() {
-        var strayShards = new BitSet();
+    void releaseOrphanedReplicas() {
+        var orphanedShards = new BitSet();
         for (WorkerLink link : planning.links().getAll()) {
             if (link.isAvailable && link.getReplicaShards().size() > link.members.size()) {
                 var held = new BitSet();
                 link.getReplicaShards().forEach(held::set);
                 link.members.forEach(member -> held.clear(member.shard));
-                strayShards.or(held);
+                orphanedShards.or(held);
             }
         }
         for (Assignments.Shard shard : assignments.shards) {
-            assignments.setFullyReplicated(shard, strayShards.get(shard.index) && hasFullCount(shard, _ -> true));
+            assignments.setFullyReplicated(shard, orphanedShards.get(shard.index) && hasFullCount(shard, _ -> true));
         }
     }
 

@@ -61,9 +61,9 @@ public final class RunCoordinator {
         planning.links().pollWorkers();
         ledger.scope.scheduleRepeatedly(WorkerLinks.POLL_INTERVAL_NANOS, () -> {
             planning.links().pollWorkers();
-            plan();
+            planPlacement();
         });
-        ledger.scope.scheduleRepeatedly(STEP_INTERVAL_NANOS, this::step);
+        ledger.scope.scheduleRepeatedly(STEP_INTERVAL_NANOS, this::advanceRun);
     }
 
     public void stop() {
@@ -142,11 +142,11 @@ public final class RunCoordinator {
     private void schedulePlan() {
         if (!isPlanScheduled) {
             isPlanScheduled = true;
-            ledger.scope.schedule(0, this::plan);
+            ledger.scope.schedule(0, this::planPlacement);
         }
     }
 
-    private void plan() {
+    private void planPlacement() {
         isPlanScheduled = false;
         if (!ledger.hasFault() && planner.planRound()) {
             barrier.resendReleases();
@@ -155,7 +155,7 @@ public final class RunCoordinator {
         barrier.advance();
     }
 
-    private void step() {
+    private void advanceRun() {
         barrier.advance();
         barrier.resendOverdueReleases();
         jobs.resendOverdueRequests();

@@ -119,12 +119,12 @@ final class StallMonitor {
         long nowNanos = ledger.getNanos();
         if (shortages.isEmpty()) {
             lastHealthyNanos = nowNanos;
-            report(Optional.empty());
+            reportStall(Optional.empty());
         } else if (nowNanos - lastHealthyNanos >= REPORT_DELAY_NANOS) {
             String reason = shortages.entrySet().stream()
                     .map(entry -> describeShortage(entry.getKey(), entry.getValue()))
                     .collect(Collectors.joining(" "));
-            report(Optional.of(new Stall(shortages.keySet().iterator().next(), reason)));
+            reportStall(Optional.of(new Stall(shortages.keySet().iterator().next(), reason)));
         }
         boolean isLost = shortages.containsKey(Stall.Resource.REPLICA);
         if (!isLost) {
@@ -158,7 +158,7 @@ final class StallMonitor {
         ledger.services.commitLog().propose(command, _ -> {});
     }
 
-    private void report(Optional<Stall> stall) {
+    private void reportStall(Optional<Stall> stall) {
         if (stall.equals(reported)) {
             return;
         }

@@ -52,12 +52,13 @@ final class StandbyPlanner {
         if (!needsStandby || retained != null) {
             return Optional.empty();
         }
-        int committedTick = planning.window().getCommitted().getPosition(shard.index).tick();
-if (!ledger.spec.verifiesAll() && primary.getExecutorTick() < committedTick) {
-    // The run waits for the replays of primaries, with which restoring a standby would compete.
-    return Optional.empty();
-}
-List<Member> followers = shard.members.stream()
+        int committedTick =
+                planning.window().getCommitted().getPosition(shard.index).tick();
+        if (!ledger.spec.verifiesAll() && primary.getExecutorTick() < committedTick) {
+            // The run waits for the replays of primaries, with which restoring a standby would compete.
+            return Optional.empty();
+        }
+        List<Member> followers = shard.members.stream()
                 .filter(member -> canFollow(member, primary))
                 .toList();
         Optional<Member> standby = followers.stream()

@@ -1,7 +1,8 @@
 package io.tickgraph.protocol.run;
 
-import java.util.List;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+
+import java.util.List;
 
 /**
  * Finds workers that delay the barrier by more than they contribute. Executor speed does not show all of them: a machine
@@ -36,11 +37,16 @@ final class StragglerDetector {
         long nowNanos = ledger.getNanos();
         double windowNanos = LoadBalancer.INTERVAL_NANOS / (1 - DECAY);
         double maxDelayNanos = windowNanos * Math.max(MIN_DELAY_FRACTION, 1.5 / workers.size());
-        double meanLoad = workers.stream().mapToDouble(costs::estimateLoad).average().orElse(0);
-        long freeCount = workers.size() / WORKERS_PER_STRAGGLER - workers.stream().filter(link -> link.isStraggler).count();
+        double meanLoad =
+                workers.stream().mapToDouble(costs::estimateLoad).average().orElse(0);
+        long freeCount = workers.size() / WORKERS_PER_STRAGGLER
+                - workers.stream().filter(link -> link.isStraggler).count();
         for (WorkerLink link : workers) {
             // A worker with more than the mean load is late because of that load, which is the balancer's concern.
-            if (freeCount > 0 && !link.isStraggler && link.barrierDelayNanos > maxDelayNanos && costs.estimateLoad(link) < meanLoad) {
+            if (freeCount > 0
+                    && !link.isStraggler
+                    && link.barrierDelayNanos > maxDelayNanos
+                    && costs.estimateLoad(link) < meanLoad) {
                 link.stragglerPenalty.start(nowNanos);
                 freeCount--;
             }

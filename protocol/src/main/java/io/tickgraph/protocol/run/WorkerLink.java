@@ -62,7 +62,7 @@ final class WorkerLink {
         lastTicks = new int[shardCount];
         diskPenalty = new Penalty(10 * SECOND_NANOS, 600 * SECOND_NANOS, nowNanos);
         stragglerPenalty = new Penalty(60 * SECOND_NANOS, 960 * SECOND_NANOS, nowNanos);
-memoryPenalty = new Penalty(2 * SECOND_NANOS, 16 * SECOND_NANOS, nowNanos);
+        memoryPenalty = new Penalty(2 * SECOND_NANOS, 16 * SECOND_NANOS, nowNanos);
         isolation = new Penalty(5 * SECOND_NANOS, 60 * SECOND_NANOS, nowNanos);
         availabilityChangeNanos = nowNanos;
         lastHeardNanos = nowNanos;
@@ -105,6 +105,18 @@ memoryPenalty = new Penalty(2 * SECOND_NANOS, 16 * SECOND_NANOS, nowNanos);
     /** Returns the last tick in the worker's log of {@code shard}, or -1. */
     int getLastTick(int shard) {
         return lastTicks[shard];
+    }
+
+    /** Returns the tick of the executor of {@code shard}, or {@link Integer#MIN_VALUE} if the worker has none. */
+    int getExecutorTick(int shard) {
+        Report.ReplicaStatus replica = replicas.get(shard);
+        return replica == null || replica.executor().isEmpty()
+                ? Integer.MIN_VALUE
+                : replica.executor().get().tick();
+    }
+
+    boolean hasLoadedExecutor(int shard) {
+        return getExecutorTick(shard) != Integer.MIN_VALUE;
     }
 
     void recordExecutedTick(int shard, int tick) {

@@ -50,12 +50,14 @@ final class BatchSender {
     /** Like {@link #sendOutboxes}, but returns the frames for other workers instead of sending them. */
     List<PeerMessage.RoutedFrame> routeOutboxes(int tick, BitSet sources) {
         var frames = new ArrayList<PeerMessage.RoutedFrame>();
-        for (List<BatchFrames.Source> outboxes : collectOutboxes(tick, tick, sources).values()) {
+        for (List<BatchFrames.Source> outboxes :
+                collectOutboxes(tick, tick, sources).values()) {
             context.placement.shardsByPrimary.forEach((address, destinations) -> {
                 if (address.equals(context.worker.settings.identity().address())) {
                     localReceiver.receiveOutboxes(tick, outboxes, destinations);
                 } else if (BatchFrames.countBatchBytes(outboxes, destinations) > 0) {
-                    frames.add(new PeerMessage.RoutedFrame(address, BatchFrames.encode(context.generation, 0, tick, outboxes, destinations)));
+                    frames.add(new PeerMessage.RoutedFrame(
+                            address, BatchFrames.encode(context.generation, 0, tick, outboxes, destinations)));
                 }
             });
         }

@@ -30,25 +30,25 @@ final class CheckpointServer {
     CheckpointServer(RunContext context, ReplicaStore store) {
         this.context = context;
         this.store = store;
-long delayNanos = 0;
-for (int shard = 0; shard < context.spec.getShardCount(); shard++) {
-    Replica replica = store.getReplica(shard);
-    if (context.spec.isHeavy(shard) && replica.checkpoint.tick() >= 0) {
-        delayNanos += context.worker.checkpointBudget.computeDurationNanos(replica.layout.sizeBytes()) / 2;
-        scheduleVerification(replica, delayNanos);
-    }
-}
-}
-
-/** Verifies a checkpoint of which {@link ReplicaRecovery} has read only the header, unless it is replaced first. */
-private void scheduleVerification(Replica replica, long delayNanos) {
-    CheckpointLayout.Base recovered = replica.layout.base();
-    context.scope.schedule(delayNanos, () -> {
-        if (replica.hasBase(recovered)) {
-            verifyCheckpoint(replica);
+        long delayNanos = 0;
+        for (int shard = 0; shard < context.spec.getShardCount(); shard++) {
+            Replica replica = store.getReplica(shard);
+            if (context.spec.isHeavy(shard) && replica.checkpoint.tick() >= 0) {
+                delayNanos += context.worker.checkpointBudget.computeDurationNanos(replica.layout.sizeBytes()) / 2;
+                scheduleVerification(replica, delayNanos);
+            }
         }
-    });
-}
+    }
+
+    /** Verifies a checkpoint of which {@link ReplicaRecovery} has read only the header, unless it is replaced first. */
+    private void scheduleVerification(Replica replica, long delayNanos) {
+        CheckpointLayout.Base recovered = replica.layout.base();
+        context.scope.schedule(delayNanos, () -> {
+            if (replica.hasBase(recovered)) {
+                verifyCheckpoint(replica);
+            }
+        });
+    }
 
     /** Returns whether replacing the shard's checkpoint would make a follower start its download again. */
     boolean isBeingDownloaded(int shard) {

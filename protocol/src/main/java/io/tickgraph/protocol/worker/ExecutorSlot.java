@@ -6,7 +6,6 @@ import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.protocol.Environment;
-import io.tickgraph.protocol.blob.LocalBlobs;
 import io.tickgraph.protocol.message.Role;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.MappedFile;
@@ -173,7 +172,8 @@ final class ExecutorSlot {
                 failure -> {
                     loaded = null;
                     if (topology == null && failure instanceof IOException) {
-                        context.repairTopology(shard, failure); context.scope.schedule(RETRY_DELAY_NANOS, this::finishTask);
+                        context.repairTopology(shard, failure);
+                        context.scope.schedule(RETRY_DELAY_NANOS, this::finishTask);
                         return;
                     }
                     onFailure.accept(failure);
@@ -185,8 +185,6 @@ final class ExecutorSlot {
                     }
                 });
     }
-
-    
 
     private void finishTask() {
         isBusy = false;

@@ -43,7 +43,10 @@ final class FrameRelay {
         lastFramesByRelay = groupFrames(frames, frame -> grid.getRelay(frame.destination()));
         for (String relay : grid.getRelays()) {
             var bundle = new PeerMessage.Bundle(
-                    context.generation, tick, context.placement.version, lastFramesByRelay.getOrDefault(relay, List.of()));
+                    context.generation,
+                    tick,
+                    context.placement.version,
+                    lastFramesByRelay.getOrDefault(relay, List.of()));
             if (relay.equals(ownAddress)) {
                 handleBundle(ownAddress, bundle);
             } else {
@@ -66,7 +69,8 @@ final class FrameRelay {
             return;
         }
         PendingTick pending = pendingTicks.computeIfAbsent(
-                bundle.tick(), _ -> new PendingTick(new HashSet<>(context.placement.relayGrid.getFeeders()), new ArrayList<>()));
+                bundle.tick(),
+                _ -> new PendingTick(new HashSet<>(context.placement.relayGrid.getFeeders()), new ArrayList<>()));
         pending.frames().addAll(foreignFrames);
         pending.missingFeeders().remove(address);
         if (pending.missingFeeders().isEmpty()) {
@@ -94,16 +98,19 @@ final class FrameRelay {
     }
 
     private void forwardFrames(List<PeerMessage.RoutedFrame> frames) {
-        groupFrames(frames, PeerMessage.RoutedFrame::destination).forEach((destination, group) -> context.scope.send(
-                destination,
-                new PeerMessage.Bundle(context.generation, group.getFirst().batches().tick(), Order.Release.NO_RELAY, group)));
+        groupFrames(frames, PeerMessage.RoutedFrame::destination)
+                .forEach((destination, group) -> context.scope.send(
+                        destination,
+                        new PeerMessage.Bundle(
+                                context.generation, group.getFirst().batches().tick(), Order.Release.NO_RELAY, group)));
     }
 
     private static Map<String, List<PeerMessage.RoutedFrame>> groupFrames(
             List<PeerMessage.RoutedFrame> frames, Function<PeerMessage.RoutedFrame, String> toAddress) {
         var groups = new LinkedHashMap<String, List<PeerMessage.RoutedFrame>>();
         for (PeerMessage.RoutedFrame frame : frames) {
-            groups.computeIfAbsent(toAddress.apply(frame), _ -> new ArrayList<>()).add(frame);
+            groups.computeIfAbsent(toAddress.apply(frame), _ -> new ArrayList<>())
+                    .add(frame);
         }
         return groups;
     }

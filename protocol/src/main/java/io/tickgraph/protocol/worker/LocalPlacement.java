@@ -26,7 +26,7 @@ final class LocalPlacement {
 
     final RelayGrid relayGrid;
 
-private final @Nullable Role[] roles;
+    private final @Nullable Role[] roles;
     private final List<NodeIdentity> workers;
     private final List<Order.ShardPlacement> shards;
     private final int ownIndex;
@@ -39,7 +39,8 @@ private final @Nullable Role[] roles;
         shards = Collections.nCopies(
                 shardCount,
                 new Order.ShardPlacement(List.of(), -1, LogPosition.INITIAL, false, false, Optional.empty()));
-        ownIndex = 0; relayGrid = new RelayGrid(List.of(), "");
+        ownIndex = 0;
+        relayGrid = new RelayGrid(List.of(), "");
     }
 
     LocalPlacement(Order.Placement placement, int ownIndex) {
@@ -66,7 +67,13 @@ private final @Nullable Role[] roles;
         shardsByDistance.forEach((distance, primaryShards) -> shardsByPrimary.put(
                 workers.get((ownIndex + 1 + distance) % workers.size()).address(),
                 primaryShards.stream().toArray()));
-relayGrid = new RelayGrid(workers.stream().map(NodeIdentity::address).filter(shardsByPrimary::containsKey).distinct().toList(), workers.get(ownIndex).address());
+        relayGrid = new RelayGrid(
+                workers.stream()
+                        .map(NodeIdentity::address)
+                        .filter(shardsByPrimary::containsKey)
+                        .distinct()
+                        .toList(),
+                workers.get(ownIndex).address());
     }
 
     Order.ShardPlacement getShard(int shard) {

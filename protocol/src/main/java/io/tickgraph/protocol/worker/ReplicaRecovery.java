@@ -134,7 +134,9 @@ final class ReplicaRecovery {
                 StoredCheckpoint.open(context.worker.disk, context.getCheckpointPath(replica.shard))) {
             checkpoint.sync();
             // CheckpointServer verifies heavy checkpoints later, so that reading gigabytes does not delay a restart.
-replica.checkpoint = context.spec.isHeavy(replica.shard) ? checkpoint.readPosition(context.runKey, replica.shard) : checkpoint.verify(context.runKey, replica.shard);
+            replica.checkpoint = context.spec.isHeavy(replica.shard)
+                    ? checkpoint.readPosition(context.runKey, replica.shard)
+                    : checkpoint.verify(context.runKey, replica.shard);
             replica.layout = checkpoint.getLayout();
         } catch (IOException exception) {
             damageByShard.put(replica.shard, exception.toString());

@@ -1,7 +1,5 @@
 package io.tickgraph.protocol.worker;
 
-import io.tickgraph.storage.BlobRef;
-import io.tickgraph.storage.MappedFile;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.protocol.Environment;
@@ -13,7 +11,9 @@ import io.tickgraph.protocol.message.RunEpoch;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.Progress;
 import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.DiskFile;
+import io.tickgraph.storage.MappedFile;
 import io.tickgraph.storage.RunFiles;
 import java.util.Comparator;
 import java.util.List;

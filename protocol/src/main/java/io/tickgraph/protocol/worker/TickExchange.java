@@ -34,7 +34,7 @@ final class TickExchange {
     private final IntConsumer onInboxComplete;
     private final Runnable onFramesSent;
     private final BatchSender sender;
-private final FrameRelay relay;
+    private final FrameRelay relay;
     private final TreeMap<Integer, ReleasedTick> releases = new TreeMap<>();
     private final TreeMap<Integer, Map<Integer, Inbox>> inboxesByTick = new TreeMap<>();
 
@@ -58,16 +58,17 @@ private final FrameRelay relay;
         final int tick;
         final long[] globals;
         final int relayVersion;
-final long releaseNanos;
+        final long releaseNanos;
         final Map<Integer, Order.ShardRelease> manifests = new HashMap<>();
         final BitSet unreported = new BitSet();
         final BitSet unsent = new BitSet();
         long lastStartNanos;
-boolean hasRelayed;
+        boolean hasRelayed;
 
-ReleasedTick(Order.Release release, long nowNanos) {
+        ReleasedTick(Order.Release release, long nowNanos) {
             tick = release.tick();
-            globals = release.globals(); relayVersion = release.relayVersion();
+            globals = release.globals();
+            relayVersion = release.relayVersion();
             releaseNanos = nowNanos;
             lastStartNanos = nowNanos;
         }
@@ -84,7 +85,8 @@ ReleasedTick(Order.Release release, long nowNanos) {
         this.executors = executors;
         this.onInboxComplete = onInboxComplete;
         this.onFramesSent = onFramesSent;
-        sender = new BatchSender(context, this::findPrimary, this::receiveLocalOutboxes); relay = new FrameRelay(context, this::receiveFrame);
+        sender = new BatchSender(context, this::findPrimary, this::receiveLocalOutboxes);
+        relay = new FrameRelay(context, this::receiveFrame);
     }
 
     void handleRelease(Order.Release release) {
@@ -105,14 +107,14 @@ ReleasedTick(Order.Release release, long nowNanos) {
 
     void handleBatches(String address, PeerMessage.Batches batches) {
         lastFrameNumbers.put(address, batches.frameNumber());
-receiveFrame(batches);
-}
+        receiveFrame(batches);
+    }
 
-void handleBundle(String address, PeerMessage.Bundle bundle) {
-relay.handleBundle(address, bundle);
-}
+    void handleBundle(String address, PeerMessage.Bundle bundle) {
+        relay.handleBundle(address, bundle);
+    }
 
-private void receiveFrame(PeerMessage.Batches batches) {
+    private void receiveFrame(PeerMessage.Batches batches) {
         if (batches.tick() >= context.committedTick && batches.sources().length > 0) {
             BatchFrames.decode(batches, getInboxes(batches.tick()));
             notifyCompleteInboxes(batches.tick(), batches.destinations());
@@ -175,7 +177,7 @@ private void receiveFrame(PeerMessage.Batches batches) {
         }
         fetchDelayNanos = FETCH_INTERVAL_NANOS;
         relay.handlePlacement();
-releases.values().forEach(this::finishIfExecuted);
+        releases.values().forEach(this::finishIfExecuted);
     }
 
     /** Asks again for the batches that shards have been waiting for, since a frame or a placement may be lost or late. */
@@ -206,7 +208,8 @@ releases.values().forEach(this::finishIfExecuted);
                     .forEach(manifest -> successors.remove(new Step(manifest.shard(), manifest.previousTick())));
         }
         committed.clear();
-        inboxesByTick.headMap(context.committedTick).clear(); relay.dropCommittedTicks();
+        inboxesByTick.headMap(context.committedTick).clear();
+        relay.dropCommittedTicks();
     }
 
     private void finishIfExecuted(ReleasedTick released) {
@@ -238,10 +241,14 @@ releases.values().forEach(this::finishIfExecuted);
                     lastEncodeNanos));
         }
         // Relays wait for this worker even if all of its outboxes were large and have been sent already.
-boolean isRelayed = !reports.isEmpty() && !released.hasRelayed && relay.isEnabled(released.relayVersion);
-if (isRelayed || !sources.isEmpty()) { 
-if (isRelayed) { released.hasRelayed = true; relay.sendFrames(released.tick, sender.routeOutboxes(released.tick, sources)); } else {
-sender.sendOutboxes(released.tick, sources); }
+        boolean isRelayed = !reports.isEmpty() && !released.hasRelayed && relay.isEnabled(released.relayVersion);
+        if (isRelayed || !sources.isEmpty()) {
+            if (isRelayed) {
+                released.hasRelayed = true;
+                relay.sendFrames(released.tick, sender.routeOutboxes(released.tick, sources));
+            } else {
+                sender.sendOutboxes(released.tick, sources);
+            }
             lastEncodeNanos = context.scope.getNanos() - executedNanos;
             onFramesSent.run();
         }

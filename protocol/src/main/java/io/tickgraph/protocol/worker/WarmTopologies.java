@@ -1,5 +1,7 @@
 package io.tickgraph.protocol.worker;
 
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.MappedFile;
@@ -12,7 +14,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 /**
  * Keeps the graph files of this worker's replicas in memory while memory is plentiful. Reading and verifying one is

@@ -73,7 +73,8 @@ final class WorkerResources {
 
     /** Warm copies get a quarter of this worker's share of memory, and less once executors use over a quarter. */
     long getFreeWarmBytes() {
-        long shareBytes = Math.min(settings.memoryLimitBytes(), settings.machineMemoryBytes() / Math.max(1, busyWorkerCount));
+        long shareBytes =
+                Math.min(settings.memoryLimitBytes(), settings.machineMemoryBytes() / Math.max(1, busyWorkerCount));
         return Math.min(shareBytes / 4, shareBytes / 2 - usedMemoryBytes) - warmBytes;
     }
 

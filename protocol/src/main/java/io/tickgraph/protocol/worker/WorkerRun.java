@@ -26,7 +26,7 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
     private final CheckpointDownloader checkpointDownloader;
     private final CheckpointWriter checkpointWriter;
     private final JobRunner jobs;
-private final WarmTopologies warmTopologies;
+    private final WarmTopologies warmTopologies;
     private final @Nullable ShardRunner[] runners;
 
     private int placementEpoch;
@@ -46,8 +46,8 @@ private final WarmTopologies warmTopologies;
         checkpointWriter = new CheckpointWriter(context, store, this::getRunner, checkpointServer::isBeingDownloaded);
         jobs = new JobRunner(context, this::getRunner);
         warmTopologies = new WarmTopologies(context);
-context.scope.scheduleRepeatedly(Worker.HEARTBEAT_INTERVAL_NANOS, warmTopologies::updateCopies);
-context.scope.scheduleRepeatedly(TickExchange.FETCH_INTERVAL_NANOS / 2, exchange::fetchMissingBatches);
+        context.scope.scheduleRepeatedly(Worker.HEARTBEAT_INTERVAL_NANOS, warmTopologies::updateCopies);
+        context.scope.scheduleRepeatedly(TickExchange.FETCH_INTERVAL_NANOS / 2, exchange::fetchMissingBatches);
         context.scope.scheduleRepeatedly(LogFollower.RESUBSCRIBE_INTERVAL_NANOS, logFollower::resubscribeSilentShards);
         context.scope.scheduleRepeatedly(RunInputs.RETRY_INTERVAL_NANOS, inputs::advance);
     }
@@ -83,7 +83,7 @@ context.scope.scheduleRepeatedly(TickExchange.FETCH_INTERVAL_NANOS / 2, exchange
         switch (message) {
             case PeerMessage.Batches batches -> exchange.handleBatches(address, batches);
             case PeerMessage.Bundle bundle -> exchange.handleBundle(address, bundle);
-case PeerMessage.FetchBatches fetch -> {
+            case PeerMessage.FetchBatches fetch -> {
                 context.scope.send(address, new PeerMessage.Acknowledgement(context.generation));
                 exchange.handleFetch(address, fetch);
             }
@@ -104,7 +104,8 @@ case PeerMessage.FetchBatches fetch -> {
     List<AutoCloseable> takeResources() {
         var resources = new ArrayList<AutoCloseable>(store.log.getOpenFiles());
         resources.addAll(checkpointDownloader.getOpenFiles());
-        resources.addAll(checkpointWriter.getOpenFiles()); resources.addAll(warmTopologies.takeResources());
+        resources.addAll(checkpointWriter.getOpenFiles());
+        resources.addAll(warmTopologies.takeResources());
         for (ShardRunner runner : runners) {
             if (runner != null) {
                 resources.addAll(runner.slot.takeResources());

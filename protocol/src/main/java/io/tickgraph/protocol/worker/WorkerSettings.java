@@ -12,7 +12,8 @@ public record WorkerSettings(
         long machineMemoryBytes,
         long memoryLimitBytes,
         long checkpointBytesPerSecond,
-        long minDeltaStateBytes, int minRelayWorkerCount,
+        long minDeltaStateBytes,
+        int minRelayWorkerCount,
         boolean allowsFaultInjection) {
     /** About a quarter of the write bandwidth of a small machine's disk. */
     public static final long DEFAULT_CHECKPOINT_BYTES_PER_SECOND = 64L << 20;
