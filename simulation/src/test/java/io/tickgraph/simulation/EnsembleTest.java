@@ -51,6 +51,20 @@ class EnsembleTest {
     }
 
     @Test
+    void givesFurtherRunsThePoolsOfEarlierOnes() {
+        try (var ensemble = new EnsembleSimulation(4, WORKLOAD, 21, AMPLE_MEMORY_BYTES)) {
+            ensemble.submitRuns(14);
+            ensemble.finishRuns();
+            assertEquals(
+                    3,
+                    ensemble.getState().runs().stream()
+                            .map(run -> run.activity().workerNames())
+                            .distinct()
+                            .count());
+        }
+    }
+
+    @Test
     void queuesRunsThatExceedTheMemory() {
         // Four runs fill the cluster, of which admission uses 85%.
         try (var ensemble = new EnsembleSimulation(2, WORKLOAD, 4, WORKLOAD.spec.getRequiredMemoryBytes())) {

@@ -41,7 +41,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A coordinator process: it tracks the other processes, hosts run coordinators, and does the leader's duties. */
+/** A coordinator process: it tracks the other processes, hosts run coordinators, and as leader schedules runs and maintains blobs. */
 public final class Coordinator implements Node, ClusterService {
     private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
     private static final long HEARTBEAT_INTERVAL_NANOS = 100 * MILLISECOND_NANOS;
@@ -88,16 +88,17 @@ public final class Coordinator implements Node, ClusterService {
         lastHeartbeatNanos = environment.getNanos();
         awakeSinceNanos = lastHeartbeatNanos;
         sendHeartbeats();
-        var historyKeeper = new HistoryKeeper(services, blobs, settings.residentHistoryBytes());
-        blobs.start(() -> environment.scheduleRepeatedly(SECOND_NANOS, () -> historyKeeper.maintain(isActingLeader())));
+        var historyMaintainer = new HistoryMaintainer(services, blobs, settings.residentHistoryBytes());
+        blobs.start(
+                () -> environment.scheduleRepeatedly(SECOND_NANOS, () -> historyMaintainer.maintain(isActingLeader())));
         catalog.start();
         log.setListener(this::handleState);
         environment.scheduleRepeatedly(HEARTBEAT_INTERVAL_NANOS, () -> {
             sendHeartbeats();
             scheduleRuns();
         });
-        var archiveKeeper = new ArchiveKeeper(services, catalog);
-        environment.scheduleRepeatedly(SECOND_NANOS, () -> archiveKeeper.maintain(isActingLeader()));
+        var archiveMaintainer = new ArchiveMaintainer(services, catalog);
+        environment.scheduleRepeatedly(SECOND_NANOS, () -> archiveMaintainer.maintain(isActingLeader()));
         handleState();
     }
 

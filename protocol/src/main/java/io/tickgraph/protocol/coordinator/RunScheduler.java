@@ -44,7 +44,7 @@ final class RunScheduler {
 
     private record Proposal(Command command, long nanos) {}
 
-    private record Room(long memoryBytes, long diskBytes, long runSlotCount) {}
+    private record ClusterCapacity(long memoryBytes, long diskBytes, long runSlotCount) {}
 
     RunScheduler(RunServices services) {
         this.services = services;
@@ -71,13 +71,13 @@ final class RunScheduler {
         }
     }
 
-    /** Returns the runs that are live once the proposals in flight are applied. */
-    private List<RunRecord> predictLiveRuns(ClusterState state) {
+    /** Returns the state after the proposals in flight. */
+    private ClusterState predictState(ClusterState state) {
         ClusterState predicted = state;
         for (Proposal proposal : proposals.values()) {
             predicted = STATE_MACHINE.apply(predicted, proposal.command());
         }
-        return predicted.getLiveRuns();
+        return predicted;
     }
 
     private void assignCoordinators(ClusterState state) {
@@ -88,7 +88,8 @@ final class RunScheduler {
                 .max()
                 .orElse(0);
         var runCounts = new HashMap<NodeIdentity, Integer>();
-        predictLiveRuns(state)
+        predictState(state)
+                .getLiveRuns()
                 .forEach(run ->
                         run.ownership().coordinator().ifPresent(owner -> runCounts.merge(owner, 1, Integer::sum)));
         // For further runs the leader is the last choice, because it serves the commit log to all coordinators.
@@ -125,18 +126,18 @@ final class RunScheduler {
         if (proposals.containsKey(admission)) {
             return true;
         }
-        List<RunRecord> liveRuns = predictLiveRuns(state);
+        ClusterState predicted = predictState(state);
         List<WorkerView> workers = services.directory().getUsableWorkers();
         // A run that is paused for lack of capacity must not keep smaller runs waiting.
-        List<RunRecord> placedRuns = liveRuns.stream()
+        List<RunRecord> placedRuns = predicted.getLiveRuns().stream()
                 .filter(other -> other.lifecycle().stall().isEmpty() || other.getCommittedTick() >= 0)
                 .toList();
         // A run that does not fit an empty cluster is admitted, so that it pauses and names what it lacks.
         if (!workers.isEmpty()
                 && (run.isInternal()
                         || placedRuns.isEmpty()
-                        || fits(run.getSpec(), placedRuns, measureRoom(workers)))) {
-            List<String> workerNames = new WorkerSelector(services.directory(), services.blobs(), liveRuns)
+                        || hasCapacityFor(run.getSpec(), placedRuns, measureCapacity(workers)))) {
+            List<String> workerNames = new WorkerSelector(services.directory(), services.blobs(), predicted)
                     .extendPool(run, state.findGraph(run.getSpec().graphId()).orElseThrow(), List.of());
             propose(admission, new Command.AdmitRun(run.id(), workerNames));
             return true;
@@ -144,7 +145,7 @@ final class RunScheduler {
         return false;
     }
 
-    private static boolean fits(RunSpec spec, List<RunRecord> placedRuns, Room room) {
+    private static boolean hasCapacityFor(RunSpec spec, List<RunRecord> placedRuns, ClusterCapacity capacity) {
         long memoryBytes = spec.getRequiredMemoryBytes()
                 + placedRuns.stream()
                         .mapToLong(run -> run.getSpec().getRequiredMemoryBytes())
@@ -157,13 +158,13 @@ final class RunScheduler {
                 .filter(run -> run.lifecycle().getState() == RunState.RUNNING)
                 .mapToLong(run -> run.activity().workerNames().size())
                 .sum();
-        return memoryBytes <= ADMITTED_MEMORY_FRACTION * room.memoryBytes()
-                && diskBytes <= room.diskBytes()
-                && usedSlotCount < room.runSlotCount();
+        return memoryBytes <= ADMITTED_MEMORY_FRACTION * capacity.memoryBytes()
+                && diskBytes <= capacity.diskBytes()
+                && usedSlotCount < capacity.runSlotCount();
     }
 
-    private static Room measureRoom(List<WorkerView> workers) {
-        var total = new Room(0, 0, 0);
+    private static ClusterCapacity measureCapacity(List<WorkerView> workers) {
+        var total = new ClusterCapacity(0, 0, 0);
         for (List<WorkerView> machine : workers.stream()
                 .collect(Collectors.groupingBy(worker -> worker.identity().machine()))
                 .values()) {
@@ -173,7 +174,7 @@ final class RunScheduler {
                     machine.stream()
                             .mapToLong(worker -> worker.capacity().memoryLimitBytes())
                             .sum());
-            total = new Room(
+            total = new ClusterCapacity(
                     total.memoryBytes() + memoryBytes,
                     total.diskBytes() + first.freeDiskBytes(),
                     total.runSlotCount() + Math.max(MIN_RUNS_PER_MACHINE, first.coreCount()));

@@ -2,6 +2,7 @@ package io.tickgraph.protocol.directory;
 
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.blob.BlobLocations;
+import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
@@ -36,6 +37,9 @@ public final class WorkerSelector {
     /** With this fraction of the useful machine count, a tick takes 8% longer by the formula above. */
     private static final double SUFFICIENT_FRACTION = 2.0 / 3;
 
+    private static final int RECENT_RUN_COUNT = 128;
+
+    private final ClusterState state;
     private final NodeDirectory directory;
     private final BlobLocations blobs;
     private final List<WorkerView> usableWorkers;
@@ -43,13 +47,14 @@ public final class WorkerSelector {
     /** The number of runs per core. */
     private final Map<String, Double> machineLoads = new HashMap<>();
 
-    private record Candidate(NodeIdentity worker, double machineLoad) {}
+    private record Candidate(NodeIdentity worker, double machineLoad, long lastRunId, long storedShardCount) {}
 
-    public WorkerSelector(NodeDirectory directory, BlobLocations blobs, List<RunRecord> liveRuns) {
+    public WorkerSelector(NodeDirectory directory, BlobLocations blobs, ClusterState state) {
+        this.state = state;
         this.directory = directory;
         this.blobs = blobs;
         usableWorkers = directory.getUsableWorkers();
-        liveRuns.forEach(run -> addLoad(run.activity().workerNames(), 1));
+        state.getLiveRuns().forEach(run -> addLoad(run.activity().workerNames(), 1));
     }
 
     /** Returns the number of machines beyond which a run on {@code graph} gets no faster. */
@@ -92,24 +97,37 @@ public final class WorkerSelector {
         return addedNames;
     }
 
-    /** Returns up to {@code count} workers on distinct machines, preferring idle machines, then holders of the graph. */
+    /**
+     * Returns up to {@code count} workers on distinct machines, the least busy first. Workers that last served the graph
+     * together stay together, because between them they store each of its shards three times.
+     */
     public List<String> selectWorkers(GraphRecord graph, Predicate<NodeIdentity> isEligible, int count) {
-        List<Candidate> candidates = usableWorkers.stream()
+        List<NodeIdentity> workers = usableWorkers.stream()
                 .map(WorkerView::identity)
                 .filter(isEligible)
-                .map(worker -> new Candidate(worker, getLoad(worker.machine())))
                 .toList();
-        if (candidates.isEmpty()) {
+        if (workers.isEmpty()) {
             return List.of();
         }
         Map<String, Long> shardCounts = graph.shards().stream()
                 .flatMap(blob -> blobs.getHolderNames(blob).stream())
                 .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+        var lastRunIds = new HashMap<String, Long>();
+        state.runs().reversed().stream()
+                .filter(run -> run.getSpec().graphId().equals(graph.id())
+                        && !run.activity().workerNames().isEmpty())
+                .limit(RECENT_RUN_COUNT)
+                .forEach(run -> run.activity().workerNames().forEach(name -> lastRunIds.putIfAbsent(name, run.id())));
         var chosenMachines = new HashSet<String>();
-        return candidates.stream()
+        return workers.stream()
+                .map(worker -> new Candidate(
+                        worker,
+                        getLoad(worker.machine()),
+                        lastRunIds.getOrDefault(worker.name(), 0L),
+                        shardCounts.getOrDefault(worker.name(), 0L)))
                 .sorted(Comparator.comparingDouble(Candidate::machineLoad)
-                        .thenComparingLong(candidate ->
-                                -shardCounts.getOrDefault(candidate.worker().name(), 0L)))
+                        .thenComparingLong(candidate -> -candidate.lastRunId())
+                        .thenComparingLong(candidate -> -candidate.storedShardCount()))
                 .map(Candidate::worker)
                 .filter(worker -> chosenMachines.add(worker.machine()))
                 .limit(count)

@@ -113,6 +113,6 @@ final class PoolPlanner {
     }
 
     private WorkerSelector createSelector() {
-        return new WorkerSelector(ledger.services.directory(), ledger.services.blobs(), ledger.cluster.getLiveRuns());
+        return new WorkerSelector(ledger.services.directory(), ledger.services.blobs(), ledger.cluster);
     }
 }

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /** The data directory of one process: locked, and stamped with the format version, cluster id and role. */
 final class DataDirectory implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final int FORMAT_VERSION = 1;
     private static final Duration LOCK_RETRY_DELAY = Duration.ofMillis(50);
 
@@ -108,7 +108,7 @@ final class DataDirectory implements AutoCloseable {
                         + ", but this process needs " + expectedStamp + ". Choose another directory");
             }
             // Refusing to start would turn one corrupt block into a lost machine. The other files are verified on use.
-            LOG.warn("Rewriting {}, which is corrupt", file);
+            LOGGER.warn("Rewriting {}, which is corrupt", file);
         }
         PrivateFiles.writeAtomically(file, appendChecksum(expectedStamp).getBytes(UTF_8));
     }

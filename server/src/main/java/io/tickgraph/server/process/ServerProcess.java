@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /** Assembles a coordinator or worker in this JVM. The process terminates on any failure that it cannot repair. */
 public final class ServerProcess {
-    private static final Logger LOG = LoggerFactory.getLogger(ServerProcess.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(ServerProcess.class);
     private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration DIRECTORY_CHECK_INTERVAL = Duration.ofMillis(250);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
@@ -85,7 +85,7 @@ public final class ServerProcess {
                 WorkerSettings.DEFAULT_MIN_DELTA_STATE_BYTES,
                 WorkerSettings.DEFAULT_MIN_RELAY_WORKER_COUNT,
                 limits.allowsFaultInjection());
-        LOG.info(
+        LOGGER.info(
                 "Using {} compute threads and up to {} MiB of memory, of the machine's {} MiB",
                 limits.threadCount(),
                 limits.memoryBytes() >> 20,
@@ -131,13 +131,13 @@ public final class ServerProcess {
         String haltReason = "A thread failed"; // The first use of a string literal allocates.
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
             try {
-                LOG.error("Uncaught exception in thread {}", thread.getName(), failure);
+                LOGGER.error("Uncaught exception in thread {}", thread.getName(), failure);
             } finally {
                 runtime.halt(haltReason); // Also if the heap has no room for the log message.
             }
         });
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopProcess, "shutdown"));
-        LOG.info(
+        LOGGER.info(
                 "Started {} {} on machine {} at {}, pid={}, data in {}",
                 role,
                 identity.name(),
@@ -155,13 +155,13 @@ public final class ServerProcess {
 
     /** Everything confirmed is already durable, so the JVM exits after the timeout even if a resource is still open. */
     private void stopProcess() {
-        LOG.info("Stopping {} {}", role, identity.name());
+        LOGGER.info("Stopping {} {}", role, identity.name());
         Thread closer = Thread.ofPlatform().name("close-resources").daemon().start(() -> {
             for (AutoCloseable resource : resources) {
                 try {
                     resource.close();
                 } catch (Exception exception) {
-                    LOG.warn("Cannot close {}", resource.getClass().getSimpleName(), exception);
+                    LOGGER.warn("Cannot close {}", resource.getClass().getSimpleName(), exception);
                 }
             }
         });

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /** Answers the requests that only the leader serves. Runs on connection threads. */
 final class LeaderService {
-    private static final Logger LOG = LoggerFactory.getLogger(LeaderService.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(LeaderService.class);
     private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration FETCH_TIMEOUT = Duration.ofMillis(500);
 
@@ -150,6 +150,6 @@ final class LeaderService {
         // The requester polls the configuration and repeats the request, so the outcome is only logged.
         var _ = division.getRaftServer()
                 .setConfigurationAsync(request)
-                .whenComplete((reply, failure) -> LOG.debug("Replacing {} by {}: {}", oldId, newId, reply, failure));
+                .whenComplete((reply, failure) -> LOGGER.debug("Replacing {} by {}: {}", oldId, newId, reply, failure));
     }
 }

@@ -40,7 +40,7 @@ final class Member implements AutoCloseable {
     private static final Duration LOG_STALL_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration SNAPSHOT_LOAD_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(60);
-    private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(Member.class);
 
     private final RaftContext context;
     private final String id;
@@ -112,7 +112,7 @@ final class Member implements AutoCloseable {
                 .setThreadGroup(new ThreadGroup(id) {
                     @Override
                     public void uncaughtException(Thread thread, Throwable cause) {
-                        LOG.warn("Thread {} failed", thread.getName(), cause);
+                        LOGGER.warn("Thread {} failed", thread.getName(), cause);
                         recordFailure(cause);
                     }
                 })
@@ -283,7 +283,7 @@ final class Member implements AutoCloseable {
             try {
                 server.close();
             } catch (IOException | RuntimeException exception) {
-                LOG.warn("Cannot close Raft member {}", id, exception);
+                LOGGER.warn("Cannot close Raft member {}", id, exception);
             } finally {
                 replicationLock.unlock();
             }

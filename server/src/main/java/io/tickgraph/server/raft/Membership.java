@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * </ul>
  */
 final class Membership {
-    private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration ELECTION_GRACE_PERIOD = Duration.ofSeconds(3);
     private static final Duration STORAGE_RETRY_DELAY = Duration.ofSeconds(2);
@@ -67,7 +67,7 @@ final class Membership {
                 recoverIfNeededForQuorum();
             }
         } catch (IOException exception) {
-            logObstacle(String.valueOf(exception.getMessage()));
+            logWaitReason(String.valueOf(exception.getMessage()));
         }
     }
 
@@ -84,7 +84,7 @@ final class Membership {
             members.stopMember(member);
         }
         members.createMember(ownId, voterIds);
-        LOG.info("Created the commit log with voters {}", voterIds);
+        LOGGER.info("Created the commit log with voters {}", voterIds);
     }
 
     synchronized void close() {
@@ -96,14 +96,14 @@ final class Membership {
 
         Optional<String> failure = member.findFailure();
         if (failure.isPresent()) {
-            LOG.warn("Stopping Raft member {}: {}", member.getId(), failure.get());
+            LOGGER.warn("Stopping Raft member {}: {}", member.getId(), failure.get());
             nextCreation = Deadline.after(STORAGE_RETRY_DELAY);
             members.stopMember(member);
             return;
         }
         Duration timeout = member.findBetterElectionTimeout().orElse(null);
         if (timeout != null) {
-            LOG.info(
+            LOGGER.info(
                     "Restarting Raft member {} with election timeouts up to {} ms", member.getId(), timeout.toMillis());
             members.restartMember(member, timeout);
         }
@@ -129,7 +129,7 @@ final class Membership {
                 .memberIds();
         boolean isVoter = voterIds.stream().anyMatch(this::isRunning);
         if (isVoter && joiningId != null) {
-            LOG.info("Joined the voters {}", voterIds);
+            LOGGER.info("Joined the voters {}", voterIds);
             joiningId = null;
         }
         deleteMembersOutside(voterIds);
@@ -143,12 +143,12 @@ final class Membership {
             nextCreation = Deadline.after(STORAGE_RETRY_DELAY);
             joiningId = MemberIds.generateId(context.settings().name());
             members.createMember(joiningId, List.of());
-            LOG.info("Copying the commit log as the new Raft member {}", joiningId);
+            LOGGER.info("Copying the commit log as the new Raft member {}", joiningId);
         }
         var request = new PeerRequest.ReplaceVoter(
                 joiningId, context.settings().findOwnAddress().orElseThrow());
         leaderClient.call(request, PeerReply.Accepted.class, CALL_TIMEOUT, _ -> {});
-        logObstacle("the leader has not yet made " + joiningId + " a voter");
+        logWaitReason("the leader has not yet made " + joiningId + " a voter");
     }
 
     private void deleteMembersOutside(List<String> voterIds) throws IOException {
@@ -171,7 +171,7 @@ final class Membership {
         long logCount = Stream.concat(others.stream(), Stream.of(members.getStatus()))
                 .filter(PeerReply.Status::hasLog)
                 .count();
-        logObstacle(
+        logWaitReason(
                 logCount == 0
                         ? "no reachable voter has a commit log. For a new cluster, run `tickgraph cluster bootstrap`"
                         : "no leader; " + logCount + " reachable voters have a commit log, and a quorum is "
@@ -186,11 +186,11 @@ final class Membership {
             return;
         }
         for (String memberId : members.getStoppedIds()) {
-            LOG.info("No quorum exists without this coordinator; starting the stored Raft member {}", memberId);
+            LOGGER.info("No quorum exists without this coordinator; starting the stored Raft member {}", memberId);
             try {
                 members.recoverMember(memberId);
             } catch (IOException exception) {
-                LOG.error("{}", exception.getMessage());
+                LOGGER.error("{}", exception.getMessage());
             }
             nextRecovery = Deadline.after(STORAGE_RETRY_DELAY);
         }
@@ -200,10 +200,10 @@ final class Membership {
         return members.findMember(member -> member.getId().equals(memberId)).isPresent();
     }
 
-    private void logObstacle(String obstacle) {
+    private void logWaitReason(String waitReason) {
         if (nextWarning.isExpired()) {
             nextWarning = Deadline.after(WARNING_INTERVAL);
-            LOG.warn("This coordinator is not replicating the commit log: {}", obstacle);
+            LOGGER.warn("This coordinator is not replicating the commit log: {}", waitReason);
         }
     }
 }

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * sends keepalives until it replies, so that the client distinguishes a slow disk from a paused process.
  */
 final class PeerConnection implements Closeable {
-    private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerConnection.class);
     private static final int KEEPALIVE = -1;
     private static final long KEEPALIVE_INTERVAL_MILLIS = 100;
     private static final int MAX_FRAME_BYTES = 1 << 30;
@@ -51,7 +51,7 @@ final class PeerConnection implements Closeable {
         try {
             socket.close();
         } catch (IOException exception) {
-            LOG.debug("Cannot close {}", socket, exception);
+            LOGGER.debug("Cannot close {}", socket, exception);
         }
     }
 

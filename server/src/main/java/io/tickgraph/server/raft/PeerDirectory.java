@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * the configured address of its process name, so hosts and ports can change without a membership change.
  */
 final class PeerDirectory {
-    private static final Logger LOG = LoggerFactory.getLogger(PeerDirectory.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerDirectory.class);
     private static final Duration MIN_PROBE_INTERVAL = Duration.ofMillis(40);
 
     private final RaftSettings settings;
@@ -127,7 +127,7 @@ final class PeerDirectory {
         try {
             status = fetchStatus(address);
         } catch (IOException exception) {
-            LOG.debug("No status from {}", address, exception);
+            LOGGER.debug("No status from {}", address, exception);
         } finally {
             recordProbeResult(address, peer, status);
         }
@@ -151,7 +151,7 @@ final class PeerDirectory {
             }
             if (term > loggedTerm) {
                 loggedTerm = term;
-                LOG.info("{} leads the commit log in term={}", status.name(), term);
+                LOGGER.info("{} leads the commit log in term={}", status.name(), term);
             }
         } else if (previous != null && previous.address().equals(address)) {
             leader = null;

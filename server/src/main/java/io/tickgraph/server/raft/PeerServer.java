@@ -21,7 +21,7 @@ final class PeerServer implements AutoCloseable {
     static final RecordCodec<PeerRequest> REQUEST_CODEC = RecordCodec.create(PeerRequest.class);
     static final RecordCodec<PeerReply> REPLY_CODEC = RecordCodec.create(PeerReply.class);
 
-    private static final Logger LOG = LoggerFactory.getLogger(PeerServer.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerServer.class);
     private static final int MAX_PENDING_HANDSHAKES = 128;
     private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration IDLE_TIMEOUT = Duration.ofHours(1);
@@ -78,7 +78,7 @@ final class PeerServer implements AutoCloseable {
                 }
             } catch (IOException exception) {
                 if (!listener.isClosed()) {
-                    LOG.warn("Cannot accept a connection at {}: {}", address, exception.toString());
+                    LOGGER.warn("Cannot accept a connection at {}: {}", address, exception.toString());
                     LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
                 }
             }
@@ -98,7 +98,7 @@ final class PeerServer implements AutoCloseable {
                 connection.writeFrame(computeReply(connection, frame));
             }
         } catch (IOException | InterruptedException exception) {
-            LOG.debug("Closed the connection from {}", socket.getRemoteSocketAddress(), exception);
+            LOGGER.debug("Closed the connection from {}", socket.getRemoteSocketAddress(), exception);
         } finally {
             sockets.remove(socket);
         }
@@ -111,7 +111,7 @@ final class PeerServer implements AutoCloseable {
         } catch (IOException exception) {
             return REPLY_CODEC.encode(new PeerReply.Failure(String.valueOf(exception.getMessage())));
         } catch (RuntimeException exception) {
-            LOG.warn("A Raft request failed", exception);
+            LOGGER.warn("A Raft request failed", exception);
             return REPLY_CODEC.encode(new PeerReply.Failure(exception.toString()));
         } finally {
             keepalives.cancel(false);

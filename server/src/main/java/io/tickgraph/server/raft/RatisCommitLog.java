@@ -32,7 +32,7 @@ public final class RatisCommitLog<S, C> implements CommitLog<S, C>, AutoCloseabl
     /** The size limit of an encoded command. A larger proposal fails. */
     public static final int MAX_COMMAND_BYTES = RatisProperties.MAX_ENTRY_BYTES - 2 * TARGET_BATCH_BYTES;
 
-    private static final Logger LOG = LoggerFactory.getLogger(RatisCommitLog.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(RatisCommitLog.class);
     private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(2500);
     private static final Duration FETCH_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -148,7 +148,7 @@ public final class RatisCommitLog<S, C> implements CommitLog<S, C>, AutoCloseabl
                 }
             } catch (InterruptedException | RuntimeException exception) {
                 if (!isClosed) {
-                    LOG.error("Thread {} failed", threadName, exception);
+                    LOGGER.error("Thread {} failed", threadName, exception);
                     halt.accept("Thread " + threadName + " failed: " + exception);
                 }
             }
@@ -163,7 +163,7 @@ public final class RatisCommitLog<S, C> implements CommitLog<S, C>, AutoCloseabl
         while (proposal != null) {
             byte[] command = stateMachine.encodeCommand(proposal.command());
             if (command.length > MAX_COMMAND_BYTES) {
-                LOG.error("Rejected a command of {} bytes; the limit is {}", command.length, MAX_COMMAND_BYTES);
+                LOGGER.error("Rejected a command of {} bytes; the limit is {}", command.length, MAX_COMMAND_BYTES);
                 scheduleCallbacks(List.of(proposal.callback()), false);
             } else if (proposal.sendDeadline().isExpired()) {
                 scheduleCallbacks(List.of(proposal.callback()), false);
@@ -202,7 +202,7 @@ public final class RatisCommitLog<S, C> implements CommitLog<S, C>, AutoCloseabl
             leaderClient.call(request, PeerReply.Update.class, timeout, appliedState::applyUpdate);
             return true;
         } catch (IOException exception) {
-            LOG.debug("A request to the leader failed", exception);
+            LOGGER.debug("A request to the leader failed", exception);
             return false;
         }
     }

@@ -17,8 +17,8 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** The leader's care for blobs: it tells the catalog which are referenced, and replaces derived ones that are lost. */
-final class ArchiveKeeper {
+/** On the leader, tells the catalog which are referenced, and replaces derived ones that are lost. */
+final class ArchiveMaintainer {
     /** A blob without a live holder for this long is taken as lost. */
     private static final long LOSS_TIMEOUT_NANOS = 45 * SECOND_NANOS;
 
@@ -27,7 +27,7 @@ final class ArchiveKeeper {
     private Map<BlobRef, Long> missingSinceNanos = Map.of();
     private boolean isReading;
 
-    ArchiveKeeper(RunServices services, BlobCatalog catalog) {
+    ArchiveMaintainer(RunServices services, BlobCatalog catalog) {
         this.services = services;
         this.catalog = catalog;
     }

@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
  * Keeps the commit log small. The leader moves the histories of the oldest finished runs to blobs, and restores one when
  * a fork or recomputation needs it. Every coordinator keeps a copy of these blobs, as it does of the commit log.
  */
-final class HistoryKeeper {
-    private static final Logger LOGGER = LoggerFactory.getLogger(HistoryKeeper.class);
+final class HistoryMaintainer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HistoryMaintainer.class);
 
     /** A larger history stays resident, because its restoration would exceed the size limit of a command. */
     private static final long MAX_FILE_BYTES = 12 << 20;
@@ -33,7 +33,7 @@ final class HistoryKeeper {
     private boolean isStoring;
     private boolean isRestoring;
 
-    HistoryKeeper(RunServices services, LocalBlobs blobs, long maxResidentBytes) {
+    HistoryMaintainer(RunServices services, LocalBlobs blobs, long maxResidentBytes) {
         this.services = services;
         this.blobs = blobs;
         this.maxResidentBytes = maxResidentBytes;
