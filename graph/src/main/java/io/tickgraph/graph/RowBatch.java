@@ -48,7 +48,7 @@ public class RowBatch {
     private long[] rowOffsets = new long[0];
     private int[] lines = new int[0];
 
-    /** Makes room for {@code rowCapacity} rows and as many targets. The content is lost if the arrays grow. */
+    /** Ensures capacity for {@code rowCapacity} rows and as many targets. The content is lost if the arrays grow. */
     public final void reserveRows(int rowCapacity) {
         if (sources.length < rowCapacity) {
             sources = new int[rowCapacity];
@@ -61,7 +61,7 @@ public class RowBatch {
         reserveTargets(rowCapacity);
     }
 
-    /** Makes room for {@code count} targets. The content is lost if the array grows. */
+    /** Ensures capacity for {@code count} targets. The content is lost if the array grows. */
     public final void reserveTargets(int count) {
         if (targets.length - LOCAL_BLOCK_LENGTH < count) {
             targets = new int[count + count / 4 + LOCAL_BLOCK_LENGTH];
@@ -95,7 +95,7 @@ public class RowBatch {
         locateLocalRows(shard, PACKED_BLOCK_LENGTH);
     }
 
-    /** Copies the 24-bit targets of a row to native memory, which must have room for whole blocks. */
+    /** Copies the 24-bit targets of a row to native memory, which must have capacity for whole blocks. */
     public final void copyPackedRow(GraphShard shard, int row, long address) {
         shard.rows.copyBytes(
                 rowOffsets[row],
@@ -220,7 +220,7 @@ public class RowBatch {
         touchChecksum += shard.rows.touchElements(lines, lineCount, 1L << CACHE_LINE_SHIFT, 0);
     }
 
-    /** Makes room for {@code count} targets and touches the first {@code blockBytes} of each row. */
+    /** Ensures capacity for {@code count} targets and touches the first {@code blockBytes} of each row. */
     private void touchShortRows(Section section, long count, int blockBytes) {
         setTargetCount(section, count);
         reserveTargets(targetCount);

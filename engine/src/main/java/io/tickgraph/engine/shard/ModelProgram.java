@@ -82,7 +82,7 @@ final class ModelProgram implements ShardProgram {
                     + cutDegree * (type.payloadBytes() + 0.5);
         }
         if (model.signalTypes().stream().anyMatch(type -> type.wordCount() == 0)) {
-            vertexBytes += TARGET_CACHE_BYTES_PER_EDGE * meanDegree;
+            vertexBytes += TARGET_CACHE_BYTES_PER_EDGE * meanDegree + Integer.BYTES * cutDegree;
         }
         return FIXED_MEMORY_BYTES + estimateStateBytes(shard) + (long) (vertexBytes * statistics.vertexCount());
     }

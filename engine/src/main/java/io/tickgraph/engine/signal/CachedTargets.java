@@ -7,7 +7,7 @@ import io.tickgraph.engine.memory.IndexSet;
 sealed interface CachedTargets permits ChunkedTargets, FlatTargets {
     /**
      * Removes the targets of the sources outside {@code senders}, adds those of the ascending {@code addedSources}, and
-     * delivers one signal to each target. Returns the number of signals.
+     * delivers one signal to each target. Returns the number of signals. May modify {@code addedSources}.
      */
     long deliverSignals(IndexSet senders, IndexList addedSources, Inbox inbox, Workspace workspace);
 

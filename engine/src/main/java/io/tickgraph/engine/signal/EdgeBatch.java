@@ -24,7 +24,7 @@ final class EdgeBatch extends RowBatch {
     /** The words of all rows, row by row. */
     long[] words = new long[0];
 
-    /** Removes all rows and makes room for {@code rowCapacity} rows of {@code wordCount} words. */
+    /** Removes all rows and ensures capacity for {@code rowCapacity} rows of {@code wordCount} words. */
     void reset(boolean remoteSources, int rowCapacity, int wordCount) {
         remote = remoteSources;
         singleEdgeRows = false;

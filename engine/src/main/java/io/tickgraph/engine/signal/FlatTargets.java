@@ -1,5 +1,7 @@
 package io.tickgraph.engine.signal;
 
+import io.tickgraph.engine.memory.NativeMemory;
+import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
@@ -11,13 +13,25 @@ import org.agrona.UnsafeApi;
 final class FlatTargets implements CachedTargets {
     private static final int BLOCK_LENGTH = 2048;
 
+    /** {@link #singleTargets} is built once one per this many groups has been loaded, which repays it. */
+    private static final int GROUPS_PER_LOAD = 4;
+
     private final GraphShard graph;
     private final NativeBuffer entries;
+
+    /** The target of each group with one edge, and -1 for the others. It spares one of a group's two cache misses. */
+    private final NativeArray singleTargets;
+
+    private long loadedGroupCount;
     private int entryCount;
+
+    /** The sum of the touched bytes. Storing it keeps the compiler from removing the loads. */
+    int touchChecksum;
 
     FlatTargets(GraphShard graph, NativeArena arena) {
         this.graph = graph;
         entries = new NativeBuffer(arena);
+        singleTargets = new NativeArray(graph.getGroupCount(), Integer.BYTES, arena);
     }
 
     @Override
@@ -29,14 +43,16 @@ final class FlatTargets implements CachedTargets {
         for (int start = 0; start < previousCount; start += BLOCK_LENGTH) {
             batch.reset(true, 0, 0);
             batch.reserveTargets(BLOCK_LENGTH);
-            batch.targetCount = retainEntries(
-                    getAddress(start),
-                    Math.min(BLOCK_LENGTH, previousCount - start),
-                    senders,
-                    getAddress(entryCount),
-                    batch.targets);
+            int count = Math.min(BLOCK_LENGTH, previousCount - start);
+            touchChecksum = NativeMemory.touchRange(getAddress(start), count * Long.BYTES);
+            batch.targetCount = retainEntries(getAddress(start), count, senders, getAddress(entryCount), batch.targets);
             inbox.deliverBatch(batch);
             entryCount += batch.targetCount;
+        }
+        loadedGroupCount += addedSources.getSize();
+        if (loadedGroupCount > graph.getGroupCount() / GROUPS_PER_LOAD) {
+            appendSingleTargets(addedSources, batch);
+            inbox.deliverBatch(batch);
         }
         for (int first = 0; first < addedSources.getSize(); first += batch.rowCount) {
             batch.selectSources(true, addedSources, first, EdgeBatch.NO_PAYLOADS);
@@ -66,13 +82,56 @@ final class FlatTargets implements CachedTargets {
         return retainedCount;
     }
 
+    /** Removes the groups with one edge from {@code groups}, appends their entries and lists their targets in {@code batch}. */
+    private void appendSingleTargets(IndexList groups, EdgeBatch batch) {
+        if (!singleTargets.isAllocated()) {
+            findSingleTargets();
+        }
+        int[] values = groups.getValues();
+        int groupCount = groups.getSize();
+        batch.reset(true, 0, 0);
+        batch.reserveTargets(groupCount);
+        int[] targets = batch.targets;
+        long table = singleTargets.getAddress(0);
+        for (int index = 0; index < groupCount; index++) {
+            targets[index] = UnsafeApi.getInt(table + (long) values[index] * Integer.BYTES);
+        }
+        entries.reserveBytes(((long) entryCount + groupCount) * Long.BYTES);
+        long address = getAddress(entryCount);
+        int otherCount = 0;
+        for (int index = 0; index < groupCount; index++) {
+            int group = values[index];
+            int target = targets[index];
+            values[otherCount] = group;
+            targets[index - otherCount] = target;
+            UnsafeApi.putLong(address + (long) (index - otherCount) * Long.BYTES, encodeEntry(group, target));
+            otherCount += target >>> (Integer.SIZE - 1);
+        }
+        groups.resize(otherCount);
+        batch.targetCount = groupCount - otherCount;
+        entryCount += batch.targetCount;
+    }
+
+    private void findSingleTargets() {
+        singleTargets.allocate();
+        for (int group = 0; group < graph.getGroupCount(); group++) {
+            int edge = graph.getIncomingEdgeStart(group);
+            singleTargets.put(
+                    group, graph.getIncomingEdgeStart(group + 1) == edge + 1 ? graph.getIncomingTarget(edge) : -1);
+        }
+    }
+
+    private static long encodeEntry(int group, int target) {
+        return ((long) group << Integer.SIZE) | target;
+    }
+
     private void appendEntries(EdgeBatch batch) {
         entries.reserveBytes(((long) entryCount + batch.targetCount) * Long.BYTES);
         long address = getAddress(entryCount);
         for (int position = 0; position < batch.targetCount; position++) {
             UnsafeApi.putLong(
                     address + (long) position * Long.BYTES,
-                    ((long) batch.sources[batch.targetRows[position]] << Integer.SIZE) | batch.targets[position]);
+                    encodeEntry(batch.sources[batch.targetRows[position]], batch.targets[position]));
         }
         entryCount += batch.targetCount;
     }

@@ -27,9 +27,6 @@ public final class CaptureReader {
         return header.vertexCount();
     }
 
-    public int getFieldCount() {
-        return header.fieldCount();
-    }
 
     /** Advances to the next vertex; returns false after the last. */
     public boolean readNextRow() throws IOException {
