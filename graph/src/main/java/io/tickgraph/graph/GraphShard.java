@@ -265,9 +265,13 @@ public final class GraphShard {
         return rows.getInt(rowOffset + (long) index * TARGET_BYTES) & TARGET_MASK;
     }
 
-    /** Returns the wrapping sum of {@code values} at the local targets of {@code vertex}. */
-    public long sumOverLocalTargets(int vertex, long[] values) {
-        return rows.sumIndexedValues(getRowOffset(vertex), getLocalDegree(vertex), values);
+    /**
+     * Returns the wrapping sum of the 64-bit values of a native array at the local targets of {@code vertex}.
+     *
+     * @param valueCount the array's length, a power of two from the vertex count to {@link #MAX_VERTEX_COUNT}
+     */
+    public long sumOverLocalTargets(int vertex, long valuesAddress, int valueCount) {
+        return rows.sumIndexedValues(getRowOffset(vertex), getLocalDegree(vertex), valuesAddress, valueCount - 1L);
     }
 
     /** Returns a value for {@link #getDestinationShard} and {@link #getBoundaryIndex}. */

@@ -13,6 +13,8 @@ import org.agrona.UnsafeApi;
  * @param maxOffset the last offset at which 8 bytes can be read
  */
 record Section(MemorySegment segment, long address, long maxOffset) {
+    private static final int SUM_BLOCK_LENGTH = 4;
+
     static {
         if (!ByteOrder.nativeOrder().equals(ByteOrder.LITTLE_ENDIAN)) {
             throw new UnsupportedOperationException("tickgraph requires a little-endian processor");
@@ -98,15 +100,25 @@ record Section(MemorySegment segment, long address, long maxOffset) {
         }
     }
 
-    /** Returns the wrapping sum of {@code values} at the {@code count} 24-bit indexes from {@code offset}. */
-    long sumIndexedValues(long offset, int count, long[] values) {
+    /** Implements {@link GraphShard#sumOverLocalTargets} for the {@code count} 24-bit indexes from {@code offset}. */
+    long sumIndexedValues(long offset, int count, long valuesAddress, long indexMask) {
         long source = getAddress(offset);
         long end = getAddress(offset + Integer.toUnsignedLong(count) * GraphShard.TARGET_BYTES);
+        long blockBytes = (long) SUM_BLOCK_LENGTH * GraphShard.TARGET_BYTES;
         long sum = 0;
+        for (; Long.compareUnsigned(source + blockBytes, end) <= 0; source += blockBytes) {
+            for (int lane = 0; lane < SUM_BLOCK_LENGTH; lane++) {
+                sum += getIndexedValue(source + (long) lane * GraphShard.TARGET_BYTES, valuesAddress, indexMask);
+            }
+        }
         for (; source != end; source += GraphShard.TARGET_BYTES) {
-            sum += values[UnsafeApi.getInt(source) & (GraphShard.MAX_VERTEX_COUNT - 1)];
+            sum += getIndexedValue(source, valuesAddress, indexMask);
         }
         return sum;
+    }
+
+    private static long getIndexedValue(long indexAddress, long valuesAddress, long indexMask) {
+        return UnsafeApi.getLong(valuesAddress + (UnsafeApi.getLong(indexAddress) & indexMask) * Long.BYTES);
     }
 
     /** Returns the address of {@code offset}, at which 8 bytes can be read. */

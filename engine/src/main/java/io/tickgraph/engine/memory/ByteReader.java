@@ -56,6 +56,15 @@ public final class ByteReader {
         return value;
     }
 
+    /** Reads {@code count} 64-bit integers into {@code output} from index {@code first}. */
+    public void readWords(long[] output, int first, int count) {
+        checkFormat(count <= (end - position) / Long.BYTES, "an integer is truncated");
+        for (int index = 0; index < count; index++) {
+            output[first + index] = (long) ByteWriter.LONG_VIEW.get(data, position + index * Long.BYTES);
+        }
+        position += count * Long.BYTES;
+    }
+
     public long readVarint() {
         if (position < end && data[position] >= 0) {
             return data[position++];

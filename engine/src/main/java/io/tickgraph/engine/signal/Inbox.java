@@ -118,16 +118,12 @@ public final class Inbox {
      * a push, this only reads at random, and writes sequentially.
      */
     long pullFromAllNeighbors(GraphShard graph, NativeArray[] payloads, Workspace workspace) {
-        for (int vertex = 0; vertex < vertexCount; vertex++) {
-            int degree = graph.getLocalDegree(vertex);
-            if (degree > 0) {
-                counts.addCount(vertex, degree);
-                targets.add(vertex);
-                signalCount += degree;
-            }
+        signalCount = counts.setLocalDegrees(graph);
+        for (int word = 0; !isDense() && word < targets.getWordCount(); word++) {
+            targets.addWord(word, counts.findNonZero(word));
         }
         for (int word = 0; word < accumulators.length; word++) {
-            accumulators[word].pullWords(graph, payloads[word], workspace.reserveOperands(vertexCount));
+            accumulators[word].pullWords(graph, payloads[word], workspace);
         }
         return signalCount;
     }

@@ -280,6 +280,10 @@ final class SignalChannel {
 
     private void readPayloads(ByteReader input, EdgeBatch batch, int firstRow, int rowCount) {
         int wordCount = format.getWordCount();
+        if (type.payloadBytes() % Long.BYTES == 0) {
+            input.readWords(batch.words, firstRow * wordCount, rowCount * wordCount);
+            return;
+        }
         int word = 0;
         for (int position = firstRow * wordCount; position < (firstRow + rowCount) * wordCount; position++) {
             batch.words[position] = input.readFixed(format.getWordBytes(word));

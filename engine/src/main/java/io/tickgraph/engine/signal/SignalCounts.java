@@ -114,6 +114,22 @@ final class SignalCounts {
         return sum;
     }
 
+    /** Sets each count, which must be zero, to the local degree of its vertex, and returns their sum. */
+    long setLocalDegrees(GraphShard graph) {
+        byte[] bytes = allocateCounts();
+        long sum = 0;
+        for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
+            int degree = graph.getLocalDegree(vertex);
+            sum += degree;
+            if (degree < CARRY) {
+                bytes[vertex] = (byte) degree;
+            } else {
+                addCount(vertex, degree);
+            }
+        }
+        return sum;
+    }
+
     void addCount(int vertex, int addend) {
         allocateCounts();
         int count = Math.addExact(getCount(vertex), addend);

@@ -1,5 +1,8 @@
 package io.tickgraph.engine.signal;
 
+import java.util.Objects;
+import org.agrona.UnsafeApi;
+import org.agrona.BitUtil;
 import io.tickgraph.api.Combiner;
 import io.tickgraph.api.Reduction;
 import io.tickgraph.engine.memory.IndexList;
@@ -47,6 +50,10 @@ final class WordAccumulator {
     void combineBatch(EdgeBatch batch, int wordIndex, int wordCount) {
         values.allocate();
         int[] targets = batch.targets;
+        if (reduction == Reduction.SUM && values.getSizeShift() == NativeMemory.LONG_SHIFT) {
+            addBatch(batch, wordIndex, wordCount, values.getAddress(0));
+            return;
+        }
         touchChecksum += values.touchElements(targets, 0, batch.targetCount);
         if (batch.singleEdgeRows || batch.remote) {
             // A loop per row would cost more than its few edges.
@@ -64,6 +71,30 @@ final class WordAccumulator {
         }
     }
 
+    /** Combines 64-bit sums. These loops are short enough to overlap their cache misses without a prefetch. */
+    private static void addBatch(EdgeBatch batch, int wordIndex, int wordCount, long address) {
+        int[] targets = batch.targets;
+        long[] words = batch.words;
+        if (batch.singleEdgeRows || batch.remote) {
+            int[] rows = batch.targetRows;
+            for (int position = 0; position < batch.targetCount; position++) {
+                addOperand(address, targets[position], words[rows[position] * wordCount + wordIndex]);
+            }
+            return;
+        }
+        for (int row = 0; row < batch.rowCount; row++) {
+            long operand = words[row * wordCount + wordIndex];
+            for (int position = batch.rowStarts[row]; position < batch.rowStarts[row + 1]; position++) {
+                addOperand(address, targets[position], operand);
+            }
+        }
+    }
+
+    private static void addOperand(long address, int vertex, long operand) {
+        long element = address + (long) vertex * Long.BYTES;
+        UnsafeApi.putLong(element, UnsafeApi.getLong(element) + operand);
+    }
+
     private void combineOperand(int vertex, long operand) {
         values.put(
                 vertex,
@@ -71,24 +102,27 @@ final class WordAccumulator {
     }
 
     /** Sets each vertex's word to the reduction of the {@code payloads} of its local neighbors. */
-    void pullWords(GraphShard graph, NativeArray payloads, long[] operands) {
+    void pullWords(GraphShard graph, NativeArray payloads, Workspace workspace) {
+        int operandCount = BitUtil.findNextPositivePowerOfTwo(graph.getVertexCount());
+        long operands = workspace.reserveOperands(operandCount);
         values.allocate();
         for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
-            operands[vertex] = encodeWord(payloads.get(vertex));
+            UnsafeApi.putLong(operands + (long) vertex * Long.BYTES, encodeWord(payloads.get(vertex)));
         }
         for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
             values.put(
                     vertex,
                     reduction == Reduction.SUM
-                            ? graph.sumOverLocalTargets(vertex, operands)
+                            ? graph.sumOverLocalTargets(vertex, operands, operandCount)
                             : reduceRow(graph, graph.getRowOffset(vertex), graph.getBoundaryOffset(vertex), operands));
         }
     }
 
-    private long reduceRow(GraphShard graph, long startOffset, long endOffset, long[] operands) {
+    private long reduceRow(GraphShard graph, long startOffset, long endOffset, long operands) {
         long result = 0;
         for (long offset = startOffset; offset != endOffset; offset += GraphShard.TARGET_BYTES) {
-            result = combineEncoded(result, operands[graph.getLocalTarget(offset, 0)]);
+            long target = Objects.checkIndex(graph.getLocalTarget(offset, 0), graph.getVertexCount());
+            result = combineEncoded(result, UnsafeApi.getLong(operands + target * Long.BYTES));
         }
         return result;
     }

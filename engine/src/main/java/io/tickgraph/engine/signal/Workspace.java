@@ -3,7 +3,7 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.NativeArena;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import io.tickgraph.engine.memory.NativeBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,7 +11,7 @@ import java.util.List;
 final class Workspace {
     private static final ThreadLocal<Workspace> CURRENT = ThreadLocal.withInitial(Workspace::new);
 
-    private final NativeArena arena = new NativeArena();
+    private final NativeArena arena = NativeArena.createWithHugePages();
 
     final IndexList senders = new IndexList();
     final IndexList senderWeights = new IndexList();
@@ -29,7 +29,7 @@ final class Workspace {
 
     private final List<SignalLists.Buffers> listBuffers = new ArrayList<>();
     private final List<BroadcastSender.Buffers> senderBuffers = new ArrayList<>();
-    private long[] operands = LongArrays.EMPTY_ARRAY;
+    private final NativeBuffer operands = new NativeBuffer(arena);
 
     private Workspace() {}
 
@@ -37,9 +37,9 @@ final class Workspace {
         return CURRENT.get();
     }
 
-    long[] reserveOperands(int count) {
-        operands = LongArrays.grow(operands, count, 0);
-        return operands;
+    /** Returns the address of {@code count} uninitialized 64-bit words. */
+    long reserveOperands(int count) {
+        return operands.reserveBytes((long) count * Long.BYTES);
     }
 
     SignalLists.Buffers getListBuffers(int typeIndex) {
