@@ -58,6 +58,15 @@ public record SignalType(
             return this;
         }
 
+        /**
+         * Like {@link #withEdgeFunction(EdgeFunction)}, with wake probabilities that do not depend on the tick. They
+         * replace any that {@code function} sets. With {@link #wakeWithProbability} and repeating broadcasts, this saves
+         * most evaluations of {@code function}.
+         */
+        public Builder withEdgeFunction(EdgeFunction function, WakeFunction wakeFunction) {
+            return withEdgeFunction(new StaticWakeEdgeFunction(function, wakeFunction, payloadBytes > 0));
+        }
+
         /** Selects {@link Vertex#send} instead of broadcasts. A broadcast with an edge function is faster. */
         public Builder sendPerEdge() {
             perEdge = true;

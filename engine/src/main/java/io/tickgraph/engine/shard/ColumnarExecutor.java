@@ -206,15 +206,15 @@ final class ColumnarExecutor implements ShardExecutor {
     }
 
     private void updateVertices(GlobalsView view, IndexSet activeVertices) {
-        signals.wakeRecipients(view.tick(), activeVertices);
         if (view.wakesAllVertices()) {
             activeVertices.addRange(0, graph.getVertexCount());
         }
         int regionCount = activeVertices.getRegionCount();
-        if (signals.hasListedSignals()) {
+        if (signals.needsActiveVertices()) {
             schedule.fireTimers(view.tick(), 0, regionCount);
-            signals.openInboxes(activeVertices);
         }
+        signals.wakeRecipients(view.tick(), activeVertices);
+        signals.openInboxes(activeVertices);
         IndexList vertices = VERTEX_LIST.get();
         for (int region = 0; region < regionCount; region += STRIPE_REGION_COUNT) {
             int endRegion = Math.min(regionCount, region + STRIPE_REGION_COUNT);
@@ -231,6 +231,7 @@ final class ColumnarExecutor implements ShardExecutor {
     private void updateStripe(int[] vertices, int count) {
         if (count < STRIPE_REGION_COUNT * IndexSet.REGION_SIZE / 2) {
             state.touchVertices(vertices, 0, count);
+            signals.touchVertices(vertices, count);
         }
         // Short calls let the JIT compiler replace the loop's code without on-stack replacement.
         for (int start = 0; start < count; start += UPDATE_BATCH_SIZE) {

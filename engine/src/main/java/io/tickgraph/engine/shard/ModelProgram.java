@@ -20,8 +20,8 @@ import java.lang.invoke.MethodHandles;
 final class ModelProgram implements ShardProgram {
     private static final long FIXED_MEMORY_BYTES = 32 << 10;
 
-    /** At most a third of the sources are cached, at about 4.5 bytes per edge. */
-    private static final double TARGET_CACHE_BYTES_PER_EDGE = 1.5;
+    /** At most a third of the sources are cached, at about 5 bytes per edge. */
+    private static final double TARGET_CACHE_BYTES_PER_EDGE = 1.7;
 
     /** A cloned loop must be compiled again, which a run on a smaller graph does not repay. */
     private static final long MIN_SPECIALIZED_VERTEX_COUNT = 1_000_000;
@@ -81,7 +81,7 @@ final class ModelProgram implements ShardProgram {
                     + (type.combined() ? type.wordCount() * Long.BYTES : Integer.BYTES)
                     + cutDegree * (type.payloadBytes() + 0.5);
         }
-        if (model.signalTypes().stream().anyMatch(type -> type.wordCount() == 0)) {
+        if (model.signalTypes().stream().anyMatch(type -> type.wordCount() == 0 || SignalProgram.isDeferrable(type))) {
             vertexBytes += TARGET_CACHE_BYTES_PER_EDGE * meanDegree + Integer.BYTES * cutDegree;
         }
         return FIXED_MEMORY_BYTES + estimateStateBytes(shard) + (long) (vertexBytes * statistics.vertexCount());

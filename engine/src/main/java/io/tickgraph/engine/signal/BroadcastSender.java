@@ -10,15 +10,17 @@ import io.tickgraph.engine.state.StateColumn;
 import io.tickgraph.graph.GraphShard;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 
 /** The broadcasts of one type. A model's calls are only listed; {@link #finishTick} then processes them in bulk. */
 public final class BroadcastSender implements Sender {
-    // A call is listed as its vertex, followed by one of these modes.
+    // A call is listed as its vertex, followed by flags: a mode, and whether its payload differs from the last tick's.
     private static final int NONE = 0;
     private static final int ONCE = 1;
     private static final int REPEATING = 2;
-    private static final int MODE_BITS = 2;
+    private static final int NEW_PAYLOAD = 4;
+    private static final int FLAG_BITS = 3;
 
     /** The memory that is needed only within one tick, and therefore belongs to the thread's workspace. */
     record Buffers(IndexList calls, BoundaryEntries[] entriesByRole) {
@@ -44,6 +46,7 @@ public final class BroadcastSender implements Sender {
     /** The members of {@link #senders} whose broadcast does not repeat. */
     private final IndexSet onceSenders;
 
+    private ObjIntConsumer<int[]> payloadListener = (_, _) -> {};
     private IndexList calls = new IndexList();
     private int lastCaller = -1;
     private boolean callsAscending = true;
@@ -64,6 +67,17 @@ public final class BroadcastSender implements Sender {
         onceSenders = new IndexSet(graph.getVertexCount());
     }
 
+    /** Makes {@link #finishTick} pass the senders that may have a new payload, and their number, to {@code listener}. */
+    void setPayloadListener(ObjIntConsumer<int[]> listener) {
+        payloadListener = listener;
+    }
+
+    void deferLocalSignals(DeferredSignals deferred, Workspace workspace) {
+        if (signalCount > 0) {
+            deferred.deferSenders(false, senders, payloads, workspace);
+        }
+    }
+
     /** Replaces the broadcast of {@code vertex}. The caller then sets all {@code payloadWordCount} words. */
     public void setBroadcast(int vertex, boolean repeating, int payloadWordCount) {
         format.checkWordCount(payloadWordCount);
@@ -71,7 +85,10 @@ public final class BroadcastSender implements Sender {
     }
 
     public void setPayloadWord(int vertex, int wordIndex, long value) {
-        payloads[wordIndex].setBits(vertex, format.checkWord(wordIndex, value));
+        if (format.checkWord(wordIndex, value) != payloads[wordIndex].get(vertex)) {
+            payloads[wordIndex].setBits(vertex, value);
+            calls.getValues()[calls.getSize() - 1] |= NEW_PAYLOAD;
+        }
     }
 
     public void stopBroadcast(int vertex) {
@@ -149,13 +166,14 @@ public final class BroadcastSender implements Sender {
     }
 
     private void appendCall(int vertex, int mode) {
+        int flags = mode;
         if (vertex == lastCaller) {
-            calls.resize(calls.getSize() - 1);
+            flags |= calls.resize(calls.getSize() - 1)[calls.getSize()] & NEW_PAYLOAD;
         } else if (vertex < lastCaller) {
             callsAscending = false; // The first tick of a fork visits the vertices twice.
         }
         lastCaller = vertex;
-        calls.append((vertex << MODE_BITS) | mode);
+        calls.append((vertex << FLAG_BITS) | flags);
     }
 
     private void applyCalls(Workspace workspace) {
@@ -167,6 +185,7 @@ public final class BroadcastSender implements Sender {
         int usedModes = findUsedModes();
         if (payloads.length > 0 && (usedModes & REPEATING) != 0) {
             selectStarts(vertices, weights);
+            payloadListener.accept(vertices.getValues(), vertices.getSize());
             repeatingSignalCount += outbox.setSenders(SectionKind.START, vertices, weights, workspace);
             senders.addAscending(vertices.getValues(), vertices.getSize());
         }
@@ -177,6 +196,7 @@ public final class BroadcastSender implements Sender {
         }
         if ((usedModes & ONCE) != 0) {
             selectOnceSenders(vertices);
+            payloadListener.accept(vertices.getValues(), vertices.getSize());
             Arrays.fill(weights, 0, vertices.getSize(), 1);
             signalCount = outbox.setSenders(SectionKind.ONCE, vertices, weights, workspace);
             onceSenders.addAscending(vertices.getValues(), vertices.getSize());
@@ -189,11 +209,13 @@ public final class BroadcastSender implements Sender {
     private void sortCalls() {
         int[] values = calls.getValues();
         IntArrays.mergeSort(
-                values, 0, calls.getSize(), (left, right) -> Integer.compare(left >>> MODE_BITS, right >>> MODE_BITS));
+                values, 0, calls.getSize(), (left, right) -> Integer.compare(left >>> FLAG_BITS, right >>> FLAG_BITS));
         int count = 0;
         for (int index = 0; index < calls.getSize(); index++) {
-            if (index + 1 == calls.getSize() || values[index] >>> MODE_BITS != values[index + 1] >>> MODE_BITS) {
+            if (index + 1 == calls.getSize() || values[index] >>> FLAG_BITS != values[index + 1] >>> FLAG_BITS) {
                 values[count++] = values[index];
+            } else {
+                values[index + 1] |= values[index] & NEW_PAYLOAD;
             }
         }
         calls.resize(count);
@@ -208,16 +230,16 @@ public final class BroadcastSender implements Sender {
         return usedBits & (ONCE | REPEATING);
     }
 
-    /** Lists the repeating broadcasts among the calls, with weight 0 for those that replace one. */
+    /** Lists the repeating broadcasts that start, with weight 1, and those that get a new payload, with weight 0. */
     private void selectStarts(IndexList vertices, int[] weights) {
         int[] values = calls.getValues();
         int[] selected = vertices.resize(calls.getSize());
         int count = 0;
         for (int index = 0; index < calls.getSize(); index++) {
             int call = values[index];
-            selected[count] = call >>> MODE_BITS;
-            weights[count] = 1 - senders.getBit(call >>> MODE_BITS);
-            count += (call & REPEATING) >>> 1;
+            selected[count] = call >>> FLAG_BITS;
+            weights[count] = 1 - senders.getBit(call >>> FLAG_BITS);
+            count += ((call & REPEATING) >>> 1) & Integer.signum(weights[count] | (call & NEW_PAYLOAD));
         }
         vertices.resize(count);
     }
@@ -230,8 +252,8 @@ public final class BroadcastSender implements Sender {
         senders.touchIfDense(calls.getSize());
         for (int index = 0; index < calls.getSize(); index++) {
             int call = values[index];
-            int weight = ((call & REPEATING) >>> 1) - senders.getBit(call >>> MODE_BITS);
-            selected[count] = call >>> MODE_BITS;
+            int weight = ((call & REPEATING) >>> 1) - senders.getBit(call >>> FLAG_BITS);
+            selected[count] = call >>> FLAG_BITS;
             weights[count] = weight;
             count += weight & 1;
         }
@@ -244,7 +266,7 @@ public final class BroadcastSender implements Sender {
         int count = 0;
         for (int index = 0; index < calls.getSize(); index++) {
             int call = values[index];
-            selected[count] = call >>> MODE_BITS;
+            selected[count] = call >>> FLAG_BITS;
             count += call & ONCE;
         }
         vertices.resize(count);

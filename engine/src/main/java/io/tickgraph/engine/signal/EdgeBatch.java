@@ -53,6 +53,11 @@ final class EdgeBatch extends RowBatch {
         int rowCapacity = remoteSources ? TARGET_GROUP_COUNT : TARGET_ROW_COUNT;
         reset(remoteSources, rowCapacity, payloads.length);
         appendSources(senders.getValues(), first, Math.min(rowCapacity, senders.getSize() - first));
+        loadPayloads(payloads);
+    }
+
+    /** Sets the words of each row to the payload of its source. */
+    void loadPayloads(NativeArray[] payloads) {
         for (int word = 0; word < payloads.length; word++) {
             for (int row = 0; row < rowCount; row++) {
                 words[row * payloads.length + word] = payloads[word].get(sources[row]);

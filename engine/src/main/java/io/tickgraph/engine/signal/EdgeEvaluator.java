@@ -127,7 +127,7 @@ final class EdgeEvaluator extends ShardEdge implements EdgeSignal {
 
     @Override
     public long drawLong(RandomStream stream) {
-        return stream.drawForEdge(getSourceId(), getTargetId(), position - findFirstParallelEdge(), tick);
+        return stream.drawForEdge(getSourceId(), getTargetId(), getEdge() - findFirstParallelEdge(), tick);
     }
 
     @Override
@@ -161,15 +161,23 @@ final class EdgeEvaluator extends ShardEdge implements EdgeSignal {
         return Objects.requireNonNull(view).getAggregate(aggregate);
     }
 
-    /** Returns the first position of the current target in the current row, which is sorted. */
+    /** Returns the first edge from the current source to the current target. A source's edges are sorted by target. */
     private int findFirstParallelEdge() {
-        int[] targets = input.targets;
-        if (position == 0 || targets[position - 1] != targets[position]) {
-            return position;
+        int source = input.sources[row];
+        int firstEdge = input.remote ? graph.getIncomingEdgeStart(source) : graph.getLocalEdgeStart(source);
+        int low = firstEdge;
+        int high = getEdge();
+        // The first probe is the preceding edge, because parallel edges are rare.
+        for (int probe = high - 1; low < high; probe = low + ((high - low) >>> 1)) {
+            int target = input.remote
+                    ? graph.getIncomingTarget(probe)
+                    : graph.getLocalTarget(graph.getRowOffset(source), probe - firstEdge);
+            if (target < input.targets[position]) {
+                low = probe + 1;
+            } else {
+                high = probe;
+            }
         }
-        int target = targets[position];
-        return -IntArrays.binarySearch(
-                        targets, input.rowStarts[row], position, target, (element, key) -> element < key ? -1 : 1)
-                - 1;
+        return high;
     }
 }

@@ -1,6 +1,8 @@
 package io.tickgraph.engine.signal;
 
 import io.tickgraph.api.EdgeFunction;
+import io.tickgraph.api.StaticWakeEdgeFunction;
+import io.tickgraph.api.WakeFunction;
 import io.tickgraph.engine.jit.Specializer;
 import java.lang.invoke.MethodHandles;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,20 @@ final class EdgeLoopTemplate implements EdgeLoop {
             evaluator.moveTo(index);
             if ((CONSTANT == null ? function : CONSTANT).apply(evaluator)) {
                 evaluator.acceptSignal();
+            }
+        }
+    }
+
+    @Override
+    public void computeWakeLevels(WakeLevelCursor cursor, EdgeBatch batch, int payloadWordCount, int[] levels) {
+        WakeFunction wakeFunction = ((StaticWakeEdgeFunction) (CONSTANT == null ? function : CONSTANT)).wakeFunction();
+        for (int row = 0; row < batch.rowCount; row++) {
+            long payload = payloadWordCount == 0 ? 0 : batch.words[row * payloadWordCount];
+            int edgeOffset = batch.firstEdges[row] - batch.rowStarts[row];
+            int end = batch.rowStarts[row + 1];
+            for (int position = batch.rowStarts[row]; position < end; position++) {
+                cursor.moveTo(row, position, edgeOffset + position);
+                levels[position] = DeferredSignals.convertToLevel(wakeFunction.computeProbability(cursor, payload));
             }
         }
     }

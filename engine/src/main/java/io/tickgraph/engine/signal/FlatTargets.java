@@ -1,11 +1,11 @@
 package io.tickgraph.engine.signal;
 
-import io.tickgraph.engine.memory.NativeMemory;
-import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.engine.memory.NativeBuffer;
+import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.GraphShard;
 import org.agrona.UnsafeApi;
 

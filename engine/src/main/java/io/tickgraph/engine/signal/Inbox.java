@@ -88,6 +88,10 @@ public final class Inbox {
         return nonWaking;
     }
 
+    IndexSet getExcluded() {
+        return excluded;
+    }
+
     void deliverBatch(EdgeBatch batch) {
         // This also checks the bounds of the targets, which the off-heap structures rely on.
         counts.incrementAll(batch.targets, batch.targetCount);
@@ -180,12 +184,18 @@ public final class Inbox {
             return;
         }
         recipients.setComplement(excluded);
-        if (wakeFilter != null && wakeFilter.prefersBulkDraws(signalCount, nonWaking)) {
-            wakeFilter.wakeAllVertices(nonWaking, counts, activeVertices, Workspace.getCurrent().wakeDraws);
-            return;
+        if (wakeFilter == null) {
+            addWakingTargets(activeVertices);
+        } else {
+            wakeFilter.wakeAllVertices(signalCount, nonWaking, counts, activeVertices);
         }
-        for (int word = 0; word < targets.getWordCount(); word++) {
-            wakeTargets(word, counts.findNonZero(word), activeVertices);
+    }
+
+    /** Adds the vertices with a signal whose wake flag is on to {@code vertices}. */
+    void addWakingTargets(IndexSet vertices) {
+        vertices.addDifference(targets, nonWaking);
+        for (int word = 0; isDense() && word < targets.getWordCount(); word++) {
+            vertices.addWord(word, counts.findNonZero(word) & ~nonWaking.getWord(word));
         }
     }
 
@@ -200,6 +210,14 @@ public final class Inbox {
             recipients.retainAll(activeVertices);
             recipients.listMembers(scratch);
             lists.groupByTarget(recipients, scratch, counts);
+        }
+    }
+
+    /** Prefetches the signals of {@code count} vertices. */
+    void touchVertices(int[] vertices, int count) {
+        if (signalCount > 0) {
+            counts.touchChecksum =
+                    counts.touchCounts(vertices, count) + (lists == null ? 0 : lists.touchStarts(vertices, count));
         }
     }
 

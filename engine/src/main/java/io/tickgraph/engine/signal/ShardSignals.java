@@ -10,6 +10,7 @@ import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.graph.GraphShard;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -26,9 +27,13 @@ public final class ShardSignals {
     private final Inbox[] inboxes;
     private final SignalChannel[] channels;
 
+    /** While deferred signals are evaluated, a superset of the vertices that will be updated. */
+    private final IndexSet candidates;
+
     public ShardSignals(SignalProgram program, ShardTopology topology, ShardState state, NativeArena arena) {
         List<SignalType> types = program.getTypes();
         graph = topology.getGraph();
+        candidates = new IndexSet(graph.getVertexCount());
         outEdges = new OutEdgeList(graph);
         senders = new Sender[types.size()];
         inboxes = new Inbox[types.size()];
@@ -67,12 +72,10 @@ public final class ShardSignals {
         return outEdges;
     }
 
-    /** Delivers local signals ahead of the next tick. Uncombined types wait, since their memory grows with the signals. */
+    /** Delivers local signals ahead of the next tick. */
     public void deliverLocalSignals(TickView sendingTick) {
         for (SignalChannel channel : channels) {
-            if (channel.getType().combined()) {
-                channel.startDelivery(sendingTick, true, Workspace.getCurrent());
-            }
+            channel.prepareDelivery(sendingTick, Workspace.getCurrent());
         }
     }
 
@@ -107,14 +110,30 @@ public final class ShardSignals {
 
     /** Adds the vertices that the delivered signals wake to {@code activeVertices}. */
     public void wakeRecipients(int tick, IndexSet activeVertices) {
-        for (Inbox inbox : inboxes) {
-            inbox.wakeRecipients(tick, activeVertices);
+        var deferredChannels = new ArrayList<SignalChannel>();
+        for (SignalChannel channel : channels) {
+            if (channel.hasDeferredSignals()) {
+                deferredChannels.add(channel);
+                channel.addWakeCandidates(tick, candidates);
+            } else {
+                getInbox(channel.getType()).wakeRecipients(tick, activeVertices);
+            }
         }
+        for (SignalChannel channel : deferredChannels) {
+            candidates.addAll(activeVertices);
+            channel.evaluateDeferredSignals(candidates, Workspace.getCurrent());
+            getInbox(channel.getType()).wakeRecipients(tick, activeVertices);
+        }
+        candidates.clear();
     }
 
-    /** Returns whether {@link #openInboxes} is required before the first update of this tick. */
-    public boolean hasListedSignals() {
-        return Arrays.stream(inboxes).anyMatch(Inbox::hasListedSignals);
+    /** Returns whether {@link #wakeRecipients} and {@link #openInboxes} need all vertices that other causes wake. */
+    public boolean needsActiveVertices() {
+        boolean needed = false;
+        for (int index = 0; index < channels.length; index++) {
+            needed |= inboxes[index].hasListedSignals() || channels[index].hasDeferredSignals();
+        }
+        return needed;
     }
 
     /** Makes the delivered signals readable for {@code activeVertices}, which must be final. */
@@ -124,11 +143,19 @@ public final class ShardSignals {
         }
     }
 
+    /** Prefetches the signals of {@code count} vertices. */
+    public void touchVertices(int[] vertices, int count) {
+        for (Inbox inbox : inboxes) {
+            inbox.touchVertices(vertices, count);
+        }
+    }
+
     /** Returns the number of signals sent in this tick. */
     public long finishTick() {
         long sentCount = 0;
         for (int index = 0; index < channels.length; index++) {
             inboxes[index].closeInbox();
+            channels[index].clearDeferredSignals();
             sentCount += senders[index].finishTick(Workspace.getCurrent());
         }
         return sentCount;

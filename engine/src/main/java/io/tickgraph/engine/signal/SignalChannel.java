@@ -9,6 +9,7 @@ import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.graph.GraphShard;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One signal type in one shard: expands the local sender's signals and decoded sections into the inbox. */
@@ -22,12 +23,14 @@ final class SignalChannel {
     private final @Nullable EdgeEvaluator evaluator;
     private final @Nullable TargetCache localCache;
     private final @Nullable TargetCache remoteCache;
+    private final @Nullable DeferredSignals deferred;
 
     /** For a cached type, the groups that broadcast in this tick only. */
     private final IndexSet onceGroups;
 
     private @Nullable IndexSet skippedTargets;
     private boolean deliveryStarted;
+    private boolean allowsDeferral;
     private boolean hasQueuedGroups;
     private long appliedCount;
 
@@ -45,6 +48,12 @@ final class SignalChannel {
         format = new PayloadFormat(type);
         repeats = new RemoteRepeats(format, graph, arena);
         evaluator = edgeLoop == null ? null : new EdgeEvaluator(type, edgeLoop, graph);
+        deferred = edgeLoop != null && SignalProgram.isDeferrable(type)
+                ? new DeferredSignals(Objects.requireNonNull(type.randomWake()).stream(), edgeLoop, graph, arena)
+                : null;
+        if (deferred != null && sender instanceof BroadcastSender broadcasts) {
+            broadcasts.setPayloadListener(deferred.getCache(false)::invalidateSources);
+        }
         boolean cacheable = PayloadFormat.isCountOnly(type) && !type.perEdge();
         localCache = cacheable ? new TargetCache(graph, false, arena) : null;
         remoteCache = cacheable ? new TargetCache(graph, true, arena) : null;
@@ -53,6 +62,15 @@ final class SignalChannel {
 
     SignalType getType() {
         return type;
+    }
+
+    /** Delivers local signals ahead of the next tick. Lists wait, since their memory grows with the signals. */
+    void prepareDelivery(TickView sendingTick, Workspace workspace) {
+        if (type.combined()) {
+            startDelivery(sendingTick, true, workspace);
+        } else if (deferred != null && sender instanceof BroadcastSender broadcasts) {
+            broadcasts.deferLocalSignals(deferred, workspace);
+        }
     }
 
     /** Clears the inbox and delivers the signals on local edges, unless that has already happened for this tick. */
@@ -66,6 +84,7 @@ final class SignalChannel {
         }
         deliveryStarted = true;
         appliedCount = 0;
+        allowsDeferral = wakeFlagsFinal; // Model code could also replace the payloads.
         skippedTargets = type.wakingOnly() && wakeFlagsFinal ? inbox.getNonWaking() : null;
 
         inbox.clearAccumulators(workspace.senders);
@@ -90,6 +109,28 @@ final class SignalChannel {
     /** Makes the next {@link #startDelivery} start again. */
     void abandonDelivery() {
         deliveryStarted = false;
+        clearDeferredSignals();
+    }
+
+    boolean hasDeferredSignals() {
+        return deferred != null && deferred.hasSignals();
+    }
+
+    /** Requires {@link #hasDeferredSignals}; see {@link DeferredSignals#addWakeCandidates}. */
+    void addWakeCandidates(int tick, IndexSet candidates) {
+        Objects.requireNonNull(deferred).addWakeCandidates(tick, inbox, candidates);
+    }
+
+    /** Requires {@link #hasDeferredSignals}; see {@link DeferredSignals#evaluateSignals}. */
+    void evaluateDeferredSignals(IndexSet candidates, Workspace workspace) {
+        Objects.requireNonNull(deferred)
+                .evaluateSignals(candidates, Objects.requireNonNull(evaluator), inbox, workspace);
+    }
+
+    void clearDeferredSignals() {
+        if (deferred != null) {
+            deferred.clear();
+        }
     }
 
     /** Applies the ticks in which the shard slept, in which no batch continued a repeating broadcast. */
@@ -115,6 +156,10 @@ final class SignalChannel {
         TargetCache cache = remote ? remoteCache : localCache;
         if (cache != null) {
             appliedCount += cache.deliverSignals(senders, inbox, workspace);
+            return;
+        }
+        if (deferred != null && allowsDeferral && deferred.deferSenders(remote, senders, payloads, workspace)) {
+            appliedCount += deferred.getCache(remote).getSignalCount();
             return;
         }
         senders.listMembers(workspace.senders);
@@ -211,6 +256,9 @@ final class SignalChannel {
             repeats.toggleBroadcasts(groups, senderCount);
         } else if (role == SectionKind.START) {
             repeats.startBroadcasts(groups, senderCount, input);
+            if (deferred != null) {
+                deferred.getCache(true).invalidateSources(groups, senderCount);
+            }
         } else if (remoteCache != null) {
             onceGroups.addAscending(groups, senderCount);
         } else {

@@ -82,6 +82,15 @@ final class SignalCounts {
         }
     }
 
+    /** Prefetches the counts of {@code count} vertices and returns a checksum. */
+    int touchCounts(int[] vertices, int count) {
+        int checksum = 0;
+        for (int index = 0; index < count; index++) {
+            checksum += counts[vertices[index]];
+        }
+        return checksum;
+    }
+
     void incrementAll(int[] vertices, int vertexCount) {
         byte[] bytes = allocateCounts();
         for (int index = incrementUntilOverflow(bytes, vertices, 0, vertexCount);
@@ -152,7 +161,7 @@ final class SignalCounts {
 
     /** Returns the byte of each vertex. A value of at least 128 is only a lower bound of its count. */
     byte[] getBytes() {
-        return counts;
+        return allocateCounts();
     }
 
     /** Visits the vertices whose count may exceed their byte. */

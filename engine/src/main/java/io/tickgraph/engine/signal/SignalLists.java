@@ -111,6 +111,11 @@ final class SignalLists {
         return UnsafeApi.getLong(getElementAddress(sortedMessages[signalIndex], elementIndex));
     }
 
+    /** Prefetches the start positions of {@code count} vertices and returns a checksum. */
+    int touchStarts(int[] vertices, int count) {
+        return starts.touchElements(vertices, 0, count);
+    }
+
     void clear() {
         messageCount = 0;
         signalCount = 0;
@@ -139,9 +144,11 @@ final class SignalLists {
         for (int index = 0; index < count; index++) {
             sortedMessages[index] = UnsafeApi.getInt(address + (long) index * Integer.BYTES);
         }
-        System.arraycopy(sortedMessages, 0, sortBuffer, 0, count);
-        // Each source shard contributes an ascending run, which a merge sort exploits.
-        IntArrays.mergeSort(sortedMessages, 0, count, messageOrder, sortBuffer);
+        if (count > 1) {
+            System.arraycopy(sortedMessages, 0, sortBuffer, 0, count);
+            // Each source shard contributes an ascending run, which a merge sort exploits.
+            IntArrays.mergeSort(sortedMessages, 0, count, messageOrder, sortBuffer);
+        }
         sortedVertex = vertex;
     }
 

@@ -2,6 +2,7 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.api.EdgeFunction;
 import io.tickgraph.api.SignalType;
+import io.tickgraph.api.StaticWakeEdgeFunction;
 import io.tickgraph.engine.jit.Specializer;
 import java.lang.invoke.MethodHandles;
 import java.util.List;
@@ -23,6 +24,11 @@ public final class SignalProgram {
                         : new EdgeLoopTemplate(function);
             }
         }
+    }
+
+    /** Returns whether the signals of {@code type} can be {@link DeferredSignals}. */
+    public static boolean isDeferrable(SignalType type) {
+        return type.randomWake() != null && type.edgeFunction() instanceof StaticWakeEdgeFunction;
     }
 
     List<SignalType> getTypes() {

@@ -47,8 +47,20 @@ final class WakeFilter {
         tickKey = stream.computeTickKey(tick, 0);
     }
 
-    /** Returns whether {@link #wakeAllVertices} is possible, and cheaper than a draw for each waking recipient. */
-    boolean prefersBulkDraws(long signalCount, IndexSet nonWaking) {
+    /** Adds the vertices outside {@code nonWaking} whose draw succeeds to {@code activeVertices}, scanning all counts. */
+    void wakeAllVertices(long signalCount, IndexSet nonWaking, SignalCounts counts, IndexSet activeVertices) {
+        if (prefersBulkDraws(signalCount, nonWaking)) {
+            drawInBulk(nonWaking, counts, activeVertices, Workspace.getCurrent().wakeDraws);
+            return;
+        }
+        for (int word = 0; word < nonWaking.getWordCount(); word++) {
+            activeVertices.addWord(
+                    word, selectVertices(word, counts.findNonZero(word) & ~nonWaking.getWord(word), counts));
+        }
+    }
+
+    /** Returns whether {@link #drawInBulk} is possible, and cheaper than a draw for each waking recipient. */
+    private boolean prefersBulkDraws(long signalCount, IndexSet nonWaking) {
         int minCount = graph.getVertexCount() / BULK_DRAW_RATIO;
         return graph.getVertexCount() >= IndexSet.REGION_SIZE
                 && signalCount > minCount
@@ -58,8 +70,7 @@ final class WakeFilter {
                 && VectorSupport.HAS_WIDE_VECTORS;
     }
 
-    /** Adds the vertices outside {@code nonWaking} whose draw succeeds to {@code activeVertices}. */
-    void wakeAllVertices(IndexSet nonWaking, SignalCounts counts, IndexSet activeVertices, WakeDraws draws) {
+    private void drawInBulk(IndexSet nonWaking, SignalCounts counts, IndexSet activeVertices, WakeDraws draws) {
         int paddedCount = nonWaking.getWordCount() * Long.SIZE;
         for (int first = 0; first < paddedCount; first += WakeDraws.MAX_VERTEX_COUNT) {
             int count = Math.min(WakeDraws.MAX_VERTEX_COUNT, paddedCount - first);

@@ -1,8 +1,5 @@
 package io.tickgraph.engine.signal;
 
-import java.util.Objects;
-import org.agrona.UnsafeApi;
-import org.agrona.BitUtil;
 import io.tickgraph.api.Combiner;
 import io.tickgraph.api.Reduction;
 import io.tickgraph.engine.memory.IndexList;
@@ -10,6 +7,9 @@ import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.GraphShard;
+import java.util.Objects;
+import org.agrona.BitUtil;
+import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /** One combined word per vertex, in 32 bits if the bounds permit. The encoding maps the combiner's identity to zero. */

@@ -27,7 +27,6 @@ public final class CaptureReader {
         return header.vertexCount();
     }
 
-
     /** Advances to the next vertex; returns false after the last. */
     public boolean readNextRow() throws IOException {
         if (row + 1 >= group.getRowCount()) {

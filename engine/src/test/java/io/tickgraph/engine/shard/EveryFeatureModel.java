@@ -132,12 +132,29 @@ public final class EveryFeatureModel implements Model {
                             .withEdgeFunction(signal -> fillWords(signal, combiners[2], combiners[0]))
                             .deliverToWakingOnly()
                             .buildUncombined(2),
+                    builder.addSignalType("static_wake", 1)
+                            .wakeWithProbability(stream, 1)
+                            .withEdgeFunction(signal -> fillWords(signal, combiners), this::computeWakeProbability)
+                            .buildCombined(combiners),
+                    builder.addSignalType("static_wake_list", 9)
+                            .wakeWithProbability(stream, 1)
+                            .withEdgeFunction(signal -> fillWords(signal, combiners[0]), this::computeWakeProbability)
+                            .deliverToWakingOnly()
+                            .buildUncombined(1),
                     builder.addSignalType("edge_sum", 8).sendPerEdge().buildCombined(combiners[0]),
                     builder.addSignalType("edge_list", 12)
                             .sendPerEdge()
                             .deliverToWakingOnly()
                             .buildUncombined(2),
                     builder.addSignalType("edge_source", 0).sendPerEdge().buildUncombined(0)));
+        }
+
+        private double computeWakeProbability(Edge edge, long payload) {
+            long hash = fold(fold(edge.getSourceId(), edge.getTargetId()), payload);
+            return hash % 9 == 0
+                    ? 1.5
+                    : RandomStream.toUnitInterval(hash)
+                            * edge.getDouble(graph.edgeAttributes().getLast());
         }
 
         private boolean fillWords(EdgeSignal signal, Combiner... combiners) {
@@ -252,8 +269,9 @@ public final class EveryFeatureModel implements Model {
         }
 
         private static void replaceBroadcast(Vertex vertex, SignalType type, SplittableRandom random) {
-            switch (random.nextInt(6)) {
+            switch (random.nextInt(7)) {
                 case 0 -> vertex.startBroadcast(type, createPayload(type, random));
+                case 6 -> vertex.startBroadcast(type, createPayload(type, new SplittableRandom(0)));
                 case 1, 2 -> vertex.stopBroadcast(type);
                 default -> vertex.broadcast(type, createPayload(type, random));
             }

@@ -30,7 +30,7 @@ record Contagion(
                         .wakeWithProbability(trial.stream(), trial.computeHazardBound(table, 0))
                         .buildCombined(),
                 builder.addSignalType("exposure", Exposure.PAYLOAD_BYTES)
-                        .withEdgeFunction(function)
+                        .withEdgeFunction(function, function.createWakeFunction())
                         .deliverToWakingOnly()
                         .wakeWithProbability(trial.stream(), 1)
                         .buildUncombined(1),

@@ -1,11 +1,13 @@
 package io.tickgraph.models.epidemic;
 
+import io.tickgraph.api.Edge;
 import io.tickgraph.api.EdgeAttribute;
 import io.tickgraph.api.EdgeFunction;
 import io.tickgraph.api.EdgeSignal;
 import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.Trigger;
+import io.tickgraph.api.WakeFunction;
 import io.tickgraph.models.EdgeWeights;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -70,6 +72,44 @@ record ExposureFunction(
         return layers.attribute() == null && weight == null && restrictions.length == 0 && layerFactors[0] == 1;
     }
 
+    /** Returns an upper bound on the hazard of a signal, whichever restrictions apply. */
+    WakeFunction createWakeFunction() {
+        double[][] bounds = new double[contactClasses.length][];
+        Arrays.setAll(
+                bounds,
+                state -> IntStream.range(0, 2 * contactClasses[state].length)
+                        .mapToDouble(index -> computeUnitBound(contactClasses[state][index / 2], index / 2, index % 2))
+                        .toArray());
+        return new HazardBound(bounds, layers, weight);
+    }
+
+    private double computeUnitBound(int contactClass, int layer, int senderMask) {
+        if (contactClass == TransmissionTable.NO_CLASS) {
+            return 0;
+        }
+        double bound = layerFactors[layer] * hazardBounds[contactClass];
+        for (Restrictions.Restriction restriction : restrictions) {
+            boolean alwaysApplies = restriction.trigger() == null && (restriction.membershipBit() & ~senderMask) == 0;
+            if (restriction.layers()[layer] && (alwaysApplies || restriction.factor() > 1)) {
+                bound = Math.min(bound, Double.MAX_VALUE) * restriction.factor();
+            }
+        }
+        return Math.min(bound, Double.MAX_VALUE);
+    }
+
+    /** Multiplies {@code unitBounds}, by sender state, then by layer and the sender's isolation bit, with the weight. */
+    private record HazardBound(
+            double[][] unitBounds, Layers layers, @Nullable EdgeAttribute weight) implements WakeFunction {
+        @Override
+        public double computeProbability(Edge edge, long payload) {
+            int index = 2 * layers.getIndex(edge) + (Exposure.getMask(payload) & Restrictions.ISOLATION_BIT);
+            double[] bounds = unitBounds[Exposure.getIndex(payload)];
+            double bound = index < bounds.length ? bounds[index] : 0;
+            // The summand covers a product that underflows.
+            return Double.MIN_NORMAL + (weight == null ? bound : bound * EdgeWeights.getWeight(edge, weight));
+        }
+    }
+
     @Override
     public boolean apply(EdgeSignal signal) {
         long payload = signal.getPayload(0);
@@ -81,13 +121,11 @@ record ExposureFunction(
         }
         double strength = layerFactors[layer] * (weight == null ? 1 : EdgeWeights.getWeight(signal, weight));
         int pendingMask = 0;
-        double pendingBound = 1;
         for (Restrictions.Restriction restriction : restrictions) {
             Trigger trigger = restriction.trigger();
             if ((trigger == null || signal.isActive(trigger)) && restriction.layers()[layer]) {
                 int pendingBit = restriction.membershipBit() & ~Exposure.getMask(payload);
                 pendingMask |= pendingBit;
-                pendingBound *= restriction.factor() > 1 ? restriction.factor() : 1;
                 strength *= pendingBit == 0 ? restriction.factor() : 1;
             }
         }
@@ -95,8 +133,6 @@ record ExposureFunction(
             return false;
         }
         signal.setWord(0, Exposure.encodeWord(strength, classes[layer], pendingMask));
-        // A pending restriction may have a factor above 1.
-        signal.setWakeProbability(Math.min(strength, Float.MAX_VALUE) * pendingBound * hazardBounds[classes[layer]]);
         return true;
     }
 }
