@@ -62,6 +62,10 @@ public final class Graph implements AutoCloseable {
         return shards;
     }
 
+    public boolean containsVertex(long id) {
+        return getShards().stream().anyMatch(shard -> shard.findVertex(id) >= 0);
+    }
+
     @Override
     public void close() {
         arena.close();

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.stream.IntStream;
 
 /** The files of a graph directory: a manifest and one file per shard. */
 public final class GraphDirectory {
@@ -40,5 +41,11 @@ public final class GraphDirectory {
 
     static String getShardFileName(int shard) {
         return String.format(Locale.ROOT, "shard-%04d.bin", shard);
+    }
+
+    /** Returns false for a directory that has only the manifest of a graph on a cluster. */
+    public static boolean hasShardFiles(Path directory, GraphManifest manifest) {
+        return IntStream.range(0, manifest.shardCount())
+                .allMatch(shard -> Files.exists(getShardPath(directory, shard)));
     }
 }

@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -77,12 +76,11 @@ public final class RunCommand implements Callable<Integer> {
         if (model.requiredVertexIds().isEmpty()) {
             return true;
         }
-        if (!IntStream.range(0, manifest.shardCount())
-                .allMatch(shard -> Files.exists(GraphDirectory.getShardPath(inputs.graphDirectory, shard)))) {
+        if (!GraphDirectory.hasShardFiles(inputs.graphDirectory, manifest)) {
             return false;
         }
         try (Graph graph = Graph.open(inputs.graphDirectory)) {
-            model.checkVertexIds(id -> graph.getShards().stream().anyMatch(shard -> shard.findVertex(id) >= 0));
+            model.checkVertexIds(graph::containsVertex);
         }
         return true;
     }

@@ -4,13 +4,11 @@ import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.client.ClusterUnavailableException;
 import io.tickgraph.cli.client.RunResults;
 import io.tickgraph.cli.client.TransferListener;
-import io.tickgraph.cli.run.GraphCommands;
 import io.tickgraph.cli.run.RunWatcher;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.server.api.ClusterStatus;
 import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
@@ -20,8 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes runs on a cluster. Request ids follow from the inputs, so a repeated sweep attaches to its earlier runs. */
 final class ClusterBackend implements RunBackend {
-    private static final int MIN_PARALLELISM = 2;
-    private static final int MAX_PARALLELISM = 16;
+    private static final int MIN_PARALLELISM = 4;
+    private static final int MAX_PARALLELISM = 32;
+    /** A short run spends about half of its time in admission, its last commit and the download. */
+    private static final int RUNS_PER_CORE = 2;
+
     private static final int GRAPH_ID_PREFIX_LENGTH = 8;
 
     private final ClusterClient client;
@@ -35,17 +36,17 @@ final class ClusterBackend implements RunBackend {
 
     ClusterBackend(
             ClusterClient client,
-            Path graphDirectory,
+            String graphId,
             String sweepId,
             Consumer<String> messageListener,
             @Nullable Integer requestedParallelism)
             throws IOException {
         this.client = client;
         this.messageListener = messageListener;
-        graphId = GraphCommands.uploadGraph(client, graphDirectory).graphId();
+        this.graphId = graphId;
         parallelism = requestedParallelism != null
                 ? requestedParallelism
-                : Math.clamp(countCores(client), MIN_PARALLELISM, MAX_PARALLELISM);
+                : Math.clamp((long) RUNS_PER_CORE * countCores(client), MIN_PARALLELISM, MAX_PARALLELISM);
         requestIdPrefix = "sweep-" + sweepId + "-";
         abortedRequestIds = listOwnRuns().stream()
                 .filter(run -> run.state().isTerminal() && run.state() != RunState.COMPLETED)
@@ -88,6 +89,12 @@ final class ClusterBackend implements RunBackend {
     void deleteRuns() throws IOException {
         for (RunStatus run : listOwnRuns()) {
             client.deleteRun(run.runId());
+        }
+    }
+
+    void deleteGraphIfUnused() throws IOException {
+        if (client.listGraphs().stream().anyMatch(graph -> graph.graphId().equals(graphId) && graph.runCount() == 0)) {
+            client.deleteGraph(graphId);
         }
     }
 

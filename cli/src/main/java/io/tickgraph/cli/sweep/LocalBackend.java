@@ -13,9 +13,7 @@ import io.tickgraph.engine.results.TicksWriter;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.shard.ShardedEngine;
-import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphManifest;
-import io.tickgraph.graph.ShardMerger;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.foreign.Arena;
@@ -25,7 +23,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Executes runs in this process, on one shared mapping of the graph. */
@@ -34,11 +31,6 @@ final class LocalBackend implements RunBackend, AutoCloseable {
     private static final long TABLE_BYTES_PER_VERTEX = 1 << 10;
 
     private static final long MAX_TABLE_BYTES = 4L << 30;
-
-    /** Below this, a shard's fixed cost per tick is significant. See journal/sweep.md. */
-    private static final long MIN_VERTICES_PER_SHARD = 20_000;
-
-    private static final long MAX_MERGE_HEAP_BYTES = 1L << 30;
 
     private final ShardedEngine engine = new ShardedEngine();
     private final Arena arena = Arena.ofShared();
@@ -66,17 +58,10 @@ final class LocalBackend implements RunBackend, AutoCloseable {
                 runCount,
                 Objects.requireNonNullElse(requestedParallelism, Math.clamp(budgetBytes / runBytes, 1, coreCount)));
         threadsPerRun = Math.max(1, coreCount / parallelism);
-        boolean mergesShards = threadsPerRun == 1 && hasMergeableShards(models.getGraph());
-        // Graph.open also verifies the hash of each shard file.
-        try (Graph input = Graph.open(graphDirectory)) {
-            for (ModelDefinition model : models.getModels()) {
-                model.checkVertexIds(id -> input.getShards().stream().anyMatch(shard -> shard.findVertex(id) >= 0));
-            }
-            graph = mergesShards ? ShardMerger.writeMergedGraph(input, scratchDirectory) : input.getManifest();
-            shardFiles = LocalRun.mapShardFiles(mergesShards ? scratchDirectory : graphDirectory, graph, arena);
-        } finally {
-            // A mapping outlives its file.
-            FileUtils.deleteQuietly(scratchDirectory.toFile());
+        // A mapping outlives its file.
+        try (var input = SweepGraph.openGraph(graphDirectory, scratchDirectory, models, threadsPerRun == 1)) {
+            graph = input.manifest();
+            shardFiles = LocalRun.mapShardFiles(input.directory(), graph, arena);
         }
     }
 
@@ -131,13 +116,6 @@ final class LocalBackend implements RunBackend, AutoCloseable {
 
     private ModelDefinition loadModel(Scenario scenario) {
         return ModelLoader.loadModel(scenario, graph, scenario.getModelJar());
-    }
-
-    private static boolean hasMergeableShards(GraphManifest graph) {
-        return graph.shardCount() > 1
-                && graph.vertexCount() < MIN_VERTICES_PER_SHARD * graph.shardCount()
-                && ShardMerger.estimateHeapBytes(graph)
-                        <= Math.min(MAX_MERGE_HEAP_BYTES, Runtime.getRuntime().maxMemory() / 2);
     }
 
     private long estimateMemoryBytes(ModelDefinition model, GraphManifest graph) {

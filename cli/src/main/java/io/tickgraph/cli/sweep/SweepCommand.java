@@ -1,8 +1,10 @@
 package io.tickgraph.cli.sweep;
 
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.cli.run.ClusterOptions;
+import io.tickgraph.cli.run.GraphCommands;
 import io.tickgraph.engine.scenario.Sweep;
 import io.tickgraph.engine.scenario.SweepFile;
 import io.tickgraph.graph.GraphDirectory;
@@ -76,25 +78,42 @@ public final class SweepCommand implements Callable<Integer> {
             var progressBar = ProgressBar.createForRuns("run");
             if (cluster.isSpecified()) {
                 try (var client = cluster.openClient()) {
+                    String graphId = uploadGraph(client, models, sweep.countRuns());
                     var backend = new ClusterBackend(
-                            client, graphDirectory, store.readSweepId(), progressBar::printMessage, parallelRunCount);
+                            client, graphId, store.readSweepId(), progressBar::printMessage, parallelRunCount);
                     executeSweep(sweep, models, store, backend, progressBar);
                     if (deletesRuns) {
                         backend.deleteRuns();
+                        if (!graphId.equals(graph.graphId())) {
+                            backend.deleteGraphIfUnused();
+                        }
                     }
                 }
             } else {
                 try (var backend = new LocalBackend(
-                        graphDirectory,
-                        runsDirectory.resolve(".merged-graph"),
-                        models,
-                        sweep.countRuns(),
-                        parallelRunCount)) {
+                        graphDirectory, getScratchDirectory(), models, sweep.countRuns(), parallelRunCount)) {
                     executeSweep(sweep, models, store, backend, progressBar);
                 }
             }
         }
         return ExitCode.OK;
+    }
+
+    /** Returns the graph id. Concurrent runs use all machines even if each has one shard. */
+    private String uploadGraph(ClusterClient client, SweepModels models, int runCount) throws IOException {
+        GraphManifest graph = models.getGraph();
+        if (runCount == 1
+                || !SweepGraph.hasMergeableShards(graph)
+                || !GraphDirectory.hasShardFiles(graphDirectory, graph)) {
+            return GraphCommands.uploadGraph(client, graphDirectory).graphId();
+        }
+        try (var merged = SweepGraph.openGraph(graphDirectory, getScratchDirectory(), models, true)) {
+            return GraphCommands.uploadGraph(client, merged.directory()).graphId();
+        }
+    }
+
+    private Path getScratchDirectory() {
+        return outputDirectory.resolve(RunStore.DIRECTORY_NAME, ".merged-graph");
     }
 
     private void executeSweep(

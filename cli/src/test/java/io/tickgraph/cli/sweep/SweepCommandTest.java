@@ -91,6 +91,7 @@ class SweepCommandTest {
         try (var cluster = TemporaryCluster.start(directory, TemporaryCluster.SINGLE_WORKER)) {
             runner.assertSuccess(COMMAND + "remote --cluster cluster --delete-runs");
             assertEquals(List.of(), cluster.getClient().listRuns());
+            assertEquals(List.of(), cluster.getClient().listGraphs());
         }
         runner.assertSameFiles("local", "remote", SWEEP_FILES);
         for (String[] run : runs) {

@@ -156,7 +156,8 @@ final class RunScheduler {
                         .sum();
         long usedSlotCount = placedRuns.stream()
                 .filter(run -> run.lifecycle().getState() == RunState.RUNNING)
-                .mapToLong(run -> run.activity().workerNames().size())
+                .mapToLong(run -> Math.min(
+                        run.activity().workerNames().size(), run.getSpec().getShardCount()))
                 .sum();
         return memoryBytes <= ADMITTED_MEMORY_FRACTION * capacity.memoryBytes()
                 && diskBytes <= capacity.diskBytes()
