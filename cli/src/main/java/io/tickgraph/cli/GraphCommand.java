@@ -15,7 +15,7 @@ import picocli.CommandLine.Command;
             ImportCommand.class,
             InfoCommand.class,
             GraphCommands.Upload.class,
-            GraphCommands.Listing.class,
+            GraphCommands.ListGraphs.class,
             GraphCommands.Delete.class
         })
 final class GraphCommand {}

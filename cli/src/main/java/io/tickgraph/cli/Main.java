@@ -32,7 +32,14 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine(arguments).execute(arguments));
+        try {
+            System.exit(createCommandLine(arguments).execute(arguments));
+        } catch (OutOfMemoryError error) {
+            System.err.println("error: out of memory (" + error.getMessage() + "). The heap limit is "
+                    + (Runtime.getRuntime().maxMemory() >> 20)
+                    + " MiB; raise it with TICKGRAPH_JAVA_OPTIONS=-XmxSIZE.");
+            System.exit(ExitCode.SOFTWARE);
+        }
     }
 
     /** Creates the parser for {@code arguments}. To start quickly, it omits the subcommands that they do not name. */

@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "check",
         description = {
-            "Polls all coordinators until a run ends, and checks the responses against the five promises.",
+            "Poll all coordinators until a run ends, and check the responses against the five promises.",
             "Without RUN, checks a recorded history. The exit status is 1 if a promise is violated or the run fails."
         })
 public final class CheckCommand implements Callable<Integer> {

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLHandshakeException;
 
 /**
  * Sends requests to one coordinator, without retries.
@@ -90,12 +91,22 @@ record Endpoint(HttpClient httpClient, String baseUrl, String token, Duration pr
             return checkStatus(response.get());
         } catch (ExecutionException exception) {
             Throwable cause = Objects.requireNonNullElse(exception.getCause(), exception);
-            throw new RetryableException(cause instanceof ConnectException ? "cannot connect" : cause.toString());
+            throw new RetryableException(describeFailure(cause));
         } catch (InterruptedException exception) {
             throw Backoff.convertInterrupt(exception);
         } finally {
             response.cancel(true);
         }
+    }
+
+    private static String describeFailure(Throwable failure) {
+        return switch (failure) {
+            case ConnectException _ -> "cannot connect";
+            case SSLHandshakeException _
+            when String.valueOf(failure.getMessage()).contains("PKIX") ->
+                "ca_certificate in the cluster file is missing, expired or that of another cluster";
+            default -> failure.toString();
+        };
     }
 
     private static boolean awaitCompletion(CompletableFuture<?> future, long timeoutMillis)

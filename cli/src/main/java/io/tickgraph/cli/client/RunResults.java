@@ -72,7 +72,7 @@ public final class RunResults {
     /**
      * Writes {@code ticks.csv}, the output tables and, last, {@code manifest.json}.
      *
-     * @param waitListener is told why the download is delayed
+     * @param waitListener receives the reason why the download is delayed
      * @throws IOException if the run has suspect ticks, after writing the earlier ones
      */
     public Extent writeResults(Path outputDirectory, TransferListener listener, Consumer<String> waitListener)

@@ -75,11 +75,11 @@ public final class LocalCluster {
         ClusterFile clusterFile = ClusterFile.read(getClusterFilePath());
         boolean isReady = waitUntil(START_TIMEOUT, () -> {
             checkProcessesAlive(clusterFile);
-            return ReadinessProbe.findObstacle(clusterFile).isEmpty();
+            return ReadinessProbe.findUnreadyReason(clusterFile).isEmpty();
         });
         if (!isReady) {
             throw new IOException("The cluster in " + directory + " is not ready after " + START_TIMEOUT.toSeconds()
-                    + " s. " + ReadinessProbe.findObstacle(clusterFile).orElse(""));
+                    + " s. " + ReadinessProbe.findUnreadyReason(clusterFile).orElse(""));
         }
     }
 
@@ -88,6 +88,13 @@ public final class LocalCluster {
         if (Files.isDirectory(directory)) {
             runLocked(LocalCluster::stopProcesses);
         }
+    }
+
+    /** Returns false for a zombie, which stays in a container without an init process and has no command line. */
+    public static boolean isRunning(long pid) {
+        return ProcessHandle.of(pid)
+                .flatMap(process -> process.info().commandLine())
+                .isPresent();
     }
 
     void checkExists() {
@@ -120,10 +127,8 @@ public final class LocalCluster {
     private static int stopProcesses(Path realDirectory) throws IOException {
         Collection<ProcessHandle> processes =
                 LocalProcess.findRunningProcesses(realDirectory).values();
-        // A zombie, which stays in a container without an init process, is alive but has no command line.
-        BooleanSupplier haveExited = () -> processes.stream()
-                .noneMatch(process ->
-                        process.isAlive() && process.info().commandLine().isPresent());
+        BooleanSupplier haveExited =
+                () -> processes.stream().noneMatch(process -> process.isAlive() && isRunning(process.pid()));
         processes.forEach(ProcessHandle::destroy);
         if (!waitUntil(STOP_TIMEOUT, haveExited)) {
             processes.forEach(ProcessHandle::destroyForcibly); // A paused process does not handle SIGTERM.

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /** One execution of {@code cluster start}: updates the files of a local cluster and launches processes. */
 final class LocalLauncher implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(LocalLauncher.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(LocalLauncher.class);
     private static final Duration PORT_RELEASE_DELAY = Duration.ofSeconds(1);
 
     private final Path directory;
@@ -64,7 +64,7 @@ final class LocalLauncher implements AutoCloseable {
             layout = layout.overrideOptions(launchedNames, options.workerOptions());
             if (!layout.equals(layout.overrideOptions(
                     requestedNames.isEmpty() ? allNames : requestedNames, options.workerOptions()))) {
-                LOG.warn(
+                LOGGER.warn(
                         "Running workers keep their options. To change them, stop the workers and repeat this command");
             }
         }
@@ -132,7 +132,7 @@ final class LocalLauncher implements AutoCloseable {
             if (reservedPorts != null) {
                 return config;
             }
-            LOG.warn("The ports from {} are in use; moving the cluster to other ports", firstPort);
+            LOGGER.warn("The ports from {} are in use; moving the cluster to other ports", firstPort);
             credentials = config.credentials();
         } else {
             credentials = ClusterCredentials.generate(List.of());

@@ -18,7 +18,7 @@ final class ReadinessProbe {
     private ReadinessProbe() {}
 
     /** Returns why the cluster is not ready, or an empty value if each coordinator has a quorum and sees all workers. */
-    static Optional<String> findObstacle(ClusterFile cluster) {
+    static Optional<String> findUnreadyReason(ClusterFile cluster) {
         for (String apiUrl : cluster.apiUrls()) {
             try {
                 List<String> liveNames = fetchClusterStatus(apiUrl, cluster.token())

@@ -37,7 +37,7 @@ public final class GraphCommands {
 
     /** {@code tickgraph graph list}. */
     @Command(name = "list", description = "List the graphs that a cluster stores.")
-    public static final class Listing extends ClientCommand {
+    public static final class ListGraphs extends ClientCommand {
         @Option(names = "--json", description = "Print JSON with the keys of the HTTP API.")
         private boolean isJson;
 

@@ -42,7 +42,7 @@ public final class ReferenceCommand implements Callable<Integer> {
         PrintWriter errorOutput = command.commandLine().getErr();
         TickSummary last;
         try (Graph graph = Graph.open(scenarioOptions.graphDirectory);
-                ProgressBar progress = ProgressBar.createForTicks("Reference")) {
+                ProgressBar progress = ProgressBar.createForTicks("reference")) {
             last = ReferenceRun.writeResults(
                     scenario,
                     graph,

@@ -81,7 +81,7 @@ public final class TemporaryCluster implements AutoCloseable {
     /** Throws if processes keep exiting. */
     public synchronized void restartExitedProcesses() throws IOException {
         for (ClusterFile.ProcessEntry process : getProcesses()) {
-            if (lockFile.isOpen() && !isRunning(process.pid())) {
+            if (lockFile.isOpen() && !LocalCluster.isRunning(process.pid())) {
                 if (++restartCount > MAX_RESTART_COUNT) {
                     throw new IOException("Process " + process.name() + " keeps exiting. See its log under " + directory
                             + ", then repeat the command to resume.");
@@ -115,13 +115,6 @@ public final class TemporaryCluster implements AutoCloseable {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
-    }
-
-    /** Returns false for a zombie, which has no command line. */
-    static boolean isRunning(long pid) {
-        return ProcessHandle.of(pid)
-                .flatMap(process -> process.info().commandLine())
-                .isPresent();
     }
 
     private synchronized void startProcesses() throws IOException {

@@ -26,7 +26,7 @@ public final class VerifyCommand extends ExistingRunCommand {
         return verifyRun(client, runId, graphDirectory);
     }
 
-    /** Prints the verdict, and returns the exit status. */
+    /** Prints the result, and returns the exit status. */
     public static int verifyRun(ClusterClient client, long runId, Path graphDirectory) throws IOException {
         var results = new RunResults(client, runId);
         int lastTick = results.readCommittedTick();

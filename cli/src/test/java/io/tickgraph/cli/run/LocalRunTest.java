@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.cli.cluster.LocalCluster;
 import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.graph.generate.Profile;
@@ -53,7 +54,7 @@ class LocalRunTest {
         } finally {
             first.process().destroyForcibly().waitFor();
         }
-        while (cluster.processes().stream().anyMatch(process -> TemporaryCluster.isRunning(process.pid()))) {
+        while (cluster.processes().stream().anyMatch(process -> LocalCluster.isRunning(process.pid()))) {
             Thread.sleep(10);
         }
 

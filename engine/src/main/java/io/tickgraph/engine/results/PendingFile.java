@@ -32,6 +32,9 @@ public final class PendingFile implements AutoCloseable {
             channel.force(true);
         }
         Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
+        try (var directory = FileChannel.open(target.resolveSibling(""))) {
+            directory.force(true);
+        }
     }
 
     /** Deletes the file unless it was committed. */

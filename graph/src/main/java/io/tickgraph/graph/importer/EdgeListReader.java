@@ -69,10 +69,8 @@ final class EdgeListReader {
         ImportOptions options = context.options();
         List<Table> tables = new ArrayList<>();
         for (Path file : files) {
-            Table table = context.openTable(
+            Table table = context.openEdgeTable(
                     file,
-                    options.delimiter,
-                    options.skippedLineCount,
                     names -> ColumnRole.SOURCE.occursIn(names, options.sourceColumn)
                             && ColumnRole.TARGET.occursIn(names, options.targetColumn));
             if (table.getColumnCount() > 0) {

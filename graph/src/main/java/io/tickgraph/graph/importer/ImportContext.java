@@ -40,6 +40,11 @@ record ImportContext(ImportOptions options, SpillDirectory spillDirectory, Verte
         return table;
     }
 
+    /** Opens a file with the delimiter and the skipped lines that the options give for edges. */
+    Table openEdgeTable(Path file, Predicate<List<String>> isKnownHeader) throws IOException {
+        return openTable(file, options.delimiter, options.skippedLineCount, isKnownHeader);
+    }
+
     /** Adds the vertices 1..{@code vertexCount} that {@code sizeRow} declares, including those without edges. */
     void addNumberedVertices(Row sizeRow, long vertexCount) throws IOException {
         long requiredBytes = (long) (vertexCount * (double) GraphImporter.HEAP_BYTES_PER_VERTEX);

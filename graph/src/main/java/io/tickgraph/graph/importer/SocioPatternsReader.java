@@ -43,11 +43,7 @@ final class SocioPatternsReader {
                 files.getFirst());
         List<Table> tables = new ArrayList<>();
         for (Path file : files) {
-            Table table = context.openTable(
-                    file,
-                    options.delimiter,
-                    options.skippedLineCount,
-                    names -> ColumnRole.SOURCE.occursIn(names, options.sourceColumn));
+            Table table = context.openEdgeTable(file, names -> ColumnRole.SOURCE.occursIn(names, options.sourceColumn));
             checkInput(
                     table.getColumnCount() >= 3,
                     "%s: expected the SocioPatterns columns \"time i j\". %s",

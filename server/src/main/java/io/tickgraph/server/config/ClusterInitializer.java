@@ -9,6 +9,7 @@ import io.tickgraph.server.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -62,6 +63,7 @@ public final class ClusterInitializer {
         config.toClusterFile(List.of()).write(clusterFile);
         PrivateFiles.writeAtomically(
                 certificateFile, credentials.caCertificatePem().getBytes(UTF_8));
+        Files.setPosixFilePermissions(certificateFile, PosixFilePermissions.fromString("rw-r--r--"));
         return isNew;
     }
 

@@ -1,6 +1,7 @@
 package io.tickgraph.server.http;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import io.javalin.http.ContentTooLargeResponse;
@@ -44,6 +45,10 @@ final class Requests {
                     + exception.getKnownPropertyIds();
         } catch (ValueInstantiationException exception) {
             cause = Objects.requireNonNullElse(exception.getCause(), exception).getMessage();
+        } catch (MismatchedInputException exception) {
+            cause = exception.getPath().isEmpty()
+                    ? "expected one JSON object"
+                    : "the value of '" + exception.getPath().getFirst().getFieldName() + "' has the wrong type";
         } catch (JsonProcessingException exception) {
             cause = exception.getOriginalMessage();
         }

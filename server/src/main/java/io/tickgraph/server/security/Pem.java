@@ -2,6 +2,7 @@ package io.tickgraph.server.security;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.tickgraph.api.InvalidInputException;
 import java.io.ByteArrayInputStream;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -28,16 +29,17 @@ final class Pem {
             return (X509Certificate) CertificateFactory.getInstance("X.509")
                     .generateCertificate(new ByteArrayInputStream(pem.getBytes(US_ASCII)));
         } catch (GeneralSecurityException exception) {
-            throw new IllegalArgumentException("Invalid PEM certificate: " + exception.getMessage(), exception);
+            throw new InvalidInputException(
+                    "The cluster's credentials have an invalid PEM certificate: " + exception.getMessage(), exception);
         }
     }
 
     static PrivateKey decodeKey(String pem) {
-        byte[] der = Base64.getMimeDecoder().decode(pem.replaceAll("-----[A-Z ]+-----", ""));
         try {
+            byte[] der = Base64.getMimeDecoder().decode(pem.replaceAll("-----[A-Z ]+-----", ""));
             return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(der));
-        } catch (GeneralSecurityException exception) {
-            throw new IllegalArgumentException("Invalid PEM private key", exception);
+        } catch (GeneralSecurityException | IllegalArgumentException exception) {
+            throw new InvalidInputException("The cluster's credentials have an invalid PEM private key", exception);
         }
     }
 

@@ -28,7 +28,9 @@ class ClusterInitializerTest {
         assertTrue(initializeCluster("a.example b.example:8000 192.0.2.1 [2001:db8::1]"));
         try (Stream<Path> files = Files.list(directory)) {
             for (Path file : files.toList()) {
-                assertEquals("rw-------", PosixFilePermissions.toString(Files.getPosixFilePermissions(file)));
+                assertEquals(
+                        file.endsWith(ClusterInitializer.CA_CERTIFICATE_FILE_NAME) ? "rw-r--r--" : "rw-------",
+                        PosixFilePermissions.toString(Files.getPosixFilePermissions(file)));
             }
         }
         Path clusterFile = directory.resolve(ClusterFile.FILE_NAME);
