@@ -6,6 +6,7 @@ import io.tickgraph.graph.importer.GraphImporter;
 import io.tickgraph.graph.importer.ImportFormat;
 import io.tickgraph.graph.importer.ImportOptions;
 import io.tickgraph.graph.importer.ImportReport;
+import io.tickgraph.graph.importer.SimilarLabels;
 import io.tickgraph.graph.table.Delimiter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -118,6 +119,12 @@ public final class ImportCommand implements Callable<Integer> {
     private @Nullable Long missingValue;
 
     @Option(
+            names = "--similar-labels",
+            paramLabel = "merge|keep",
+            description = "For labels such as School and school. Default: they are an error.")
+    private SimilarLabels similarLabels = SimilarLabels.REFUSE;
+
+    @Option(
             names = "--partition-by",
             paramLabel = "COLUMN",
             description = "Keep people with equal values in one shard. Default: partition by the edges.")
@@ -165,6 +172,7 @@ public final class ImportCommand implements Callable<Integer> {
         options.attributeColumns = attributeColumns;
         options.categoricalColumns = categoricalColumns;
         options.missingValue = missingValue;
+        options.similarLabels = similarLabels;
         options.partitionColumn = partitionColumn;
         options.shardCount = shardCount;
         options.temporaryDirectory = temporaryDirectory;

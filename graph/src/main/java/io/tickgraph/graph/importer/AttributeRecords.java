@@ -25,9 +25,13 @@ final class AttributeRecords {
     }
 
     /** Declares the next attribute; {@code dictionary} must be complete. */
-    void addCategoricalAttribute(CategoryDictionary dictionary) {
-        attributes.add(dictionary.buildAttribute());
-        finalCodes.put(attributes.size(), dictionary.computeFinalCodes());
+    void addCategoricalAttribute(CategoryDictionary dictionary, SimilarLabels similarLabels) {
+        List<String> labels = similarLabels.resolveLabels(dictionary.getAttributeName(), dictionary.listLabels());
+        Attribute attribute = Attribute.ofCategories(dictionary.getAttributeName(), labels);
+        attributes.add(attribute);
+        finalCodes.put(
+                attributes.size(),
+                labels.stream().mapToInt(attribute::findCategory).toArray());
     }
 
     RecordStore getStore() {

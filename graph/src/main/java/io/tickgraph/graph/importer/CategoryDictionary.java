@@ -1,6 +1,5 @@
 package io.tickgraph.graph.importer;
 
-import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.table.Row;
 import java.text.Normalizer;
 import java.util.ArrayList;
@@ -49,12 +48,12 @@ final class CategoryDictionary {
         });
     }
 
-    synchronized Attribute buildAttribute() {
-        return Attribute.ofCategories(attributeName, labels);
+    String getAttributeName() {
+        return attributeName;
     }
 
-    /** Returns, for each provisional code, the code in {@link #buildAttribute}, which does not depend on row order. */
-    synchronized int[] computeFinalCodes() {
-        return labels.stream().mapToInt(buildAttribute()::findCategory).toArray();
+    /** Returns the labels, indexed by provisional code. */
+    synchronized List<String> listLabels() {
+        return List.copyOf(labels);
     }
 }

@@ -78,7 +78,7 @@ final class EdgeCollector {
             records.addNumericAttribute(Attribute.ofFloat(GraphSchema.WEIGHT));
         }
         if (hasLayers) {
-            records.addCategoricalAttribute(layers);
+            records.addCategoricalAttribute(layers, context.options().similarLabels);
         }
         return records;
     }

@@ -26,6 +26,7 @@ public final class ImportOptions {
     public @Nullable String layerColumn;
     public double weightScale = 1;
     public boolean usesDecimalComma;
+    public SimilarLabels similarLabels = SimilarLabels.REFUSE;
     public @Nullable String idColumn;
 
     /** The columns of the people table to import; empty for all. */

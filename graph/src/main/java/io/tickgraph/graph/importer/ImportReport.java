@@ -3,19 +3,12 @@ package io.tickgraph.graph.importer;
 import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.ShardStatistics;
-import io.tickgraph.graph.table.Row;
-import java.text.Normalizer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * The result of an import.
@@ -44,9 +37,6 @@ public record ImportReport(
         for (int vertex = 0; vertex < shardByVertex.length; vertex++) {
             degreeSums[shardByVertex[vertex]] += graph.degrees()[vertex];
         }
-        List<String> notes = new ArrayList<>(readerNotes);
-        Stream.concat(graph.schema().vertexAttributes().stream(), graph.schema().edgeAttributes().stream())
-                .forEach(attribute -> describeSimilarLabels(attribute).ifPresent(notes::add));
         return new ImportReport(
                 format,
                 manifest,
@@ -54,26 +44,12 @@ public record ImportReport(
                 graph.selfLoopCount(),
                 computeImbalance(manifest.shards().stream().mapToLong(ShardStatistics::vertexCount)),
                 computeImbalance(Arrays.stream(degreeSums)),
-                notes);
+                List.copyOf(readerNotes));
     }
 
     private static double computeImbalance(LongStream sizes) {
         var statistics = sizes.summaryStatistics();
         return statistics.getSum() == 0 ? 1 : statistics.getMax() / statistics.getAverage();
-    }
-
-    private static Optional<String> describeSimilarLabels(Attribute attribute) {
-        Map<String, String> labelsByKey = new HashMap<>();
-        for (String label : attribute.categories()) {
-            String key = Normalizer.normalize(label.endsWith(".") ? label : label + ".", Normalizer.Form.NFKC)
-                    .toLowerCase(Locale.ROOT);
-            String similarLabel = labelsByKey.put(key, label);
-            if (similarLabel != null) {
-                return Optional.of(attribute.name() + " has the similar labels " + Row.quoteText(similarLabel) + " and "
-                        + Row.quoteText(label) + ". They are different categories.");
-            }
-        }
-        return Optional.empty();
     }
 
     /** Returns the report as lines of text. */

@@ -150,7 +150,7 @@ final class PersonColumn {
 
     void declareAttribute(AttributeRecords records) {
         if (type == AttributeType.CATEGORICAL) {
-            records.addCategoricalAttribute(dictionary);
+            records.addCategoricalAttribute(dictionary, options.similarLabels);
         } else {
             records.addNumericAttribute(new Attribute(name, type, List.of()));
         }

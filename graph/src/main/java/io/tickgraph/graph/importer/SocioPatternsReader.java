@@ -86,7 +86,7 @@ final class SocioPatternsReader {
                 sink.addValue(code);
             });
             sink.flushRecords();
-            people.addCategoricalAttribute(classes);
+            people.addCategoricalAttribute(classes, context.options().similarLabels);
         }
         return people;
     }

@@ -48,6 +48,18 @@ final class PeopleImportTest extends ImportFixture {
     }
 
     @Test
+    void requiresOptionForSimilarLabels() throws IOException {
+        assertRejected(
+                createOptions("layers.csv", "source,target,layer\n1,2,school\n2,3,School\n"), "--similar-labels");
+        ImportOptions options = createPeopleOptions("id,town\n1,Bern\n2,BERN.\n3,Basel\n");
+        assertRejected(options, "town", "BERN.", "--similar-labels");
+        options.similarLabels = SimilarLabels.MERGE;
+        assertEquals(List.of("1 town='bern'", "2 town='bern'", "3 town='Basel'"), importPeople(options));
+        options.similarLabels = SimilarLabels.KEEP;
+        assertEquals(List.of("1 town='Bern'", "2 town='BERN.'", "3 town='Basel'"), importPeople(options));
+    }
+
+    @Test
     void requiresOptionForMixedColumn() throws IOException {
         ImportOptions options = createPeopleOptions("id,grade,name\n1,5,a\n2,K,b\n");
         assertRejected(options, "line 3", "--categorical grade");
