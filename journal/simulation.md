@@ -34,3 +34,22 @@ same 102,300 seeds left only the test's own error, seed 80064.
 
 One seed with a bit flip gave two different traces with equal event counts. The suspect is the JIT compiler, which drops
 the messages of frequent exceptions; fault reports contain those messages. Tests now turn that optimization off.
+
+## Regression tests
+
+A seed stops reproducing its bug once the code sends one more message, so each bug has a scripted test. Each of these
+fails with its fix reverted; `simulation/plant-bugs` repeats that check.
+
+| Bug | Seed | Test |
+|---|--:|---|
+| Nothing started a fork's recomputation | | `recomputesSnapshotThatForkAwaits` |
+| A graph file was trusted after one verification | | `detectsGraphFileDamagedAfterVerification` |
+| An output part crossed a fork point | | `endsOutputPartAtForkTick` |
+| A nested recomputation never got memory | | `yieldsMemoryToRecomputationOfRecomputation` |
+| A damaged snapshot was imported repeatedly | | `refetchesSnapshotDamagedAfterVerification` |
+| An uncommitted checkpoint replaced the installed one | | `refusesCheckpointWithoutCommitMarker` |
+| A commit used the replica count from before a machine joined | | `commitsWithNewReplicaCountWhenSecondMachineJoins` |
+| One machine was counted twice | 9318 | `doesNotExtendPoolWhileMachineOfMemberIsUnknown` |
+| A valid record at the wrong offset was replayed | 13229 | `refusesValidRecordAtOffsetOfAnother` |
+| A kill just after a failed fsync | 56521 | `rewritesLogAfterKillThatFollowsFailedFsync` |
+| A former primary's own version of a committed tick | 30753 | `replacesFormerPrimaryWithOwnVersionOfCommittedTick` |

@@ -57,6 +57,17 @@ class StoredCheckpointTest {
         }
     }
 
+    /** A checkpoint whose tick is uncommitted must not be usable, even under the installed checkpoint's name. */
+    @Test
+    void refusesCheckpointWithoutCommitMarker() throws IOException {
+        List<byte[]> frames = createFrames(1000);
+        try (DiskFile file = new LocalDisk(directory).create(PATH)) {
+            CheckpointFile.write(
+                    DiskStreams.openOutput(file), createHeader(1), output -> output.write(encodeCapture(frames)));
+        }
+        assertThrows(IOException.class, () -> assertCheckpoint(1, frames));
+    }
+
     @Test
     void ignoresDeltaOfEarlierBase() throws IOException {
         List<byte[]> frames = createFrames(1000);

@@ -9,6 +9,7 @@ import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.LiveNodes;
 import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.TestEnvironment;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.RecordCodec;
 import java.io.IOException;
@@ -183,7 +184,7 @@ final class BlobCluster implements LiveNodes {
     }
 
     /** One incarnation of a process. */
-    final class Member implements Environment {
+    final class Member implements TestEnvironment {
         final NodeIdentity identity;
         final FaultyDisk disk;
         final BlobNode node;
@@ -233,11 +234,6 @@ final class BlobCluster implements LiveNodes {
         @Override
         public long getNanos() {
             return nowNanos;
-        }
-
-        @Override
-        public long getEpochMillis() {
-            return 0;
         }
 
         @Override
@@ -309,11 +305,6 @@ final class BlobCluster implements LiveNodes {
                     throw new AssertionError(unexpected);
                 }
             });
-        }
-
-        @Override
-        public void halt(String reason) {
-            throw new AssertionError(reason);
         }
     }
 }

@@ -5,15 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tickgraph.engine.shard.ShardedEngine;
-import io.tickgraph.protocol.CommitLog;
-import io.tickgraph.protocol.Environment;
-import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.NodeIdentity;
-import io.tickgraph.protocol.WorkerCapacity;
-import io.tickgraph.protocol.blob.BlobCatalog;
-import io.tickgraph.protocol.directory.NodeDirectory;
-import io.tickgraph.protocol.message.ClusterMessage;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.state.ClusterState;
@@ -28,7 +20,6 @@ import io.tickgraph.protocol.state.StateFixture;
 import io.tickgraph.protocol.state.TickHistory;
 import io.tickgraph.protocol.state.TickSummary;
 import io.tickgraph.protocol.state.TickTimings;
-import io.tickgraph.protocol.worker.Worker;
 import io.tickgraph.storage.LogPosition;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -36,8 +27,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** The commit and placement rules for one shard, of which tick 4 is committed and tick 5 has passed the barrier. */
@@ -47,8 +36,7 @@ class PlanningTest {
     private static final LogPosition COMPLETED = new LogPosition(5, 50);
     private static final long HEAVY_STATE_BYTES = 100_000_000;
 
-    private final Effects effects = new Effects();
-    private final NodeDirectory directory = new NodeDirectory(effects, StateFixture.COORDINATOR);
+    private final FakeServices services = new FakeServices();
     private final Planning planning;
     private final Assignments.Shard shard;
     private final CommitTracker commits;
@@ -56,15 +44,10 @@ class PlanningTest {
 
     PlanningTest() {
         var fixture = new StateFixture();
-        RunRecord run = fixture.getRun(fixture.startRunWithOwnSpec());
-        var services = new RunServices(
-                effects,
-                new ShardedEngine(),
-                directory,
-                new BlobCatalog(effects, StateFixture.COORDINATOR, directory),
-                effects);
         planning = Planning.create(
-                new RunLedger(services, fixture.state, run), createFrontier(COMMITTED, new long[0]), () -> {});
+                services.createLedger(fixture, fixture.startRunWithOwnSpec()),
+                createFrontier(COMMITTED, new long[0]),
+                () -> {});
         planning.window().add(createTick(COMPLETED, new long[0]));
         shard = planning.assignments().shards.getFirst();
         commits = new CommitTracker(planning);
@@ -77,7 +60,7 @@ class PlanningTest {
         addMember("b", OUTDATED);
         addMember("c", new LogPosition(COMPLETED.tick(), 999));
         assertFalse(commits.addCommit());
-        effects.nowNanos += 60 * SECOND_NANOS;
+        services.nowNanos += 60 * SECOND_NANOS;
         assertFalse(commits.addCommit());
         addMember("d", COMPLETED);
         assertTrue(commits.addCommit());
@@ -89,7 +72,7 @@ class PlanningTest {
         addMember("b", COMPLETED);
         addMember("c", COMMITTED);
         assertFalse(commits.addCommit());
-        effects.nowNanos += 60 * SECOND_NANOS;
+        services.nowNanos += 60 * SECOND_NANOS;
         assertTrue(commits.addCommit());
     }
 
@@ -97,7 +80,7 @@ class PlanningTest {
     void forgetsConfirmationOfRestartedWorker() {
         addMember("a", COMPLETED);
         String name = addMember("b", COMPLETED).link.name;
-        sendHeartbeat(new NodeIdentity(name, "b", name, 2));
+        services.sendHeartbeat(new NodeIdentity(name, "b", name, 2));
         planning.links().pollWorkers();
         assertFalse(commits.addCommit());
     }
@@ -120,7 +103,7 @@ class PlanningTest {
         primaries.ensurePrimary(shard);
         assertEquals(Role.STORAGE, first.role);
 
-        effects.nowNanos += 6 * SECOND_NANOS;
+        services.nowNanos += 6 * SECOND_NANOS;
         primaries.ensurePrimary(shard);
         assertEquals(Role.PRIMARY, first.role);
     }
@@ -204,28 +187,22 @@ class PlanningTest {
                 run.activity());
         ClusterState original = planning.ledger().cluster;
         planning.ledger().cluster = new ClusterState(0, 0, 3, original.graphs(), List.of(run, large), List.of());
-        effects.nowNanos += SECOND_NANOS;
+        services.nowNanos += SECOND_NANOS;
         planner.planRound();
         assertFalse(planner.isOperational());
 
         planning.ledger().cluster = original;
-        effects.nowNanos += SECOND_NANOS;
+        services.nowNanos += SECOND_NANOS;
         planner.planRound();
         assertTrue(planner.isOperational());
     }
 
     private Member addMember(String machine, LogPosition durable) {
         String name = "worker-" + shard.members.size();
-        sendHeartbeat(new NodeIdentity(name, machine, name, 1));
+        services.sendHeartbeat(new NodeIdentity(name, machine, name, 1));
         WorkerLink link = Objects.requireNonNull(planning.links().connect(name));
         reportPosition(link, durable);
         return planning.assignments().ensureMember(shard, link);
-    }
-
-    private void sendHeartbeat(NodeIdentity worker) {
-        var capacity = new WorkerCapacity(1, 1L << 30, 1L << 30, 1L << 30, 1, 0, List.of());
-        directory.handleHeartbeat(
-                new ClusterMessage.WorkerHeartbeat(worker, capacity, 0, Worker.HEARTBEAT_INTERVAL_NANOS));
     }
 
     private void reportPosition(WorkerLink link, LogPosition durable) {
@@ -251,58 +228,5 @@ class PlanningTest {
         Frontier after = createFrontier(position, counters);
         return new TickWindow.CompletedTick(
                 after, after, new TickSummary(position.tick(), 0, counters, 0, 0, 1), 0, 0, TickTimings.ZERO, 0);
-    }
-
-    /** A clock that the test advances. All effects are dropped. */
-    private static final class Effects implements Environment, CommitLog<ClusterState, Command> {
-        long nowNanos;
-
-        @Override
-        public long getNanos() {
-            return nowNanos;
-        }
-
-        @Override
-        public long getEpochMillis() {
-            return 0;
-        }
-
-        @Override
-        public void schedule(long delayNanos, Runnable callback) {}
-
-        @Override
-        public void send(String address, Message message) {}
-
-        @Override
-        public long getQueuedBytes(String address) {
-            return 0;
-        }
-
-        @Override
-        public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {}
-
-        @Override
-        public void halt(String reason) {
-            throw new AssertionError(reason);
-        }
-
-        @Override
-        public ClusterState getLocalState() {
-            return ClusterState.INITIAL;
-        }
-
-        @Override
-        public void setListener(Runnable listener) {}
-
-        @Override
-        public void propose(Command command, Consumer<Optional<ClusterState>> callback) {}
-
-        @Override
-        public void readLinearizable(Consumer<Optional<ClusterState>> callback) {}
-
-        @Override
-        public Optional<String> getLeaderName() {
-            return Optional.empty();
-        }
     }
 }

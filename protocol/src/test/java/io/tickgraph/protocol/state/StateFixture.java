@@ -22,7 +22,7 @@ public final class StateFixture {
     }
 
     /** Applies {@code command} twice, as the commit log may. */
-    void applyCommand(Command command) {
+    public void applyCommand(Command command) {
         Command decoded = MACHINE.decodeCommand(MACHINE.encodeCommand(command));
         state = MACHINE.apply(MACHINE.apply(state, decoded), decoded);
     }
@@ -62,7 +62,7 @@ public final class StateFixture {
         return startRun(submitRun(Optional.empty()));
     }
 
-    long startRun(long runId) {
+    public long startRun(long runId) {
         applyCommand(new Command.AdmitRun(runId, List.of()));
         applyCommand(new Command.AssignRun(runId, 0, COORDINATOR));
         return runId;
@@ -73,11 +73,11 @@ public final class StateFixture {
         return new Command.UpdateRun(runId, ownership.epoch(), ownership.updateSequence() + 1, List.of(changes));
     }
 
-    void updateRun(long runId, RunChange... changes) {
+    public void updateRun(long runId, RunChange... changes) {
         applyCommand(createUpdate(runId, changes));
     }
 
-    static RunChange createCommit(int firstTick, int lastTick) {
+    public static RunChange createCommit(int firstTick, int lastTick) {
         return createCommit(firstTick, lastTick, tick -> tick);
     }
 

@@ -1,0 +1,227 @@
+package io.tickgraph.simulation;
+
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.protocol.coordinator.ClusterService;
+import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.storage.BlobFiles;
+import io.tickgraph.storage.BlobRef;
+import io.tickgraph.storage.RunFiles;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Scripted faults that expose bugs which random seeds once found. Here a seed varies only the timing. */
+class RecoveryRegressionTest {
+    /** An epidemic in 4 shards, with output rows and a snapshot at {@link #SNAPSHOT_TICK}. */
+    private static final int EPIDEMIC_VARIANT = 31;
+
+    private static final int SNAPSHOT_TICK = 40;
+
+    /** {@code signal-audit} in 5 shards, with signals in every tick and {@code verify = "all"}. */
+    private static final int AUDIT_VARIANT = 4;
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, 5);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void recomputesSnapshotThatForkAwaits(long seed) {
+        try (var script = new Script(seed, EPIDEMIC_VARIANT, 3)) {
+            script.runUntilTick(20);
+            assertTrue(script.getRun(script.forkRun(20)).isAwaitingSnapshot());
+            script.finishRuns();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void endsOutputPartAtForkTick(long seed) {
+        try (var script = new Script(seed, EPIDEMIC_VARIANT, 3)) {
+            script.runUntil(
+                    "unsealed rows",
+                    () -> script.getRun(1).getOutputTick() < script.getRun(1).getCommittedTick());
+            int forkTick = script.getRun(1).getCommittedTick();
+            long forkId = script.forkRun(forkTick);
+            script.finishRuns();
+            List<Archive.OutputPart> parts = script.getRun(forkId).archive().outputParts();
+            assertTrue(parts.stream().anyMatch(part -> part.lastTick() == forkTick), parts::toString);
+            assertFalse(parts.stream().anyMatch(part -> part.firstTick() <= forkTick && part.lastTick() > forkTick));
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void detectsGraphFileDamagedAfterVerification(long seed) {
+        try (var script = new Script(seed, EPIDEMIC_VARIANT, 3)) {
+            script.runUntilTick(10);
+            script.damageBlobsOnTwoWorkers(script.cluster.workload.graph.shards());
+            script.cluster.workers.getLast().kill();
+            script.runUntil("a corruption event", () -> script.world.pathCounts.containsKey("event: CORRUPTION"));
+            script.cluster.workers.getLast().start();
+            script.finishRuns();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void refetchesSnapshotDamagedAfterVerification(long seed) {
+        try (var script = new Script(seed, EPIDEMIC_VARIANT, 3)) {
+            script.runUntilTick(SNAPSHOT_TICK + 10);
+            script.damageBlobsOnTwoWorkers(script.getRun(1)
+                    .archive()
+                    .findSnapshot(SNAPSHOT_TICK)
+                    .orElseThrow()
+                    .shards());
+            assertFalse(script.getRun(script.forkRun(SNAPSHOT_TICK)).isAwaitingSnapshot());
+            script.finishRuns();
+        }
+    }
+
+    /** The durability oracle fails the test if the restarted worker reports the unsynced records as durable. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void rewritesLogAfterKillThatFollowsFailedFsync(long seed) {
+        try (var script = new Script(seed, AUDIT_VARIANT, 3)) {
+            script.runUntilTick(2);
+            Host worker = script.cluster.workers.getFirst();
+            worker.disk.syncFailureProbability = 0.5;
+            script.runUntil(
+                    "a failed fsync of the log",
+                    () -> worker.disk.getDurableFiles(RunFiles.getDirectory(1)).entrySet().stream()
+                            .anyMatch(file ->
+                                    file.getKey().contains(RunFiles.SEGMENT_PREFIX) && file.getValue().hasFailedSync));
+            worker.kill();
+            worker.disk.syncFailureProbability = 0;
+            worker.start();
+            script.finishRuns();
+        }
+    }
+
+    /** The promise checker fails the test if a tick with one copy is committed once the run requires two. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void commitsWithNewReplicaCountWhenSecondMachineJoins(long seed) {
+        try (var script = new Script(seed, EPIDEMIC_VARIANT, 1)) {
+            script.runUntilTick(10);
+            script.cluster
+                    .addWorker("joining-machine", Script.WORKER_MEMORY_BYTES)
+                    .start();
+            script.finishRuns();
+            assertEquals(2, script.getRun(1).submission().replicaCount());
+        }
+    }
+
+    @Test
+    void replacesFormerPrimaryWithOwnVersionOfCommittedTick() {
+        assertTrue(
+                LongStream.range(0, 200).anyMatch(RecoveryRegressionTest::isolatePrimaryAfterBitFlip),
+                "No isolated primary executed a tick with the flipped bit");
+    }
+
+    /** Returns whether the flip preceded the primary's last tick and changed its result. */
+    private static boolean isolatePrimaryAfterBitFlip(long seed) {
+        try (var script = new Script(seed, AUDIT_VARIANT, 4)) {
+            script.runUntilTick(20);
+            String primary = script.getRun(1).activity().shards().getFirst().worker();
+            for (Host coordinator : script.cluster.coordinators) {
+                if (coordinator.name.equals(
+                        script.getRun(1).ownership().coordinator().orElseThrow().name())) {
+                    ((ClusterService) Objects.requireNonNull(coordinator.process).node).injectBitFlip(1, 0, 0);
+                }
+            }
+            script.runFor(5 * MILLISECOND_NANOS);
+            Runnable heal = script.cluster.network.cut(script.cluster.getHosts().stream()
+                    .map(host -> new SimulatedNetwork.Route(primary, host.name))
+                    .toList());
+            script.runFor(6 * SECOND_NANOS);
+            heal.run();
+            script.finishRuns();
+            return script.getRun(1).activity().events().stream()
+                    .anyMatch(event -> event.detail().contains("could not be reproduced"));
+        }
+    }
+
+    /** A cluster without random faults, on which run 1 has been submitted. */
+    private static final class Script implements AutoCloseable {
+        static final long WORKER_MEMORY_BYTES = 1L << 40;
+
+        final World world;
+        final SimulatedCluster cluster;
+        private final SimulatedClient client;
+
+        Script(long seed, int variant, int machineCount) {
+            world = new World(seed);
+            cluster = new SimulatedCluster(world, Workload.getVariant(variant));
+            for (int machine = 0; machine < machineCount; machine++) {
+                cluster.addWorker("machine-" + machine, WORKER_MEMORY_BYTES);
+            }
+            client = new SimulatedClient(cluster, -1, -1);
+            cluster.getHosts().forEach(Host::start);
+            client.start();
+            runUntil("the submission", () -> client.findRun().isPresent());
+        }
+
+        RunRecord getRun(long runId) {
+            return cluster.commitLog.getState().findRun(runId).orElseThrow();
+        }
+
+        long forkRun(int tick) {
+            long forkId = cluster.commitLog.getState().nextRunId();
+            cluster.commitLog.applyDirectly(new Command.SubmitRun(
+                    "fork",
+                    0,
+                    cluster.workload.spec,
+                    cluster.workers.size(),
+                    Optional.of(new Command.ForkPoint(1, tick))));
+            return forkId;
+        }
+
+        void damageBlobsOnTwoWorkers(List<BlobRef> blobs) {
+            for (Host worker : cluster.workers.subList(0, 2)) {
+                for (BlobRef blob : blobs) {
+                    Inode inode = Objects.requireNonNull(
+                            worker.disk.getDurableFiles("blobs").get(BlobFiles.getPath(blob)));
+                    inode.content[inode.sizeBytes / 2] ^= 1;
+                }
+            }
+        }
+
+        void runUntilTick(int tick) {
+            runUntil("tick " + tick, () -> getRun(1).getCommittedTick() >= tick);
+        }
+
+        void runFor(long durationNanos) {
+            world.queue.runUntil(() -> false, durationNanos);
+        }
+
+        void finishRuns() {
+            runUntil(
+                    "the end of all runs",
+                    () -> cluster.commitLog.getState().runs().stream()
+                            .allMatch(run -> run.lifecycle().isRetired()));
+            client.checkOutputs();
+        }
+
+        void runUntil(String description, BooleanSupplier condition) {
+            assertTrue(world.queue.runUntil(condition, 400 * SECOND_NANOS), "Timeout while waiting for " + description);
+        }
+
+        @Override
+        public void close() {
+            cluster.close();
+        }
+    }
+}

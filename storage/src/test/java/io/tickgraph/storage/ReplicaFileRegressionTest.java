@@ -1,0 +1,39 @@
+package io.tickgraph.storage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Files with valid checksums that replace other files. The simulation found that these were accepted. */
+class ReplicaFileRegressionTest {
+    private static final long RUN_KEY = 7;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void refusesValidRecordAtOffsetOfAnother() throws IOException {
+        Files.write(directory.resolve("log"), encodeRecord(0));
+        try (DiskFile file = new LocalDisk(directory).open("log")) {
+            LogSegments.ScannedRecord scanned =
+                    LogSegments.scanRecords(file, RUN_KEY).getFirst();
+            assertEquals(
+                    scanned.header(),
+                    LogSegments.readRecord(file, scanned, RUN_KEY).decodeHeader());
+            Files.write(directory.resolve("log"), encodeRecord(1));
+            assertThrows(IOException.class, () -> LogSegments.readRecord(file, scanned, RUN_KEY));
+        }
+    }
+
+    private static byte[] encodeRecord(int shard) {
+        var header = new LogRecord.Header(shard, 0, LogPosition.INITIAL, new LogPosition(0, 1));
+        return LogRecord.allocateInputs(new long[0], new int[2])
+                .finishRecord(RUN_KEY, header)
+                .bytes();
+    }
+}
