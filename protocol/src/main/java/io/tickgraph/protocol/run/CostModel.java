@@ -9,7 +9,7 @@ import java.util.Arrays;
 /** Estimates how long a worker takes for a tick, from the measured work of shards and speed of workers. */
 final class CostModel {
     /** Applied about once a second. */
-    private static final double DECAY = 0.8;
+    private static final double DECAY = 0.9;
 
     /** A worker's measured speed counts fully only well beyond this much execution time; less is mostly noise. */
     private static final double PRIOR_BUSY_NANOS = 200.0 * MILLISECOND_NANOS;

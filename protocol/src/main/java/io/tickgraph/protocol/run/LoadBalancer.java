@@ -23,7 +23,7 @@ final class LoadBalancer {
     private static final double MIN_IMBALANCE = 0.03;
 
     /** The run time that the replay and the handover of any shard cost. */
-    private static final long HANDOVER_COST_NANOS = 60 * MILLISECOND_NANOS;
+    private static final long HANDOVER_COST_NANOS = 120 * MILLISECOND_NANOS;
 
     private static final int TOPOLOGY_COST_NANOS_PER_BYTE = 10;
     private static final int STANDBY_COST_DIVISOR = 10;

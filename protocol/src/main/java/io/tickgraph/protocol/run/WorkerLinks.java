@@ -23,7 +23,7 @@ final class WorkerLinks {
     static final long RESEND_INTERVAL_NANOS = 200 * MILLISECOND_NANOS;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerLinks.class);
-    private static final long MIN_TIMEOUT_NANOS = 200 * MILLISECOND_NANOS;
+    private static final long MIN_TIMEOUT_NANOS = 140 * MILLISECOND_NANOS;
 
     /** A longer silence is a fault, and says nothing about the delays of healthy workers. */
     private static final long MAX_BENIGN_SILENCE_NANOS = 1500 * MILLISECOND_NANOS;
@@ -118,7 +118,7 @@ final class WorkerLinks {
             longestSilenceNanos = Math.max(longestSilenceNanos, (double) silenceNanos);
         }
         link.lastHeardNanos = nowNanos;
-        link.recordStatus(status);
+        link.recordStatus(status, nowNanos);
         setAvailable(link, !link.isolation.isActive(nowNanos), "it answers");
         return true;
     }

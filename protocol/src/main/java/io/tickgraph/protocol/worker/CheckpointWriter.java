@@ -27,7 +27,7 @@ import java.util.function.IntPredicate;
  */
 final class CheckpointWriter {
 
-    private static final long TARGET_REPLAY_NANOS = 300 * MILLISECOND_NANOS;
+    private static final long TARGET_REPLAY_NANOS = 250 * MILLISECOND_NANOS;
 
     /** Keeps the cost of checkpoints, about 2 ns per byte, near 4% of the execution time of a heavy shard. */
     private static final long MIN_REPLAY_NANOS_PER_STATE_BYTE = 50;
