@@ -124,14 +124,15 @@ final class WorkerLink {
     }
 
     void recordStatus(Report.Status newStatus, long nowNanos) {
-// A task that spans a pause does not measure the worker's speed.
-boolean measuresSpeed = isAvailable && nowNanos - availabilityChangeNanos > SECOND_NANOS;
+        // A task that spans a pause does not measure the worker's speed.
+        boolean measuresSpeed = isAvailable && nowNanos - availabilityChangeNanos > SECOND_NANOS;
         clearReplicas();
         status = newStatus;
         for (Report.ReplicaStatus replica : newStatus.replicas()) {
             replicas.put(replica.shard(), replica);
             lastTicks[replica.shard()] = replica.lastTick();
-            replica.executor().filter(_ -> measuresSpeed).ifPresent(executor -> { busyNanos += (double) executor.busyNanos();
+            replica.executor().filter(_ -> measuresSpeed).ifPresent(executor -> {
+                busyNanos += (double) executor.busyNanos();
                 workUnits += (double) executor.workUnits();
             });
         }

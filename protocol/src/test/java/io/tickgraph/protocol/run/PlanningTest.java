@@ -27,6 +27,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The commit and placement rules for one shard, of which tick 4 is committed and tick 5 has passed the barrier. */
@@ -197,6 +198,68 @@ class PlanningTest {
         assertTrue(planner.isOperational());
     }
 
+    @Test
+    void replacementFetchesGraphFileOnlyWhenFewHoldersRemain() {
+        var replicas = new ReplicaPlanner(planning);
+        Member first = addMember("a", COMMITTED);
+        Member second = addMember("b", COMMITTED);
+        addMember("c", COMMITTED);
+        sendStatus(addMember("d", COMMITTED).link, List.of(), List.of());
+
+        planning.links().setAvailable(first.link, false, "it is paused");
+        replicas.planTopologyRepair(shard);
+        assertTrue(shard.defersTopology);
+
+        planning.links().setAvailable(second.link, false, "it is paused");
+        replicas.planTopologyRepair(shard);
+        assertFalse(shard.defersTopology);
+
+        planning.links().setAvailable(second.link, true, "it answers");
+        services.nowNanos += 41 * SECOND_NANOS;
+        replicas.planTopologyRepair(shard);
+        assertFalse(shard.defersTopology);
+    }
+
+    @Test
+    void isolatesNoWorkerWhilePrimaryRebuildsCommittedState() {
+        List<Member> members = List.of(addMember("a", COMMITTED), addMember("b", COMMITTED), addMember("c", COMMITTED));
+        var planner = new PlacementPlanner(planning);
+        planner.planRound();
+        Member primary = Objects.requireNonNull(shard.findPrimary());
+        WorkerLink follower = members.get(members.getFirst().equals(primary) ? 1 : 0).link;
+        sendStatus(
+                follower, List.of(Objects.requireNonNull(follower.findReplica(0))), List.of(primary.link.getAddress()));
+
+        services.nowNanos += 10 * SECOND_NANOS;
+        planner.planRound();
+        assertTrue(primary.link.isAvailable && follower.isAvailable);
+
+        reportStatus(primary.link, COMMITTED, Optional.of(new Report.ExecutorStatus(-1, COMMITTED.tick(), 0, 0)));
+        services.nowNanos += 10 * SECOND_NANOS;
+        planner.planRound();
+        assertFalse(primary.link.isAvailable && follower.isAvailable);
+    }
+
+    @Test
+    void marksOnlyWorkerThatRepeatedlyDelaysBarrierWithLowLoadAsStraggler() {
+        List<Member> members = IntStream.range(0, 20)
+                .mapToObj(index -> addMember("machine-" + index, COMMITTED))
+                .toList();
+        List<WorkerLink> links = members.stream().map(member -> member.link).toList();
+        planning.assignments().setRole(members.getFirst(), Role.PRIMARY);
+        for (int count = 0; count < 10; count++) {
+            StragglerDetector.recordDelay(links.get(0), SECOND_NANOS / 10);
+            StragglerDetector.recordDelay(links.get(1), SECOND_NANOS / 10);
+        }
+        StragglerDetector.recordDelay(links.get(2), 30 * SECOND_NANOS);
+
+        new StragglerDetector(planning).checkWorkers(links);
+
+        assertEquals(
+                List.of(links.get(1)),
+                links.stream().filter(link -> link.isStraggler).toList());
+    }
+
     private Member addMember(String machine, LogPosition durable) {
         String name = "worker-" + shard.members.size();
         services.sendHeartbeat(new NodeIdentity(name, machine, name, 1));
@@ -211,12 +274,24 @@ class PlanningTest {
 
     private void reportStatus(WorkerLink link, LogPosition durable, Optional<Report.ExecutorStatus> executor) {
         var replica = new Report.ReplicaStatus(0, durable, durable.tick(), -1, true, executor, false);
+        sendStatus(link, List.of(replica), List.of());
+    }
+
+    private void sendStatus(WorkerLink link, List<Report.ReplicaStatus> replicas, List<String> unreachableAddresses) {
         var sender = new Report.Sender(planning.ledger().epoch, link.name, 1);
         planning.links()
                 .recordStatus(
                         link,
                         new Report.Status(
-                                sender, ++pollCount, 1, List.of(replica), 0, "", List.of(), Optional.empty(), false));
+                                sender,
+                                ++pollCount,
+                                1,
+                                replicas,
+                                0,
+                                "",
+                                unreachableAddresses,
+                                Optional.empty(),
+                                false));
     }
 
     private static Frontier createFrontier(LogPosition position, long[] globals) {
