@@ -49,7 +49,7 @@ public sealed interface Report extends Message {
      * @param logBacklogNanos the age of the oldest log record that is not durable
      * @param storageError the last write error, until a write succeeds again; otherwise empty
      * @param unreachableAddresses the peers that have left requests unanswered
-     * @param isLogFull whether further ticks would fill the disk before checkpoints truncate the log
+     * @param logHeadroomBytes by how much the log may grow until overdue checkpoints truncate it
      */
     record Status(
             Sender sender,
@@ -60,7 +60,7 @@ public sealed interface Report extends Message {
             String storageError,
             List<String> unreachableAddresses,
             Optional<Fault> fault,
-            boolean isLogFull)
+            long logHeadroomBytes)
             implements Report {}
 
     /**

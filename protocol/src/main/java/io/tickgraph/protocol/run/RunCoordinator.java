@@ -29,6 +29,7 @@ public final class RunCoordinator {
     private final Barrier barrier;
     private final CommitTracker commits;
     private final Archiver archiver;
+    private final LogThrottle logThrottle;
     private long lastCommitNanos;
     private long nextLayoutNanos;
     private boolean isPlanScheduled;
@@ -44,6 +45,7 @@ public final class RunCoordinator {
         jobs = new Jobs(planning);
         barrier = new Barrier(planning, jobs, plan, this::mayRelease);
         commits = new CommitTracker(planning);
+        logThrottle = new LogThrottle(planning);
         archiver = new Archiver(planning, jobs, planner);
         lastCommitNanos = ledger.getNanos();
         nextLayoutNanos = lastCommitNanos;
@@ -61,6 +63,7 @@ public final class RunCoordinator {
         planning.links().pollWorkers();
         ledger.scope.scheduleRepeatedly(WorkerLinks.POLL_INTERVAL_NANOS, () -> {
             planning.links().pollWorkers();
+            logThrottle.updateRate();
             planPlacement();
         });
         ledger.scope.scheduleRepeatedly(STEP_INTERVAL_NANOS, this::advanceRun);
@@ -132,7 +135,7 @@ public final class RunCoordinator {
     }
 
     private boolean mayRelease() {
-        return mayCommit() && getWindowFill() < 1 && !planning.links().areLogsFull() && !archiver.blocksRelease();
+        return mayCommit() && getWindowFill() < 1 && !archiver.blocksRelease() && logThrottle.tryRelease();
     }
 
     private double getWindowFill() {

@@ -79,19 +79,6 @@ final class WorkerLinks {
                 (2 * longestSilenceNanos));
     }
 
-    /** Returns whether ticks must wait for checkpoints. If only few disks fill up, their replicas move away instead. */
-    boolean areLogsFull() {
-        int fullCount = 0;
-        int holderCount = 0;
-        for (WorkerLink link : links.values()) {
-            if (link.isHealthy() && link.status != null && !link.members.isEmpty()) {
-                holderCount++;
-                fullCount += link.status.isLogFull() ? 1 : 0;
-            }
-        }
-        return fullCount > 0 && 2 * fullCount >= holderCount;
-    }
-
     /** Returns the link of the sender, unless the report comes from an earlier incarnation. */
     @Nullable
     WorkerLink acceptReport(Report report) {
@@ -139,7 +126,10 @@ final class WorkerLinks {
         long minIntervalNanos = ledger.cluster.getLiveRuns().size() * links.size() > MAX_FULL_RATE_LINK_COUNT
                 ? POLL_INTERVAL_NANOS * 3 / 2
                 : 0;
-        longestSilenceNanos *= StrictMath.pow(0.5, elapsedNanos / SILENCE_HALF_LIFE_NANOS);
+        // Heaps grow during loading and the first two ticks, with long pauses, so the initial timeout lasts until then.
+        if (window.getCompleted().tick() >= 1) {
+            longestSilenceNanos *= StrictMath.pow(0.5, elapsedNanos / SILENCE_HALF_LIFE_NANOS);
+        }
         for (WorkerLink link : links.values()) {
             if (elapsedNanos > 2 * POLL_INTERVAL_NANOS) {
                 // This process was paused or busy, so the silence is not the worker's.

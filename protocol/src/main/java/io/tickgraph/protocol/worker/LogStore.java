@@ -131,8 +131,9 @@ final class LogStore {
         return backlogBytes > MAX_BACKLOG_BYTES;
     }
 
-    long getStoredBytes() {
-        long sizeBytes = 0;
+    /** Returns the size of all segments once the backlog is written. */
+    long getSizeBytes() {
+        long sizeBytes = backlogBytes;
         for (Segment segment : openSegments) {
             sizeBytes += segment.durableBytes;
         }

@@ -40,9 +40,9 @@ final class ReplicaStore {
         return context.directory + "/" + RunFiles.TEMPORARY_PREFIX + temporaryFileCount++;
     }
 
-    /** Returns the size of all logs relative to the size at which ticks wait for checkpoints. */
+    /** Returns the size of all logs relative to half the size at which ticks stop for checkpoints. */
     double computeLogFillFraction() {
-        return 4.0 * (double) log.getStoredBytes() / (double) Math.max(1, context.worker.freeDiskBytes);
+        return 4.0 * (double) log.getSizeBytes() / (double) Math.max(1, context.worker.freeDiskBytes);
     }
 
     Replica getReplica(int shard) {

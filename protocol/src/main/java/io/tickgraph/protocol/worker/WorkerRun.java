@@ -180,21 +180,20 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
                 storageError,
                 peers.getUnreachableAddresses(),
                 context.findEarliestFault(),
-                isLogFull()));
+                computeLogHeadroomBytes()));
         advanceRunners();
         checkpointWriter.advance();
     }
 
-    /**
-     * Returns whether the log grows toward the end of the disk while a checkpoint that would truncate it is due. The margin
-     * is for the ticks in the window and for other workers on the same disk.
-     */
-    private boolean isLogFull() {
-        return store.computeLogFillFraction() > 1
-                && context.placement.memberShards.stream()
-                        .anyMatch(shard -> store.getReplica(shard).logBytes > context.computeLogLimitBytes(shard)
-                                && (context.placement.hasRole(shard, Role.PRIMARY)
-                                        || checkpointDownloader.hasDownload(shard)));
+    /** Unlimited unless a checkpoint is on its way. The margin is for released ticks and other workers on the disk. */
+    private long computeLogHeadroomBytes() {
+        for (int shard : context.placement.memberShards) {
+            if (store.getReplica(shard).logBytes > context.computeLogLimitBytes(shard)
+                    && (context.placement.hasRole(shard, Role.PRIMARY) || checkpointDownloader.hasDownload(shard))) {
+                return context.worker.freeDiskBytes - 2 * store.log.getSizeBytes();
+            }
+        }
+        return Long.MAX_VALUE;
     }
 
     private void releaseObsoleteData(Replica replica) {

@@ -291,7 +291,7 @@ class PlanningTest {
                                 "",
                                 unreachableAddresses,
                                 Optional.empty(),
-                                false));
+                                Long.MAX_VALUE));
     }
 
     private static Frontier createFrontier(LogPosition position, long[] globals) {
