@@ -63,6 +63,7 @@ final class LoadBalancer {
                 .forEach(link -> getMovableShards(link).forEach(shard -> evacuateShard(shard, healthy)));
         int completedTick = planning.window().getCompleted().tick();
         if (completedTick > lastCompletedTick
+                && !planning.window().isLogBound()
                 && completedTick < planning.ledger().spec.finalTick()) {
             lastCompletedTick = completedTick;
             costs.ageMeasurements();

@@ -11,7 +11,7 @@ import java.util.Objects;
  */
 final class LogThrottle {
     /** Logs may grow at the rate that would use up their headroom in this time. */
-    private static final double HEADROOM_NANOS = 60.0 * SECOND_NANOS;
+    private static final double HEADROOM_NANOS = 30.0 * SECOND_NANOS;
 
     private final Planning planning;
     private double nanosPerLogByte;

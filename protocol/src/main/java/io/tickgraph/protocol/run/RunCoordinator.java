@@ -135,7 +135,14 @@ public final class RunCoordinator {
     }
 
     private boolean mayRelease() {
-        return mayCommit() && getWindowFill() < 1 && !archiver.blocksRelease() && logThrottle.tryRelease();
+        if (!mayCommit() || archiver.blocksRelease()) {
+            return false;
+        }
+        boolean hasLogCapacity = getWindowFill() < 1 && logThrottle.tryRelease();
+        if (!hasLogCapacity) {
+            planning.window().recordDelayedRelease();
+        }
+        return hasLogCapacity;
     }
 
     private double getWindowFill() {

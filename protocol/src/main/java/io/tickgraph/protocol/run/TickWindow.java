@@ -13,6 +13,7 @@ final class TickWindow {
     private static final int MAX_GLOBAL_WORDS = 1 << 19;
 
     private static final int MAX_TICKS = 8192;
+    private static final int LOG_BOUND_TICK_COUNT = 8;
     private static final int MAX_SHARD_TICKS = 1 << 16;
 
     /** Executors keep the records and outboxes of uncommitted ticks on the heap. */
@@ -24,6 +25,7 @@ final class TickWindow {
     private long shardTickCount;
     private long logBytes;
     private long lastTickLogBytes;
+    private long logBoundUntilTick = -1;
     private long committedOutputBytes;
 
     /**
@@ -61,6 +63,16 @@ final class TickWindow {
     /** Returns the size of the output rows of the ticks committed in this epoch. */
     long getCommittedOutputBytes() {
         return committedOutputBytes;
+    }
+
+    /** Records that the next tick waits for the log. */
+    void recordDelayedRelease() {
+        logBoundUntilTick = (long) getCompleted().tick() + LOG_BOUND_TICK_COUNT;
+    }
+
+    /** Returns whether the log has limited the tick rate recently, so that faster executors would gain nothing. */
+    boolean isLogBound() {
+        return getCompleted().tick() < logBoundUntilTick;
     }
 
     long getLastTickLogBytes() {

@@ -40,7 +40,7 @@ final class ReplicaStore {
         return context.directory + "/" + RunFiles.TEMPORARY_PREFIX + temporaryFileCount++;
     }
 
-    /** Returns the size of all logs relative to half the size at which ticks stop for checkpoints. */
+    /** Returns the size of all logs relative to a quarter of the size at which ticks stop for checkpoints. */
     double computeLogFillFraction() {
         return 4.0 * (double) log.getSizeBytes() / (double) Math.max(1, context.worker.freeDiskBytes);
     }

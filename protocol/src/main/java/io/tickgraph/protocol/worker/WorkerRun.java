@@ -190,7 +190,7 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
         for (int shard : context.placement.memberShards) {
             if (store.getReplica(shard).logBytes > context.computeLogLimitBytes(shard)
                     && (context.placement.hasRole(shard, Role.PRIMARY) || checkpointDownloader.hasDownload(shard))) {
-                return context.worker.freeDiskBytes - 2 * store.log.getSizeBytes();
+                return context.worker.freeDiskBytes - store.log.getSizeBytes();
             }
         }
         return Long.MAX_VALUE;
