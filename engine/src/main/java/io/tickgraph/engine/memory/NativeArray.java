@@ -1,5 +1,6 @@
 package io.tickgraph.engine.memory;
 
+import java.util.Arrays;
 import java.lang.foreign.Arena;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,10 @@ public class NativeArray {
     }
 
     public final void getAll(int firstIndex, int count, long[] output) {
+        if (!isAllocated()) {
+            Arrays.fill(output, 0, count, 0);
+            return;
+        }
         for (int offset = 0; offset < count; offset++) {
             output[offset] = get(firstIndex + offset);
         }

@@ -21,9 +21,10 @@ record CaptureWriter(
             ByteBuffer buffer = ByteBuffer.allocate(header.computeBufferBytes()).order(ByteOrder.LITTLE_ENDIAN);
             long[] vertexIds = new long[header.getRowCount(0)];
             long[] values = new long[vertexIds.length];
+            long[] salts = new long[vertexIds.length];
             long digest = 0;
             for (int groupIndex = 0; groupIndex < header.getGroupCount(); groupIndex++) {
-                digest += packGroup(groupIndex, vertexIds, values, buffer.clear());
+                digest += packGroup(groupIndex, vertexIds, values, salts, buffer.clear());
                 blocks.writeBlock(buffer.array(), buffer.position());
             }
             blocks.writeBlock(auxiliaryState, auxiliaryState.length);
@@ -36,8 +37,8 @@ record CaptureWriter(
         pages.close();
     }
 
-    /** Packs one row group and returns the digest of its fields. Both arrays are scratch space. */
-    private long packGroup(int groupIndex, long[] vertexIds, long[] values, ByteBuffer output) throws IOException {
+    /** Packs one row group and returns the digest of its fields. The arrays are scratch space. */
+    private long packGroup(int groupIndex, long[] vertexIds, long[] values, long[] salts, ByteBuffer output) throws IOException {
         int firstVertex = groupIndex << header.groupShift();
         int rowCount = header.getRowCount(groupIndex);
         StateDigest.loadVertexIds(graph, firstVertex, rowCount, vertexIds);
@@ -45,7 +46,7 @@ record CaptureWriter(
         for (StateColumn column : columns) {
             pages.transferPage(column, firstVertex, values);
             if (column.getIndex() < header.fieldCount()) {
-                digest += StateDigest.sumTerms(vertexIds, column.getIndex(), values, rowCount);
+                digest += StateDigest.sumTerms(vertexIds, column.getIndex(), values, salts, rowCount);
             }
             PagePacker.packPage(values, rowCount, output);
         }

@@ -162,13 +162,14 @@ public final class ShardState {
     private long computeDigest(int firstField, int endField) {
         long[] vertexIds = new long[Math.min(DIGEST_BATCH_SIZE, graph.getVertexCount())];
         long[] bits = new long[vertexIds.length];
+        long[] salts = new long[vertexIds.length];
         long sum = 0;
         for (int firstVertex = 0; firstVertex < graph.getVertexCount(); firstVertex += DIGEST_BATCH_SIZE) {
             int count = Math.min(DIGEST_BATCH_SIZE, graph.getVertexCount() - firstVertex);
             StateDigest.loadVertexIds(graph, firstVertex, count, vertexIds);
             for (int fieldIndex = firstField; fieldIndex < endField; fieldIndex++) {
                 fields[fieldIndex].getAll(firstVertex, count, bits);
-                sum += StateDigest.sumTerms(vertexIds, fieldIndex, bits, count);
+                sum += StateDigest.sumTerms(vertexIds, fieldIndex, bits, salts, count);
             }
         }
         return sum;

@@ -3,17 +3,20 @@ package io.tickgraph.engine.state;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.graph.GraphShard;
 
-/** The terms of the state digest, which is their sum modulo 2^64. */
+/**
+ * The terms of the state digest, which is their sum modulo 2^64. Each loop mixes at most once, because the JIT compiler
+ * does not vectorize a larger body.
+ */
 final class StateDigest {
     private StateDigest() {}
 
-    /** Returns the sum of the first {@code count} terms of one field. The JIT compiler vectorizes the loop. */
-    static long sumTerms(long[] vertexIds, int fieldIndex, long[] bits, int count) {
-        long sum = 0;
+    /** Returns the sum of the first {@code count} terms of one field. {@code salts} is scratch space. */
+    static long sumTerms(long[] vertexIds, int fieldIndex, long[] bits, long[] salts, int count) {
         for (int row = 0; row < count; row++) {
-            sum += Hashing.mix64(Hashing.mix64(computeSaltInput(vertexIds[row], fieldIndex)) ^ bits[row]);
+            salts[row] = computeSaltInput(vertexIds[row], fieldIndex);
         }
-        return sum;
+        convertToSalts(salts, count);
+        return sumSaltedTerms(salts, bits, count);
     }
 
     static void loadVertexIds(GraphShard graph, int firstVertex, int count, long[] vertexIds) {
