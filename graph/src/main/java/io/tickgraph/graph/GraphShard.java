@@ -274,6 +274,11 @@ public final class GraphShard {
         return rows.sumIndexedValues(getRowOffset(vertex), getLocalDegree(vertex), valuesAddress, valueCount - 1L);
     }
 
+    /** Returns the number of local edges of {@code vertex} whose target has its bit set in {@code bitmap}. */
+    public int countLocalTargets(int vertex, long[] bitmap) {
+        return rows.sumIndexedBits(getRowOffset(vertex), getLocalDegree(vertex), bitmap);
+    }
+
     /** Returns a value for {@link #getDestinationShard} and {@link #getBoundaryIndex}. */
     public int getBoundaryEntry(long boundaryOffset, int index) {
         return rows.getInt(boundaryOffset + (long) index * BOUNDARY_ENTRY_BYTES);

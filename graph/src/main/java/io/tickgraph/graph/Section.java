@@ -117,6 +117,17 @@ record Section(MemorySegment segment, long address, long maxOffset) {
         return sum;
     }
 
+    /** Returns the sum of the bits of {@code bitmap} at the {@code count} 24-bit indexes from {@code offset}. */
+    int sumIndexedBits(long offset, int count, long[] bitmap) {
+        long end = getAddress(offset + Integer.toUnsignedLong(count) * GraphShard.TARGET_BYTES);
+        int sum = 0;
+        for (long source = getAddress(offset); source != end; source += GraphShard.TARGET_BYTES) {
+            int index = UnsafeApi.getInt(source) & (GraphShard.MAX_VERTEX_COUNT - 1);
+            sum += (int) (bitmap[index / Long.SIZE] >>> index) & 1;
+        }
+        return sum;
+    }
+
     private static long getIndexedValue(long indexAddress, long valuesAddress, long indexMask) {
         return UnsafeApi.getLong(valuesAddress + (UnsafeApi.getLong(indexAddress) & indexMask) * Long.BYTES);
     }

@@ -99,6 +99,11 @@ public final class IndexSet {
         return summary.length;
     }
 
+    /** Returns the backing array, for reading. */
+    public long[] getWords() {
+        return words;
+    }
+
     public long getWord(int wordIndex) {
         return words[wordIndex];
     }

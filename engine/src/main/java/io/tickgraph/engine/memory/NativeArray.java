@@ -1,7 +1,7 @@
 package io.tickgraph.engine.memory;
 
-import java.util.Arrays;
 import java.lang.foreign.Arena;
+import java.util.Arrays;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 

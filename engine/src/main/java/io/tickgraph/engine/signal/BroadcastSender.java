@@ -22,6 +22,9 @@ public final class BroadcastSender implements Sender {
     private static final int NEW_PAYLOAD = 4;
     private static final int FLAG_BITS = 3;
 
+    /** Above this share of edges with a signal, a pull is faster than a push (journal/push-or-pull.md). */
+    private static final int MIN_PULL_PERCENT = 80;
+
     /** The memory that is needed only within one tick, and therefore belongs to the thread's workspace. */
     record Buffers(IndexList calls, BoundaryEntries[] entriesByRole) {
         Buffers() {
@@ -97,10 +100,9 @@ public final class BroadcastSender implements Sender {
 
     @Override
     public void deliverLocalSignals(SignalChannel channel, Workspace workspace) {
-        if (pullable
-                && signalCount > 0
-                && signalCount == (long) graph.getLocalEdgeCount() + graph.getOutgoingEdgeCount()) {
-            channel.pullLocalSignals(payloads, workspace);
+        long edgeCount = (long) graph.getLocalEdgeCount() + graph.getOutgoingEdgeCount();
+        if (pullable && signalCount > edgeCount * MIN_PULL_PERCENT / 100) {
+            channel.pullLocalSignals(signalCount == edgeCount ? null : senders, payloads, workspace);
         } else if (signalCount > 0) {
             channel.deliverSenders(false, senders, payloads, workspace);
         }

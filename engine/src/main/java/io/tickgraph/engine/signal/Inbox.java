@@ -119,15 +119,17 @@ public final class Inbox {
 
     /**
      * Gives each vertex of an empty inbox the payloads of its local neighbors, and returns the number of signals. Unlike
-     * a push, this only reads at random, and writes sequentially.
+     * a push, this only reads at random, and writes sequentially. The graph must be undirected.
+     *
+     * @param senders null if every vertex with an edge sends
      */
-    long pullFromAllNeighbors(GraphShard graph, NativeArray[] payloads, Workspace workspace) {
-        signalCount = counts.setLocalDegrees(graph);
+    long pullFromNeighbors(GraphShard graph, @Nullable IndexSet senders, NativeArray[] payloads, Workspace workspace) {
+        signalCount = counts.countNeighbors(graph, senders);
         for (int word = 0; !isDense() && word < targets.getWordCount(); word++) {
             targets.addWord(word, counts.findNonZero(word));
         }
         for (int word = 0; word < accumulators.length; word++) {
-            accumulators[word].pullWords(graph, payloads[word], workspace);
+            accumulators[word].pullWords(graph, senders, payloads[word], workspace);
         }
         return signalCount;
     }

@@ -170,9 +170,9 @@ final class SignalChannel {
         }
     }
 
-    /** Delivers a broadcast of every vertex of an undirected graph along the local edges, before any other signal. */
-    void pullLocalSignals(NativeArray[] payloads, Workspace workspace) {
-        appliedCount += inbox.pullFromAllNeighbors(graph, payloads, workspace);
+    /** Delivers broadcasts along the local edges, before any other signal; see {@link Inbox#pullFromNeighbors}. */
+    void pullLocalSignals(@Nullable IndexSet senders, NativeArray[] payloads, Workspace workspace) {
+        appliedCount += inbox.pullFromNeighbors(graph, senders, payloads, workspace);
     }
 
     /** Delivers {@code workspace.edges}, whose words are payloads. */

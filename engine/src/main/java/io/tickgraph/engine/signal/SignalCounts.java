@@ -123,12 +123,14 @@ final class SignalCounts {
         return sum;
     }
 
-    /** Sets each count, which must be zero, to the local degree of its vertex, and returns their sum. */
-    long setLocalDegrees(GraphShard graph) {
+    /** Sets each count, which must be zero, to the local neighbors in {@code senders} (null for all), and returns their sum. */
+    long countNeighbors(GraphShard graph, @Nullable IndexSet senders) {
         byte[] bytes = allocateCounts();
         long sum = 0;
         for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
-            int degree = graph.getLocalDegree(vertex);
+            int degree = senders == null
+                    ? graph.getLocalDegree(vertex)
+                    : graph.countLocalTargets(vertex, senders.getWords());
             sum += degree;
             if (degree < CARRY) {
                 bytes[vertex] = (byte) degree;

@@ -3,6 +3,7 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.api.Combiner;
 import io.tickgraph.api.Reduction;
 import io.tickgraph.engine.memory.IndexList;
+import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.engine.memory.NativeMemory;
@@ -101,13 +102,14 @@ final class WordAccumulator {
                 combineEncoded(NativeMemory.getUnsigned(values.getAddress(vertex), values.getSizeShift()), operand));
     }
 
-    /** Sets each vertex's word to the reduction of the {@code payloads} of its local neighbors. */
-    void pullWords(GraphShard graph, NativeArray payloads, Workspace workspace) {
+    /** Sets each vertex's word to the reduction of the {@code payloads} of its local neighbors in {@code senders}. */
+    void pullWords(GraphShard graph, @Nullable IndexSet senders, NativeArray payloads, Workspace workspace) {
         int operandCount = BitUtil.findNextPositivePowerOfTwo(graph.getVertexCount());
         long operands = workspace.reserveOperands(operandCount);
         values.allocate();
         for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
-            UnsafeApi.putLong(operands + (long) vertex * Long.BYTES, encodeWord(payloads.get(vertex)));
+            long mask = senders == null ? -1 : -senders.getBit(vertex);
+            UnsafeApi.putLong(operands + (long) vertex * Long.BYTES, encodeWord(payloads.get(vertex)) & mask);
         }
         for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
             values.put(

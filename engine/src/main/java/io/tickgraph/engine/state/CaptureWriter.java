@@ -38,7 +38,8 @@ record CaptureWriter(
     }
 
     /** Packs one row group and returns the digest of its fields. The arrays are scratch space. */
-    private long packGroup(int groupIndex, long[] vertexIds, long[] values, long[] salts, ByteBuffer output) throws IOException {
+    private long packGroup(int groupIndex, long[] vertexIds, long[] values, long[] salts, ByteBuffer output)
+            throws IOException {
         int firstVertex = groupIndex << header.groupShift();
         int rowCount = header.getRowCount(groupIndex);
         StateDigest.loadVertexIds(graph, firstVertex, rowCount, vertexIds);

@@ -67,6 +67,12 @@ final class ReferenceEquivalenceTest {
 
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
+    void matchesReferenceWhenMostVerticesSend(int seed) throws IOException {
+        assertMatchesReference(seed, Function.identity(), "name = 'signal-audit'\nperiod = 13\nrelay_permille = 900");
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
     void changedForkIsIndependentOfSharding(int seed) throws IOException {
         assertEquals(computeForkDigests(seed, 1), computeForkDigests(seed, 2 + seed % 4));
     }
