@@ -62,13 +62,6 @@ final class BoundaryOutbox {
         if (senders.getSize() == 0) {
             return 0;
         }
-        if (PayloadFormat.isCountOnly(type)) {
-            long degreeSum = 0;
-            for (int index = 0; index < senders.getSize(); index++) {
-                degreeSum += (long) weights[index] * graph.getOutDegree(senders.getValues()[index]);
-            }
-            return degreeSum;
-        }
         BoundaryEntries entries = workspace.getSenderBuffers(type.index()).entriesByRole()[role];
         if (role == SectionKind.ONCE && senders.getSize() == graph.getVertexCount()) {
             if (allEntries != null) {

@@ -1,6 +1,5 @@
 package io.tickgraph.engine.signal;
 
-import org.jspecify.annotations.Nullable;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
@@ -42,7 +41,6 @@ public final class BroadcastSender implements Sender {
     private final PayloadFormat format;
     private final StateColumn[] payloads;
     private final BoundaryOutbox outbox;
-    private final @Nullable SenderEdges senderEdges;
     private final boolean pullable;
 
     /** The vertices that broadcast in the last finished tick. */
@@ -66,7 +64,6 @@ public final class BroadcastSender implements Sender {
         payloads = new StateColumn[format.getWordCount()];
         Arrays.setAll(
                 payloads, word -> state.addColumn("payload " + word + " " + type.name(), format.getWordBytes(word)));
-        senderEdges = PayloadFormat.isCountOnly(type) ? new SenderEdges(type, graph, topology.firstIds) : null;
         pullable = PayloadFormat.combinesPayloads(type) && !topology.isDirected();
         outbox = new BoundaryOutbox(type, topology, payloads);
         senders = new IndexSet(graph.getVertexCount());
@@ -129,9 +126,6 @@ public final class BroadcastSender implements Sender {
         if (calls.getSize() > 0) {
             applyCalls(workspace);
         }
-        if (senderEdges != null) {
-            senderEdges.expandSenders(senders, workspace);
-        }
         signalCount += repeatingSignalCount;
         needsNextTick |= repeatingSignalCount > 0;
         return signalCount;
@@ -139,16 +133,12 @@ public final class BroadcastSender implements Sender {
 
     @Override
     public boolean hasBatches() {
-        return senderEdges != null || outbox.hasSections();
+        return outbox.hasSections();
     }
 
     @Override
     public void encodeBatch(int destinationShard, ByteWriter output, Workspace workspace) {
-        if (senderEdges != null) {
-            senderEdges.encodeBatch(destinationShard, output);
-        } else {
-            outbox.encodeBatch(destinationShard, output, workspace);
-        }
+        outbox.encodeBatch(destinationShard, output, workspace);
     }
 
     @Override

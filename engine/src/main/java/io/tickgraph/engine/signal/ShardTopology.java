@@ -15,7 +15,6 @@ public final class ShardTopology {
     private final long maxDegree;
     private final boolean directed;
     private final int[] firstSlots;
-    final long[] firstIds;
     private final int slotCount;
     private @Nullable FanInClasses fanInClasses;
 
@@ -23,10 +22,6 @@ public final class ShardTopology {
         this.graph = graph;
         maxDegree = manifest.maxDegree();
         directed = manifest.schema().directed();
-        firstIds = new long[graph.getShardCount()];
-        for (int shard = 1; shard < firstIds.length; shard++) {
-            firstIds[shard] = firstIds[shard - 1] + manifest.shards().get(shard - 1).vertexCount();
-        }
         firstSlots = new int[graph.getShardCount() + 1];
         for (int shard = 0; shard < graph.getShardCount(); shard++) {
             int listSize = Objects.checkIndex(graph.getBoundaryListSize(shard), graph.getVertexCount() + 1);

@@ -80,7 +80,6 @@ final class SignalChannel {
             evaluator.setSendingTick(sendingTick);
         }
         if (deliveryStarted) {
-            inbox.touchCounts((int) appliedCount);
             return;
         }
         deliveryStarted = true;
@@ -201,7 +200,6 @@ final class SignalChannel {
      */
     void deliverSection(int code, ByteReader input, int sourceShard, Workspace workspace) {
         switch (code) {
-            case SenderEdges.CODE -> deliverTargets(input, workspace.edges);
             case SectionKind.PARTIALS -> deliverPartials(input, sourceShard, workspace);
             case SectionKind.EDGES -> deliverEdgeRecords(input, sourceShard, input.readCount(), workspace);
             default -> deliverBroadcasts(code, input, sourceShard, workspace);
@@ -347,17 +345,5 @@ final class SignalChannel {
 
     private int getGroupCount(int sourceShard) {
         return graph.getGroupStart(sourceShard + 1) - graph.getGroupStart(sourceShard);
-    }
-
-    private void deliverTargets(ByteReader input, EdgeBatch batch) {
-        int count = input.readCount(input.getRemainingBytes());
-        batch.reset(true, 0, 0);
-        batch.reserveTargets(count);
-        for (int position = 0; position < count; position++) {
-            batch.targets[position] = (int) input.readFixed(GraphShard.TARGET_BYTES);
-        }
-        batch.targetCount = count;
-        inbox.deliverBatch(batch);
-        appliedCount += count;
     }
 }
