@@ -24,7 +24,7 @@ final class ModelProgram implements ShardProgram {
     private static final double TARGET_CACHE_BYTES_PER_EDGE = 1.7;
 
     /** A cloned loop must be compiled again, which a run on a smaller graph does not repay. */
-    private static final long MIN_SPECIALIZED_VERTEX_COUNT = Long.MAX_VALUE;
+    private static final long MIN_SPECIALIZED_VERTEX_COUNT = 1_000_000;
 
     private final ModelDefinition model;
     private final GraphManifest manifest;
