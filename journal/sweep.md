@@ -51,5 +51,21 @@ This misses the target. With 8 shards:
   compilation and the client's polling. Even with unlimited admission, 16 cores would need 15 s.
 
 With 256 shards, a tick takes 99 ms, although all executors together need 23 ms. The rest was not profiled; a cluster
-exchanges, logs and checkpoints each shard separately. Merging before the upload would avoid it, but would put a second
-graph on the cluster, and a single shard cannot use more than one machine. It was not tried.
+exchanges, logs and checkpoints each shard separately.
+
+### Merging before the upload
+
+The sweep now uploads the merged copy, submits two runs per core (at most 32), and a run takes no more admission slots than
+it has shards. The cost is a second, small graph on the cluster. A sweep of one run, or of a graph that exists only on the
+cluster, is not merged. Alternating sweeps on one cluster with a later engine, at a load average of 15 to 27; `sweep.csv`
+was identical with and without the merge:
+
+| Graph | Submitted | Wall time | CPU time of the cluster |
+|---|---|--:|--:|
+| `regional`, 8 shards | As stored, 16 at a time | 22.0, 22.3, 18.5 s | 209, 179, 136 s |
+| `regional`, 8 shards | Merged, 32 at a time | 13.4, 13.8, 13.3 s | 127, 116, 105 s |
+| `uniform`, 256 shards | Merged, 32 at a time | 18.3 (first after the start), 13.2, 13.7 s | 207, 125, 116 s |
+| `uniform`, 256 shards | Without a cluster | 5.8 s | |
+
+The merge and the higher parallelism were not measured apart. The four coordinators still take nearly half of the CPU time.
+A single run in 256 shards now takes 8 ms per tick on that cluster; the cause of the earlier 99 ms was not isolated.

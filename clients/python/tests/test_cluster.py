@@ -73,6 +73,7 @@ def test_results_equal_the_reference(
     assert "30/30" in capsys.readouterr().err
     pd.testing.assert_frame_equal(run.read_ticks(), read_csv_table(tmp_path / "ticks.csv"))
     pd.testing.assert_frame_equal(run.read_table("transitions"), read_csv_table(tmp_path / "transitions.csv"))
+    pd.testing.assert_frame_equal(run.read_table("rt"), read_csv_table(tmp_path / "rt.csv"))
     pd.testing.assert_frame_equal(run.read_state(30), read_csv_table(tmp_path / "state-30.csv"))
     with pytest.raises(InvalidInputError, match=r"no table 'transition'.*'transitions'"):
         run.read_table("transition")

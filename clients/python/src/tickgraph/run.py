@@ -16,7 +16,7 @@ from tickgraph._launcher import PathArgument, resolve_path, run_command
 from tickgraph._overrides import Overrides, format_overrides
 from tickgraph._session import Session
 from tickgraph._tables import read_csv_table
-from tickgraph.errors import ClusterUnavailableError, InvalidInputError, RunFailedError
+from tickgraph.errors import ClusterUnavailableError, RunFailedError
 
 POLL_INTERVAL_SECONDS = 0.2
 
@@ -133,16 +133,8 @@ class Run:
     def read_table(self, name: str) -> pd.DataFrame:
         """Returns an output table, such as "transitions" or "rt". To read several, use download_results."""
         with tempfile.TemporaryDirectory(prefix="tickgraph-") as directory:
-            self.download_results(directory)
-            paths_by_name = {
-                path.stem: path for suffix in ("parquet", "csv") for path in Path(directory).glob(f"*.{suffix}")
-            }
-            if name not in paths_by_name:
-                raise InvalidInputError(
-                    f"Run {self.run_id} has no table {name!r}; expected one of {sorted(paths_by_name)}"
-                )
-            path = paths_by_name[name]
-            return read_csv_table(path) if path.suffix == ".csv" else pd.read_parquet(path)
+            self._run_command("results", f"--table={name}", f"--output={directory}")
+            return read_csv_table(Path(directory, f"{name}.csv"))
 
     def read_state(self, tick: int) -> pd.DataFrame:
         """Returns the state of every vertex after a committed tick."""

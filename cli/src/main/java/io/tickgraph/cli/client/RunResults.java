@@ -9,6 +9,7 @@ import io.tickgraph.engine.results.OutputTables;
 import io.tickgraph.engine.results.StateFile;
 import io.tickgraph.engine.results.TicksWriter;
 import io.tickgraph.engine.scenario.ModelLoader;
+import io.tickgraph.engine.scenario.OutputFormat;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.protocol.state.Archive;
@@ -31,6 +32,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Downloads the committed results of one run, and writes the same files as the reference engine. */
 public final class RunResults {
@@ -42,6 +44,7 @@ public final class RunResults {
     private final GraphManifest graph;
     private final NavigableMap<Integer, ModelDefinition> modelsByFirstTick = new TreeMap<>();
     private final Scenario scenario;
+    private @Nullable String selectedTable;
 
     /** The last tick in {@code ticks.csv}, and in the output tables, which trail it while the run is in progress. */
     public record Extent(int lastTick, int lastOutputTick) {}
@@ -58,6 +61,12 @@ public final class RunResults {
                             Scenario.parseJson(segment.scenarioJson()), graph, client.downloadModelJar(segment)));
         }
         scenario = Scenario.parseJson(inputs.segments().getLast().scenarioJson());
+    }
+
+    /** Makes {@link #writeResults} write only the output table {@code name}, as CSV; null selects all tables. */
+    public RunResults selectTable(@Nullable String name) {
+        selectedTable = name;
+        return this;
     }
 
     /** Returns the last committed tick; throws if there is none. */
@@ -97,10 +106,11 @@ public final class RunResults {
             throws IOException {
         ModelDefinition model = getModelAt(Integer.MAX_VALUE);
         long finalDigest = writeTicks(outputDirectory, listCounterNames(model), lastTick);
-        int lastOutputTick =
-                model.rowTables().isEmpty() && model.counterTables().isEmpty()
-                        ? lastTick
-                        : writeTables(outputDirectory, lastTick, listener, waitListener);
+        int lastOutputTick = selectedTable == null
+                        && model.rowTables().isEmpty()
+                        && model.counterTables().isEmpty()
+                ? lastTick
+                : writeTables(outputDirectory, lastTick, listener, waitListener);
         ManifestFile.write(outputDirectory, scenario, graph, lastTick, finalDigest);
         return new Extent(lastTick, lastOutputTick);
     }
@@ -180,12 +190,15 @@ public final class RunResults {
     private int writeTables(
             Path outputDirectory, int lastTick, TransferListener listener, Consumer<String> waitListener)
             throws IOException {
+        List<OutputFormat> formats = selectedTable == null ? scenario.getOutputFormats() : List.of(OutputFormat.CSV);
         try (var downloads = new DownloadDirectory(client, outputDirectory, listener);
-                var tables =
-                        new OutputTables(outputDirectory, getModelAt(Integer.MAX_VALUE), scenario.getOutputFormats())) {
+                var tables = new OutputTables(outputDirectory, getModelAt(Integer.MAX_VALUE), formats)) {
+            modelsByFirstTick.headMap(modelsByFirstTick.lastKey()).values().forEach(tables::addAncestor);
+            if (selectedTable != null) {
+                tables.selectTable(selectedTable);
+            }
             OutputStatus outputs = downloadOutputs(downloads, waitListener);
             int lastOutputTick = Math.min(lastTick, outputs.outputTick());
-            modelsByFirstTick.headMap(modelsByFirstTick.lastKey()).values().forEach(tables::addAncestor);
             var reader = new OutputParts(tables);
             for (Archive.OutputPart part : outputs.parts()) {
                 try (InputStream content = downloads.openBlob(part.blob())) {

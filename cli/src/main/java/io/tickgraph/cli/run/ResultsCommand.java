@@ -5,6 +5,7 @@ import io.tickgraph.cli.client.RunResults;
 import io.tickgraph.cli.console.ProgressBar;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -21,16 +22,21 @@ public final class ResultsCommand extends ExistingRunCommand {
             description = "The directory for the result files.")
     private Path outputDirectory;
 
+    @Option(names = "--table", paramLabel = "NAME", description = "Of the output tables, write only NAME.csv.")
+    private @Nullable String tableName;
+
     @Override
     protected int executeCommand(ClusterClient client) throws IOException {
-        writeResults(client, runId, outputDirectory);
+        writeResults(client, runId, outputDirectory, tableName);
         return ExitCode.OK;
     }
 
-    static void writeResults(ClusterClient client, long runId, Path outputDirectory) throws IOException {
+    static void writeResults(ClusterClient client, long runId, Path outputDirectory, @Nullable String tableName)
+            throws IOException {
         RunResults.Extent extent;
         try (ProgressBar download = ProgressBar.createForBytes("download")) {
             extent = new RunResults(client, runId)
+                    .selectTable(tableName)
                     .writeResults(outputDirectory, download::setProgress, download::printMessage);
         }
         System.err.println("Wrote ticks 0.." + extent.lastTick() + " to " + outputDirectory

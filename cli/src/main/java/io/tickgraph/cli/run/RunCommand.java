@@ -102,7 +102,7 @@ public final class RunCommand implements Callable<Integer> {
             RunStatus ended = RunWatcher.watchRun(client, submitted, (_, _) -> {});
             int exitStatus = RunWatcher.reportOutcome(ended);
             if (outputDirectory != null && ended.committedTick() >= 0) {
-                ResultsCommand.writeResults(client, ended.runId(), outputDirectory);
+                ResultsCommand.writeResults(client, ended.runId(), outputDirectory, null);
             }
             return exitStatus;
         }
@@ -122,7 +122,7 @@ public final class RunCommand implements Callable<Integer> {
                     RunWatcher.watchRun(local.getClient(), submitted, (_, _) -> local.restartExitedProcesses());
             int exitStatus = RunWatcher.reportOutcome(ended);
             if (ended.committedTick() >= 0) {
-                ResultsCommand.writeResults(local.getClient(), ended.runId(), directory);
+                ResultsCommand.writeResults(local.getClient(), ended.runId(), directory, null);
             }
             local.deleteOnClose();
             return exitStatus;

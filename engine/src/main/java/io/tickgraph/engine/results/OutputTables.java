@@ -14,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class OutputTables implements OutputSink, AutoCloseable {
     private final Path outputDirectory;
     private final List<OutputFormat> formats;
+    private Predicate<String> isSelected = _ -> true;
     private final Map<String, RowResultTable> rowTables = new HashMap<>();
     private final Map<String, CounterResultTable> counterTables = new HashMap<>();
     private @Nullable ScratchDatabase database;
@@ -50,6 +53,24 @@ public final class OutputTables implements OutputSink, AutoCloseable {
         } catch (SQLException exception) {
             close();
             throw ScratchDatabase.convertException(exception);
+        }
+    }
+
+    /** Restricts the output to the table {@code name}. Call it after {@link #addAncestor} and before the first row. */
+    public void selectTable(String name) {
+        var names = new TreeSet<>(rowTables.keySet());
+        names.addAll(counterTables.keySet());
+        if (findReproductionSource() != null) {
+            names.add(ReproductionTable.NAME);
+        }
+        if (!names.contains(name)) {
+            throw new InvalidInputException("The run has no table '" + name + "'; its output tables are "
+                    + names.stream().map(other -> "'" + other + "'").toList());
+        }
+        isSelected = name::equals;
+        counterTables.keySet().removeIf(isSelected.negate());
+        if (!name.equals(ReproductionTable.NAME)) {
+            rowTables.keySet().removeIf(isSelected.negate());
         }
     }
 
@@ -95,16 +116,14 @@ public final class OutputTables implements OutputSink, AutoCloseable {
     public void commit(int lastTick) throws IOException {
         var tables = new TreeMap<String, ResultTable>(counterTables);
         tables.putAll(rowTables);
-        RowResultTable transitions = rowTables.get(ReproductionTable.SOURCE_NAME);
+        RowResultTable transitions = findReproductionSource();
+        if (transitions != null) {
+            tables.put(ReproductionTable.NAME, new ReproductionTable(getDatabase(), transitions));
+        }
+        tables.keySet().removeIf(isSelected.negate());
         try {
             for (var entry : tables.entrySet()) {
                 writeTable(entry.getKey(), entry.getValue(), lastTick);
-            }
-            if (transitions != null
-                    && hasCompleteTransitions
-                    && transitions.listColumns().equals(ReproductionTable.SOURCE_COLUMNS)
-                    && !tables.containsKey(ReproductionTable.NAME)) {
-                writeTable(ReproductionTable.NAME, new ReproductionTable(getDatabase(), transitions), lastTick);
             }
         } catch (SQLException exception) {
             throw ScratchDatabase.convertException(exception);
@@ -116,6 +135,17 @@ public final class OutputTables implements OutputSink, AutoCloseable {
         if (database != null) {
             database.close();
         }
+    }
+
+    /** Returns null unless Rt can be derived. */
+    private @Nullable RowResultTable findReproductionSource() {
+        RowResultTable transitions = rowTables.get(ReproductionTable.SOURCE_NAME);
+        boolean isUsable = transitions != null
+                && hasCompleteTransitions
+                && transitions.listColumns().equals(ReproductionTable.SOURCE_COLUMNS);
+        boolean isNameTaken =
+                rowTables.containsKey(ReproductionTable.NAME) || counterTables.containsKey(ReproductionTable.NAME);
+        return isUsable && !isNameTaken ? transitions : null;
     }
 
     private void writeTable(String name, ResultTable table, int lastTick) throws IOException, SQLException {
