@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -32,6 +33,9 @@ final class RunScheduler {
 
     /** A few runs fill each other's barrier waits; more only delay the first results. */
     private static final int MIN_RUNS_PER_MACHINE = 4;
+
+    /** Copying a graph of this size to a run's workers takes longer than starting the run. */
+    private static final long LARGE_GRAPH_BYTES = 1L << 30;
 
     private static final long RETRY_INTERVAL_NANOS = 300 * MILLISECOND_NANOS;
 
@@ -139,10 +143,27 @@ final class RunScheduler {
                         || hasCapacityFor(run.getSpec(), placedRuns, measureCapacity(workers)))) {
             List<String> workerNames = new WorkerSelector(services.directory(), services.blobs(), predicted)
                     .extendPool(run, state.findGraph(run.getSpec().graphId()).orElseThrow(), List.of());
-            propose(admission, new Command.AdmitRun(run.id(), workerNames));
-            return true;
+            if (run.isInternal() || !isLoadingLargeGraph(predicted, Set.copyOf(workerNames))) {
+                propose(admission, new Command.AdmitRun(run.id(), workerNames));
+                return true;
+            }
         }
         return false;
+    }
+
+    /**
+     * Returns whether a run on any of {@code workerNames} may still be fetching its graph. A run that started now would not
+     * see those copies, place its replicas differently, and fetch the graph again.
+     */
+    private static boolean isLoadingLargeGraph(ClusterState state, Set<String> workerNames) {
+        return state.getLiveRuns().stream()
+                .anyMatch(run -> run.getCommittedTick() < 0
+                        && run.lifecycle().getState() == RunState.RUNNING
+                        && run.activity().workerNames().stream().anyMatch(workerNames::contains)
+                        && state.findGraph(run.getSpec().graphId())
+                                        .orElseThrow()
+                                        .getSizeBytes()
+                                >= LARGE_GRAPH_BYTES);
     }
 
     private static boolean hasCapacityFor(RunSpec spec, List<RunRecord> placedRuns, ClusterCapacity capacity) {

@@ -7,7 +7,6 @@ import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Submission;
-import io.tickgraph.storage.BlobRef;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -54,13 +53,12 @@ public final class WorkerSelector {
         this.directory = directory;
         this.blobs = blobs;
         usableWorkers = directory.getUsableWorkers();
-        state.getLiveRuns().forEach(run -> addLoad(run.activity().workerNames(), 1));
+        state.getLiveRuns().forEach(run -> addLoad(run.activity().workerNames(), getWeight(run)));
     }
 
     /** Returns the number of machines beyond which a run on {@code graph} gets no faster. */
     public static int getUsefulMachineCount(GraphRecord graph) {
-        long topologyBytes =
-                graph.shards().stream().mapToLong(BlobRef::sizeBytes).sum();
+        long topologyBytes = graph.getSizeBytes();
         int optimum = Math.max(MIN_MACHINE_COUNT, (int) Math.sqrt(topologyBytes / TOPOLOGY_BYTES_PER_FRAME));
         return Math.min(optimum, Math.max(graph.shards().size(), Submission.FULL_REPLICA_COUNT + 1));
     }
@@ -76,7 +74,7 @@ public final class WorkerSelector {
         if (poolNames.size() >= usefulCount) {
             return List.of();
         }
-        addLoad(run.activity().workerNames(), -1);
+        addLoad(run.activity().workerNames(), -getWeight(run));
         Set<String> poolMachines = findWorkers(poolNames)
                 .map(worker -> worker.identity().machine())
                 .collect(Collectors.toSet());
@@ -92,8 +90,8 @@ public final class WorkerSelector {
                 graph,
                 worker -> !poolMachines.contains(worker.machine()) && getLoad(worker.machine()) <= maxLoad + 1e-9,
                 usefulCount - poolNames.size());
-        addLoad(poolNames, 1);
-        addLoad(addedNames, 1);
+        addLoad(poolNames, getWeight(run));
+        addLoad(addedNames, getWeight(run));
         return addedNames;
     }
 
@@ -143,6 +141,11 @@ public final class WorkerSelector {
                 .orElse(0);
         long executorBytes = Arrays.stream(spec.memoryBytes()).reduce(1, Math::max);
         return (int) Math.ceilDiv(2L * spec.countHeavyShards(), Math.max(1, workerBytes / executorBytes));
+    }
+
+    /** A run that has ended only stores its final state, so its successor may take the same workers. */
+    private static int getWeight(RunRecord run) {
+        return run.lifecycle().phase().isTerminal() ? 0 : 1;
     }
 
     private double getLoad(String machine) {
