@@ -13,25 +13,28 @@ import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.StateFixture;
 import io.tickgraph.protocol.worker.Worker;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 
-/** A run coordinator's services, with a clock that the test advances. All effects are dropped. */
-final class FakeServices implements TestEnvironment, CommitLog<ClusterState, Command> {
+/** A run coordinator's services, with a clock that the test advances. Proposals are recorded, other effects dropped. */
+public final class FakeServices implements TestEnvironment, CommitLog<ClusterState, Command> {
+    public final List<Command> proposals = new ArrayList<>();
     long nowNanos;
     private final NodeDirectory directory = new NodeDirectory(this, StateFixture.COORDINATOR);
 
-    RunLedger createLedger(StateFixture fixture, long runId) {
-        var catalog = new BlobCatalog(this, StateFixture.COORDINATOR, directory);
-        return new RunLedger(
-                new RunServices(this, new ShardedEngine(), directory, catalog, this),
-                fixture.state,
-                fixture.getRun(runId));
+    public RunServices createRunServices() {
+        return new RunServices(
+                this, new ShardedEngine(), directory, new BlobCatalog(this, StateFixture.COORDINATOR, directory), this);
     }
 
-    void sendHeartbeat(NodeIdentity worker) {
+    RunLedger createLedger(StateFixture fixture, long runId) {
+        return new RunLedger(createRunServices(), fixture.state, fixture.getRun(runId));
+    }
+
+    public void sendHeartbeat(NodeIdentity worker) {
         var capacity = new WorkerCapacity(1, 1L << 30, 1L << 30, 1L << 30, 1, 0, List.of());
         directory.handleHeartbeat(
                 new ClusterMessage.WorkerHeartbeat(worker, capacity, 0, Worker.HEARTBEAT_INTERVAL_NANOS));
@@ -65,7 +68,9 @@ final class FakeServices implements TestEnvironment, CommitLog<ClusterState, Com
     public void setListener(Runnable listener) {}
 
     @Override
-    public void propose(Command command, Consumer<Optional<ClusterState>> callback) {}
+    public void propose(Command command, Consumer<Optional<ClusterState>> callback) {
+        proposals.add(command);
+    }
 
     @Override
     public void readLinearizable(Consumer<Optional<ClusterState>> callback) {}

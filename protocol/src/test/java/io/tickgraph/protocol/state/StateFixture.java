@@ -31,7 +31,7 @@ public final class StateFixture {
         return state.findRun(runId).orElseThrow();
     }
 
-    long submitRun(Optional<Command.ForkPoint> forkPoint) {
+    public long submitRun(Optional<Command.ForkPoint> forkPoint) {
         long runId = state.nextRunId();
         applyCommand(new Command.SubmitRun("request-" + runId, 0, SPEC, 3, forkPoint));
         return runId;

@@ -1,0 +1,69 @@
+package io.tickgraph.protocol.coordinator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.run.FakeServices;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.GraphRecord;
+import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.StateFixture;
+import io.tickgraph.storage.BlobRef;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A cluster of eight machines, and a large graph of one shard, on which a run uses four machines. */
+class RunSchedulerTest {
+    private final StateFixture fixture = new StateFixture();
+    private final FakeServices services = new FakeServices();
+    private final RunScheduler scheduler = new RunScheduler(services.createRunServices());
+
+    RunSchedulerTest() {
+        fixture.applyCommand(new Command.DeleteGraph("graph"));
+        fixture.applyCommand(new Command.RegisterGraph(
+                new GraphRecord("graph", "{}", List.of(new BlobRef("0".repeat(64), 1L << 30)))));
+        for (int index = 0; index < 8; index++) {
+            services.sendHeartbeat(new NodeIdentity("worker-" + index, "machine-" + index, "address-" + index, 1));
+        }
+    }
+
+    @Test
+    void sharesWorkersOnlyOnceTheyHaveLoadedTheGraph() {
+        IntStream.range(0, 3).forEach(_ -> fixture.submitRun(Optional.empty()));
+        scheduleRuns();
+        assertEquals(2, fixture.state.getLiveRuns().size());
+
+        commitTicks(1, 0);
+        commitTicks(2, 0);
+        scheduleRuns();
+        assertEquals(3, fixture.state.getLiveRuns().size());
+    }
+
+    @Test
+    void reusesWorkersOfRunThatIsStoringItsFinalState() {
+        fixture.submitRun(Optional.empty());
+        scheduleRuns();
+        commitTicks(1, fixture.getRun(1).getSpec().finalTick());
+        fixture.updateRun(1, new RunChange.Complete());
+        fixture.submitRun(Optional.empty());
+        scheduleRuns();
+
+        assertEquals(2, fixture.state.getLiveRuns().size());
+        assertEquals(
+                fixture.getRun(1).activity().workerNames(),
+                fixture.getRun(2).activity().workerNames());
+    }
+
+    private void commitTicks(long runId, int lastTick) {
+        fixture.applyCommand(new Command.AssignRun(runId, 0, StateFixture.COORDINATOR));
+        fixture.updateRun(runId, StateFixture.createCommit(0, lastTick));
+    }
+
+    private void scheduleRuns() {
+        scheduler.schedule(fixture.state);
+        services.proposals.forEach(fixture::applyCommand);
+        services.proposals.clear();
+    }
+}
