@@ -4,6 +4,7 @@ import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.api.Hashing;
+import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.state.Stall;
 import io.tickgraph.protocol.state.Submission;
 import java.util.BitSet;
@@ -85,6 +86,8 @@ final class ReplicaPlanner {
         shard.members.stream()
                 .filter(member -> !member.equals(shard.source)
                         && (member.link.isAvailable ? !member.isSuccessor : isAbsentFor(member, DEPARTURE_NANOS)))
+                // A new standby would otherwise be removed before it is in sync, and added again in the next round.
+                .filter(member -> member.role != Role.STANDBY || !member.link.isHealthy())
                 // A returned member gets the time to catch up, after which the less suitable one is removed.
                 .filter(member -> !member.link.isHealthy()
                         || !member.hasInputs()

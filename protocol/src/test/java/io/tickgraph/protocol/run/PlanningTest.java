@@ -127,6 +127,15 @@ class PlanningTest {
     }
 
     @Test
+    void retainsStandbyThatIsNotYetInSync() {
+        List.of("a", "b", "c").forEach(machine -> addMember(machine, COMMITTED));
+        Member standby = addMember("d", OUTDATED);
+        planning.assignments().setRole(standby, Role.STANDBY);
+        new ReplicaPlanner(planning).removeSurplusMember(shard);
+        assertTrue(shard.members.contains(standby));
+    }
+
+    @Test
     void treatsCommitInFlightAsCommitted() {
         addMember("a", COMMITTED);
         planning.window().markProposed(COMPLETED.tick());
