@@ -56,6 +56,8 @@ final class GrayFailureDetector {
 
     private void checkDisks(List<WorkerLink> available) {
         long nowNanos = ledger.getNanos();
+        // Under dense traffic, which lengthens the timeout, a healthy disk takes seconds for one tick's records.
+        long minLimitNanos = Math.max(MAX_LOG_BACKLOG_NANOS, MAX_BACKLOG_RATIO * links.getTimeoutNanos());
         long[] backlogs = available.stream()
                 .mapToLong(link -> getStatus(link).logBacklogNanos())
                 .sorted()
@@ -64,8 +66,7 @@ final class GrayFailureDetector {
             // The backlog of a worker that has just resumed is as old as its pause.
             long backlogNanos = Math.min(getStatus(link).logBacklogNanos(), nowNanos - link.availabilityChangeNanos);
             if (!link.getStorageError().isEmpty()
-                    || backlogNanos
-                            > Math.max(MAX_LOG_BACKLOG_NANOS, MAX_BACKLOG_RATIO * backlogs[backlogs.length / 2])) {
+                    || backlogNanos > Math.max(minLimitNanos, MAX_BACKLOG_RATIO * backlogs[backlogs.length / 2])) {
                 link.diskPenalty.start(nowNanos);
             }
             link.hasBadDisk = link.diskPenalty.isActive(nowNanos);

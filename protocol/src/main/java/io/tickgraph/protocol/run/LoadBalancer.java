@@ -20,6 +20,9 @@ import java.util.stream.Stream;
 final class LoadBalancer {
     static final long INTERVAL_NANOS = SECOND_NANOS;
 
+    /** The durations of the first ticks measure the JIT compiler and page faults. */
+    private static final int LAST_WARM_UP_TICK = 3;
+
     private static final double MIN_IMBALANCE = 0.03;
 
     /** The run time that the replay and the handover of any shard cost. */
@@ -62,7 +65,7 @@ final class LoadBalancer {
                 .filter(WorkerLink::isAvoided)
                 .forEach(link -> getMovableShards(link).forEach(shard -> evacuateShard(shard, healthy)));
         int completedTick = planning.window().getCompleted().tick();
-        if (completedTick > lastCompletedTick
+        if (completedTick > Math.max(lastCompletedTick, LAST_WARM_UP_TICK)
                 && !planning.window().isLogBound()
                 && completedTick < planning.ledger().spec.finalTick()) {
             lastCompletedTick = completedTick;

@@ -115,7 +115,10 @@ final class TickExchange {
     }
 
     private void receiveFrame(PeerMessage.Batches batches) {
-        if (batches.tick() >= context.committedTick && batches.sources().length > 0) {
+        if (batches.sources().length == 0) {
+            // Nothing is in transit from this peer, so a batch that is still missing can be fetched without delay.
+            lastProgressNanos = context.scope.getNanos() - fetchDelayNanos;
+        } else if (batches.tick() >= context.committedTick) {
             BatchFrames.decode(batches, getInboxes(batches.tick()));
             notifyCompleteInboxes(batches.tick(), batches.destinations());
         }

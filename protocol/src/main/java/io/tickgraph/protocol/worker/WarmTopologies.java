@@ -23,6 +23,9 @@ final class WarmTopologies {
     /** A shorter run is unlikely to see a takeover. */
     private static final long START_DELAY_NANOS = 5 * SECOND_NANOS;
 
+    /** A takeover from a worker with more replicas takes seconds in any case, and the copies would triple its memory. */
+    private static final int MAX_REPLICA_COUNT = 128;
+
     private final RunContext context;
     private final Map<Integer, MappedFile> copies = new TreeMap<>();
     private final BitSet failedShards = new BitSet();
@@ -46,7 +49,9 @@ final class WarmTopologies {
                 addReservedBytes(-getBlob(shard).sizeBytes());
             }
         }
-        if (!isLoading && context.scope.getNanos() - startNanos > START_DELAY_NANOS) {
+        if (!isLoading
+                && context.placement.memberShards.size() <= MAX_REPLICA_COUNT
+                && context.scope.getNanos() - startNanos > START_DELAY_NANOS) {
             context.placement.memberShards.stream()
                     .filter(shard -> !copies.containsKey(shard)
                             && !failedShards.get(shard)

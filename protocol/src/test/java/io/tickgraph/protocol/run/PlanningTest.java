@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The commit and placement rules for one shard, of which tick 4 is committed and tick 5 has passed the barrier. */
@@ -42,6 +43,7 @@ class PlanningTest {
     private final Assignments.Shard shard;
     private final CommitTracker commits;
     private long pollCount;
+    private long logBacklogNanos;
 
     PlanningTest() {
         var fixture = new StateFixture();
@@ -269,6 +271,28 @@ class PlanningTest {
                 links.stream().filter(link -> link.isStraggler).toList());
     }
 
+    @Test
+    void toleratesLongerSilenceAndLogBacklogUnderDenseTraffic() {
+        List<WorkerLink> links = Stream.of("a", "b", "c")
+                .map(machine -> addMember(machine, COMMITTED).link)
+                .toList();
+        var detector = new GrayFailureDetector(planning.ledger(), planning.links());
+        services.nowNanos += 60 * SECOND_NANOS;
+        planning.links().pollWorkers();
+        logBacklogNanos = 4 * SECOND_NANOS;
+        reportPosition(links.getFirst(), COMMITTED);
+
+        planning.window().add(createTick(new LogPosition(6, 60), new long[0], 720_000_000));
+        detector.checkWorkers(false, false);
+        assertTrue(planning.links().getTimeoutNanos() > 2 * SECOND_NANOS);
+        assertFalse(links.getFirst().hasBadDisk);
+
+        planning.window().add(createTick(new LogPosition(7, 70), new long[0], 300_000));
+        detector.checkWorkers(false, false);
+        assertTrue(planning.links().getTimeoutNanos() < SECOND_NANOS / 2);
+        assertTrue(links.getFirst().hasBadDisk);
+    }
+
     private Member addMember(String machine, LogPosition durable) {
         String name = "worker-" + shard.members.size();
         services.sendHeartbeat(new NodeIdentity(name, machine, name, 1));
@@ -296,7 +320,7 @@ class PlanningTest {
                                 ++pollCount,
                                 1,
                                 replicas,
-                                0,
+                                logBacklogNanos,
                                 "",
                                 unreachableAddresses,
                                 Optional.empty(),
@@ -309,8 +333,12 @@ class PlanningTest {
     }
 
     private static TickWindow.CompletedTick createTick(LogPosition position, long[] counters) {
+        return createTick(position, counters, 0);
+    }
+
+    private static TickWindow.CompletedTick createTick(LogPosition position, long[] counters, long logBytes) {
         Frontier after = createFrontier(position, counters);
         return new TickWindow.CompletedTick(
-                after, after, new TickSummary(position.tick(), 0, counters, 0, 0, 1), 0, 0, TickTimings.ZERO, 0);
+                after, after, new TickSummary(position.tick(), 0, counters, 0, 0, 1), logBytes, 0, TickTimings.ZERO, 0);
     }
 }
