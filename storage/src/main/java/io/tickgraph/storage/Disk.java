@@ -13,6 +13,11 @@ public interface Disk {
     /** Creates an empty file, replacing any other at {@code path}. Missing parent directories are created durably. */
     DiskFile create(String path) throws IOException;
 
+    /** Like {@link #create}, for a file that is seldom read: large appends may bypass the page cache. */
+    default DiskFile createUncached(String path) throws IOException {
+        return create(path);
+    }
+
     /** Opens an existing file for reading and syncing. */
     DiskFile open(String path) throws IOException;
 

@@ -20,11 +20,15 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Disk} in a directory of the local file system, which no other process may modify. */
 public final class LocalDisk implements Disk {
     /** Bounds the temporary direct buffer that the JDK caches per thread for I/O on heap buffers. */
     private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+    /** A direct write waits for the device, which only a large append amortizes. */
+    private static final int MIN_DIRECT_APPEND_BYTES = 1 << 20;
 
     private final Path root;
     private final FileStore fileStore;
@@ -48,17 +52,30 @@ public final class LocalDisk implements Disk {
 
     @Override
     public DiskFile create(String path) throws IOException {
+        return createFile(path, false);
+    }
+
+    @Override
+    public DiskFile createUncached(String path) throws IOException {
+        return createFile(path, true);
+    }
+
+    private DiskFile createFile(String path, boolean isUncached) throws IOException {
         Path file = resolvePath(path);
         createDirectories(Objects.requireNonNull(file.getParent()));
         // Truncation would destroy the content under the readers and mappings of the previous file.
         Files.deleteIfExists(file);
-        return new LocalFile(file, FileChannel.open(file, CREATE_NEW, READ, WRITE), quota.addFile(file, 0));
+        return new LocalFile(
+                file,
+                FileChannel.open(file, CREATE_NEW, READ, WRITE),
+                isUncached ? DirectWriter.tryOpen(file, fileStore) : null,
+                quota.addFile(file, 0));
     }
 
     @Override
     public DiskFile open(String path) throws IOException {
         Path file = resolvePath(path);
-        return new LocalFile(file, FileChannel.open(file, READ), _ -> {
+        return new LocalFile(file, FileChannel.open(file, READ), null, _ -> {
             throw new IOException("Cannot append to path=" + file + ", which is open for reading");
         });
     }
@@ -157,10 +174,22 @@ public final class LocalDisk implements Disk {
         }
     }
 
-    private record LocalFile(Path path, FileChannel channel, DiskQuota.Account account) implements DiskFile {
+    private record LocalFile(
+            Path path, FileChannel channel, @Nullable DirectWriter directWriter, DiskQuota.Account account)
+            implements DiskFile {
         @Override
         public void append(ByteBuffer source) throws IOException {
             account.reserveBytes(source.remaining());
+            if (directWriter != null && source.remaining() >= MIN_DIRECT_APPEND_BYTES) {
+                int unalignedBytes = Math.floorMod(-channel.position(), DirectWriter.ALIGNMENT_BYTES);
+                writeCached(source.slice(source.position(), unalignedBytes));
+                source.position(source.position() + unalignedBytes);
+                channel.position(directWriter.writeAligned(source, channel.position()));
+            }
+            writeCached(source);
+        }
+
+        private void writeCached(ByteBuffer source) throws IOException {
             while (source.hasRemaining()) {
                 source.position(source.position() + channel.write(sliceTransfer(source)));
             }
@@ -190,7 +219,11 @@ public final class LocalDisk implements Disk {
 
         @Override
         public void close() throws IOException {
-            channel.close();
+            try (channel) {
+                if (directWriter != null) {
+                    directWriter.close();
+                }
+            }
         }
 
         private static ByteBuffer sliceTransfer(ByteBuffer buffer) {

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,6 +39,28 @@ class LocalDiskTest {
             assertThrows(EOFException.class, () -> file.read(8, tail));
         }
         assertEquals(List.of(), disk.list("a"));
+    }
+
+    @Test
+    void uncachedFileKeepsAppendsOfAnySizeAndAlignment() throws IOException {
+        int[] appendSizes = {1 << 20, 7, 1_100_000, 9_000_001, 70_000, (1 << 20) - 1, 1 << 20, 3};
+        byte[] content = new byte[IntStream.of(appendSizes).sum()];
+        new Random(2).nextBytes(content);
+        try (DiskFile file = new LocalDisk(directory).createUncached("log")) {
+            int sizeBytes = 0;
+            for (int appendBytes : appendSizes) {
+                ByteBuffer source = ByteBuffer.wrap(content, sizeBytes, appendBytes);
+                file.append(source);
+                sizeBytes += appendBytes;
+                assertFalse(source.hasRemaining());
+                assertEquals(sizeBytes, file.getSizeBytes());
+                ByteBuffer actual = ByteBuffer.allocate(sizeBytes);
+                file.read(0, actual);
+                assertEquals(ByteBuffer.wrap(content, 0, sizeBytes), actual.flip());
+            }
+            file.sync();
+        }
+        assertArrayEquals(content, Files.readAllBytes(directory.resolve("log")));
     }
 
     @Test

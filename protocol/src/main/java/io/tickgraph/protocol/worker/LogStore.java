@@ -199,7 +199,7 @@ final class LogStore {
     }
 
     private DiskFile createFile(String path) throws IOException {
-        DiskFile file = context.worker.disk.create(path);
+        DiskFile file = context.worker.disk.createUncached(path);
         try {
             context.worker.disk.syncDirectory(context.directory);
             return file;
