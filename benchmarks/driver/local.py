@@ -15,7 +15,7 @@ from typing import Any
 
 from cluster_api import read_cluster
 from faults import LocalFaultLoad
-from measure import DEFAULT_LAUNCHER, check_digests, measure_run
+from measure import CLI_POLL_SECONDS, DEFAULT_LAUNCHER, GAP_POLL_SECONDS, check_digests, measure_run
 from shard_faults import FAULT_SYNTAX, WorkerControl, apply_faults, parse_fault
 from tick_times import TickTrace
 
@@ -100,7 +100,8 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
                 threads[-1].start()
 
         command = [str(arguments.launcher), "run", *list_run_arguments(run_index, arguments.ticks)]
-        return measure_run(command, cluster_path, start_threads)[0]
+        poll_seconds = GAP_POLL_SECONDS if arguments.faults or arguments.shard_fault else CLI_POLL_SECONDS
+        return measure_run(command, cluster_path, start_threads, poll_seconds)[0]
 
     if not graph.exists():
         sizes = f"--people {arguments.people} --shards {arguments.shards} --seed {arguments.seed}"

@@ -16,10 +16,16 @@ from cluster_api import get_json, read_cluster, watch_run
 
 DEFAULT_LAUNCHER = Path(__file__).resolve().parents[2] / "bin" / "tickgraph"
 WARM_UP_TICKS = 100
+GAP_POLL_SECONDS = 0.015
+# Each poll is a linearizable read. Where coordinators share the workers' cores, poll only as often as the CLI does.
+CLI_POLL_SECONDS = 0.1
 
 
 def measure_run(
-    run_command: list[str], cluster_path: Path, on_submitted: Callable[[str], None]
+    run_command: list[str],
+    cluster_path: Path,
+    on_submitted: Callable[[str], None],
+    poll_seconds: float = GAP_POLL_SECONDS,
 ) -> tuple[dict[str, Any], list[tuple[float, int]]]:
     """Returns the figures of a run, and (Unix time, committed tick) for each commit that was observed."""
     cluster = read_cluster(cluster_path)
@@ -27,7 +33,7 @@ def measure_run(
     start_time = time.monotonic()
     run_id = subprocess.check_output([*run_command, "--cluster", str(cluster_path), "--detach"], text=True).strip()
     on_submitted(run_id)
-    samples = list(watch_run(cluster, run_id, interval_seconds=0.015))
+    samples = list(watch_run(cluster, run_id, poll_seconds))
     end_time, status = samples[-1]
     if status["state"] != "COMPLETED":
         sys.exit(f"Run {run_id} is {status['state']} at tick {status['committed_tick']}: {status['reason']}")
