@@ -31,7 +31,7 @@ class Observer:
         """Returns the figures for the time that action takes. Can be called once."""
         for index, url in enumerate(self._cluster["api_urls"]):
             threading.Thread(target=self._poll_status, args=(url, index), daemon=True).start()
-            threading.Thread(target=self._sample_cpu, args=(url,), daemon=True).start()
+            threading.Thread(target=self._sample_cpu, args=(url, index), daemon=True).start()
         start_time = time.time()
         action()
         self._is_finished.set()
@@ -59,7 +59,8 @@ class Observer:
         if status["state"] in TERMINAL_STATES or status["committed_tick"] == status["final_tick"]:
             self._ended_run_ids.add(status["run_id"])
 
-    def _sample_cpu(self, url: str) -> None:
+    def _sample_cpu(self, url: str, index: int) -> None:
+        time.sleep(index / len(self._cluster["api_urls"]))
         coordinator = Coordinator(self._cluster, url, timeout_seconds=5)
         while not self._is_finished.is_set():
             metrics = coordinator.send_request("GET", "/metrics") or b""
