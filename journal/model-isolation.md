@@ -21,6 +21,10 @@ measured. It is stopped if what its statics and program retain has grown by an e
 since `configure`, or if one call allocates another megabyte. A method that calls only the model API and `Math` gets no
 test, and built-in models are not rewritten.
 
+`reference` with the example jar on a million people took 4.7, 4.7 and 4.9 s before, and 5.0, 5.2 and 4.9 s after
+(alternating, 16 cores; the builds also differ in other changes). About 13,000 classes of Kotlin, Guava, Apache Commons and
+other libraries link after the rewrite as they do without it.
+
 ## What failed
 
 | Attempt | Failure | Change |

@@ -38,3 +38,9 @@ Seeds, progression and vaccination all have `contact_pid = -1`. Ignoring seeds w
 to that person's earlier episode. Taking seed states from the scenario would count seeded immunity as cases. The query
 instead infers the susceptible and infected states from the recorded transmissions. On 14.7 million transitions of
 `examples/realistic.toml`, its counts equal those of a separate Python script that is told which state means infection.
+
+## Reading one table
+
+The Python client's `read_table` wrote every table in both formats. With `results --table`, `rt` of a million people
+(4.6 million transitions) takes 7.3 s, against 8.9 s for all files; at 100,000 people both take 3.3 s (single runs, 16
+cores). The guess that the unused files dominate was wrong. The rest was not profiled.

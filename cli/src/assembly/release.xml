@@ -50,6 +50,7 @@
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>journal/**</include>
       </includes>
       <excludes>
         <exclude>**/target/**</exclude>
