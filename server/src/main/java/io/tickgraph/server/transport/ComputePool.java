@@ -18,6 +18,9 @@ final class ComputePool implements AutoCloseable {
     private static final long IDLE = 0;
     private static final long REPLACED = -1;
 
+    /** Counting checks instead of elapsed time keeps a pause of the process from looking like an overdue task. */
+    private static final int CHECKS_PER_TIMEOUT = 10;
+
     private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
     private final int threadCount;
     private final ThreadFactory factory;
@@ -53,7 +56,7 @@ final class ComputePool implements AutoCloseable {
         }
         try {
             while (true) {
-                Thread.sleep(taskTimeout.dividedBy(10));
+                Thread.sleep(taskTimeout.dividedBy(CHECKS_PER_TIMEOUT));
                 for (int index = 0; index < threadCount; index++) {
                     if (runners[index].retireIfOverdue()) {
                         LOGGER.warn(
@@ -86,7 +89,7 @@ final class ComputePool implements AutoCloseable {
         final AtomicLong state = new AtomicLong(IDLE);
 
         private long observedState;
-        private long observedSinceNanos;
+        private int unchangedCheckCount;
 
         Runner(int index) {
             thread = factory.newThread(() -> {
@@ -102,11 +105,10 @@ final class ComputePool implements AutoCloseable {
             long currentState = state.get();
             if (currentState == IDLE || currentState != observedState) {
                 observedState = currentState;
-                observedSinceNanos = System.nanoTime();
+                unchangedCheckCount = 0;
                 return false;
             }
-            return System.nanoTime() - observedSinceNanos > taskTimeout.toNanos()
-                    && state.compareAndSet(currentState, REPLACED);
+            return ++unchangedCheckCount >= CHECKS_PER_TIMEOUT && state.compareAndSet(currentState, REPLACED);
         }
 
         private void runNextTask(long taskNumber) {
