@@ -2,6 +2,7 @@ package io.tickgraph.protocol.run;
 
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 
+import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.state.Activity;
 import io.tickgraph.protocol.state.Archive;
@@ -111,6 +112,7 @@ final class PrimaryPlanner {
                 .sorted(Comparator.comparing(WorkerLink::isAvoided)
                         // A successor that is still replaying may be minutes behind a hot standby.
                         .thenComparing(link -> link.getExecutorTick(index), Comparator.reverseOrder())
+                        .thenComparing(link -> rankCheckpoint(link, index), Comparator.reverseOrder())
                         .thenComparing(link -> shard.findMember(member -> member.link.equals(link)) == null)
                         .thenComparing(link -> !planning.capacity().holdsTopology(link, index))
                         .thenComparing(link -> !link.isInPool || link.isStraggler)
@@ -120,6 +122,21 @@ final class PrimaryPlanner {
                         && planning.capacity().hasMemoryForPrimary(link, index)
                         && planning.canHostReplica(link, shard))
                 .findFirst();
+    }
+
+    /**
+     * The checkpoints of a heavy shard may be minutes apart. A takeover prefers the latest one. A restart of the cluster
+     * prefers that of the former primary, which is recent and keeps the load balanced.
+     */
+    private int rankCheckpoint(WorkerLink link, int shard) {
+        Report.ReplicaStatus replica = link.findReplica(shard);
+        if (!ledger.spec.isHeavy(shard) || replica == null) {
+            return -1;
+        }
+        if (!lastPrimaryNames[shard].isEmpty()) {
+            return replica.checkpointTick();
+        }
+        return !inheritedLayout.isEmpty() && inheritedLayout.get(shard).worker().equals(link.name) ? 0 : -1;
     }
 
     /** Lets a holder without memory be the source, from which a worker with memory copies the replica. */
