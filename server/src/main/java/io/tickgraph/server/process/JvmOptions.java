@@ -37,7 +37,15 @@ public final class JvmOptions {
     public static List<String> listWorkerOptions(WorkerLimits limits) {
         return addCommonOptions(
                 limits.memoryBytes() / 4,
-                "-XX:ActiveProcessorCount=" + Math.max(Math.min(2, LocalHost.getCoreCount()), limits.threadCount()));
+                "-XX:ActiveProcessorCount=" + Math.max(Math.min(2, LocalHost.getCoreCount()), limits.threadCount()),
+                // A pause or marking cycle on one worker delays all. See journal/garbage-collection.md.
+                "-XX:G1HeapRegionSize=2m",
+                "-XX:GCTimeRatio=99",
+                "-XX:+UnlockExperimentalVMOptions",
+                "-XX:G1NewSizePercent=30",
+                "-XX:MaxNewSize=256m",
+                "-XX:MaxTenuringThreshold=2",
+                "-XX:MinHeapFreeRatio=60");
     }
 
     /** For the short-lived process in which a coordinator configures the model of a jar. Its stdout carries data. */
