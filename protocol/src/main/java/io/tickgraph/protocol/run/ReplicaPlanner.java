@@ -35,6 +35,12 @@ final class ReplicaPlanner {
 
     /** Adds the members that the shard lacks. Returns whether it has its full count. */
     boolean addMissingMembers(Assignments.Shard shard) {
+        if (shard.source == null
+                && planning.ledger().spec.isHeavy(shard.index)
+                && planning.getRequiredTick(shard.index) >= 0) {
+            // After a restart of the cluster, the holders return within seconds of each other and need no replacement.
+            return true;
+        }
         boolean isUrgent = countWritableMachines(shard)
                 < planning.ledger().run.submission().getRequiredCopyCount();
         long repairDelayNanos = isUrgent ? -1 : MIN_REPAIR_DELAY_NANOS + planning.getCopyNanos(shard.index);
@@ -135,6 +141,8 @@ final class ReplicaPlanner {
                                         && member.link.getMachine().equals(link.getMachine()))
                                 == null)
                 .sorted(Comparator.<WorkerLink, Boolean>comparing(link -> !link.isInPool)
+                        .thenComparing(link ->
+                                link.getLastTick(shard.index) < Math.max(0, planning.getRequiredTick(shard.index)))
                         .thenComparing(link -> !planning.capacity().holdsTopology(link, shard.index)
                                 || link.members.size() >= maxMemberCount)
                         .thenComparingInt(link -> link.members.size())

@@ -138,6 +138,25 @@ class PlanningTest {
     }
 
     @Test
+    void reusesHeavyReplicasThatReturnAfterRestart() {
+        planning.ledger().spec.stateBytes()[0] = HEAVY_STATE_BYTES;
+        List<Member> holders = Stream.of("a", "b", "c")
+                .map(machine -> addMember(machine, COMMITTED))
+                .toList();
+        List.of("d", "e", "f", "g").forEach(machine -> addMember(machine, OUTDATED));
+        List.copyOf(shard.members.subList(1, 7)).forEach(planning.assignments()::removeMember);
+        var replicas = new ReplicaPlanner(planning);
+        replicas.addMissingMembers(shard);
+        assertEquals(1, shard.members.size());
+
+        new PrimaryPlanner(planning).ensurePrimary(shard);
+        replicas.addMissingMembers(shard);
+        assertEquals(
+                holders.stream().map(member -> member.link.name).toList(),
+                shard.members.stream().map(member -> member.link.name).sorted().toList());
+    }
+
+    @Test
     void treatsCommitInFlightAsCommitted() {
         addMember("a", COMMITTED);
         planning.window().markProposed(COMPLETED.tick());
