@@ -17,6 +17,7 @@ final class ChunkList {
     static final int CHUNK_LENGTH = RowBatch.PACKED_BLOCK_LENGTH;
     static final long CHUNK_BYTES = (long) CHUNK_LENGTH * GraphShard.TARGET_BYTES;
 
+    private static final int OWNER_BLOCK_LENGTH = 12;
     private static final long RETAINED_BYTES = 1 << 20;
 
     private final NativeBuffer targets;
@@ -60,7 +61,7 @@ final class ChunkList {
 
     /** Appends the rows that {@link RowBatch#locatePackedRows} found. */
     void appendRows(GraphShard graph, RowBatch batch) {
-        reserveChunks((long) count + batch.rowCount + batch.targetCount / CHUNK_LENGTH + 1);
+        reserveChunks((long) count + batch.rowCount + batch.targetCount / CHUNK_LENGTH + OWNER_BLOCK_LENGTH);
         int firstPaddingTarget = SignalCounts.getFirstPaddingIndex(graph.getVertexCount());
         for (int row = 0; row < batch.rowCount; row++) {
             int length = batch.getRowLength(row);
@@ -71,24 +72,17 @@ final class ChunkList {
                     firstPaddingTarget + ((row * CHUNK_LENGTH) & (SignalCounts.PADDING_COUNT - 1)));
             long owner = getOwnerAddress(count);
             count += Math.ceilDiv(length, CHUNK_LENGTH);
-            // An unsigned comparison keeps the compiler from splitting and unrolling this short loop.
-            for (long end = getOwnerAddress(count); Long.compareUnsigned(owner, end) < 0; owner += Integer.BYTES) {
-                UnsafeApi.putInt(owner, batch.sources[row]);
-            }
+            writeOwners(owner, getOwnerAddress(count), batch.sources[row]);
         }
     }
 
     /** Lists the free chunks in {@code start..end-1}, ascending. */
     void listFreeChunks(int start, int end, IndexSet senders, IndexList freeChunks) {
-        int[] values = freeChunks.resize(end - start);
-        long address = getOwnerAddress(0);
-        int freeCount = 0;
-        for (int chunk = start; chunk < end; chunk++) {
-            values[freeCount] = chunk;
-            long owner = Integer.toUnsignedLong(UnsafeApi.getInt(address + (long) chunk * Integer.BYTES));
-            freeCount += 1 - (int) senders.getBitUnchecked(owner);
+        freeChunks.resize(0);
+        for (int first = start; first < end; first += Long.SIZE) {
+            freeChunks.appendBits(
+                    first, findFreeChunks(getOwnerAddress(first), Math.min(Long.SIZE, end - first), senders));
         }
-        freeChunks.resize(freeCount);
     }
 
     void removeTrailingFreeChunks(IndexSet senders) {
@@ -123,6 +117,23 @@ final class ChunkList {
         count = 0;
     }
 
+    /** Returns a bit for each of at most 64 owners that does not send. */
+    private static long findFreeChunks(long owners, int count, IndexSet senders) {
+        long usedBits = -1;
+        long address = owners + (long) count * Integer.BYTES;
+        if (count % 2 != 0) {
+            address -= Integer.BYTES;
+            usedBits = 2 * usedBits + senders.getBitUnchecked(UnsafeApi.getInt(address));
+        }
+        while (address != owners) {
+            address -= Long.BYTES;
+            usedBits = 4 * usedBits
+                    + 2 * senders.getBitUnchecked(UnsafeApi.getInt(address + Integer.BYTES))
+                    + senders.getBitUnchecked(UnsafeApi.getInt(address));
+        }
+        return ~usedBits;
+    }
+
     /** Writes the targets {@code first..first+7}, as three words in which the constants have one field per target. */
     private static void writePadding(long address, long first) {
         UnsafeApi.putLong(address, first * 0x0001_000001_000001L + 0x0002_000001_000000L);
@@ -130,6 +141,17 @@ final class ChunkList {
                 address + Long.BYTES, (first >>> 16) + first * 0x01_000001_000001_00L + 0x05_000004_000003_00L);
         UnsafeApi.putLong(
                 address + 2 * Long.BYTES, (first >>> 8) + first * 0x000001_000001_0000L + 0x000007_000006_0000L);
+    }
+
+    /** Fills a range of owners in whole blocks, and at least one, so that the number of iterations is predictable. */
+    private static void writeOwners(long start, long end, long owner) {
+        long block = start;
+        do {
+            for (int offset = 0; offset < OWNER_BLOCK_LENGTH * Integer.BYTES; offset += Long.BYTES) {
+                UnsafeApi.putLong(block + offset, (owner << Integer.SIZE) | owner);
+            }
+            block += OWNER_BLOCK_LENGTH * Integer.BYTES;
+        } while (Long.compareUnsigned(block, end) < 0);
     }
 
     private void reserveChunks(long capacity) {

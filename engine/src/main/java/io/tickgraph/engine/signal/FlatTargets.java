@@ -7,6 +7,7 @@ import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.engine.memory.NativeBuffer;
 import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.GraphShard;
+import java.util.Objects;
 import org.agrona.UnsafeApi;
 
 /** The cached targets of incoming groups, most of which have one edge. An entry is a group and one of its targets. */
@@ -72,14 +73,15 @@ final class FlatTargets implements CachedTargets {
 
     /** Moves the entries of {@code senders} to {@code destination}, lists their targets and returns their number. */
     private static int retainEntries(long source, int count, IndexSet senders, long destination, int[] targets) {
-        int retainedCount = 0;
+        Objects.checkFromIndexSize(0, count, targets.length);
+        long retainedCount = 0;
         for (int index = 0; index < count; index++) {
             long entry = UnsafeApi.getLong(source + (long) index * Long.BYTES);
-            targets[retainedCount] = (int) entry;
-            UnsafeApi.putLong(destination + (long) retainedCount * Long.BYTES, entry);
-            retainedCount += (int) senders.getBitUnchecked(entry >>> Integer.SIZE);
+            UnsafeApi.putInt(targets, NativeMemory.INT_ARRAY_OFFSET + retainedCount * Integer.BYTES, (int) entry);
+            UnsafeApi.putLong(destination + retainedCount * Long.BYTES, entry);
+            retainedCount += senders.getBitUnchecked(entry >>> Integer.SIZE);
         }
-        return retainedCount;
+        return (int) retainedCount;
     }
 
     /** Removes the groups with one edge from {@code groups}, appends their entries and lists their targets in {@code batch}. */
