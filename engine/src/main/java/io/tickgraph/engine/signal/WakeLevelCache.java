@@ -187,7 +187,7 @@ final class WakeLevelCache {
             cursor.setBatch(batch);
             try {
                 loop.computeWakeLevels(cursor, batch, payloads.length, levels);
-            } catch (RuntimeException | AssertionError _) {
+            } catch (Throwable _) {
                 // Whether a run fails must not depend on the cache. At the highest level, every edge into a waking
                 // vertex is evaluated, which reports the failure if a delivered signal has it.
                 Arrays.fill(levels, 0, batch.targetCount, DeferredSignals.MAX_LEVEL);

@@ -148,6 +148,31 @@ final class ExecutorTest {
     }
 
     @Test
+    void cachedWakeFunctionFailsOnlyWhenItsSignalIsDelivered() throws IOException {
+        try (TestGraph graph = TestGraph.createStar(directory, 20, 1)) {
+            ModelDefinition model = defineModel(graph, builder -> {
+                Timer timer = builder.addTimer("due");
+                SignalType type = builder.addSignalType("signal", 0)
+                        .withEdgeFunction(_ -> true, (edge, _) -> (double) Math.floorDiv(0, edge.getTargetId() - 7))
+                        .wakeWithProbability(builder.addRandomStream("wake"), 1)
+                        .deliverToWakingOnly()
+                        .buildUncombined(0);
+                return vertex -> {
+                    vertex.setWakeOnSignal(type, vertex.getTick() > 0);
+                    vertex.setTimer(timer, vertex.getTick() + 5);
+                    if (vertex.getId() == 0) {
+                        vertex.startBroadcast(type);
+                    }
+                };
+            });
+            assertEquals(19, executeTicks(graph, model, 6).getLast().signalsApplied());
+            String message = assertThrows(ModelException.class, () -> executeTicks(graph, model, 7))
+                    .toString();
+            assertTrue(message.contains("to id=7") && message.contains("sent at tick=5"), message);
+        }
+    }
+
+    @Test
     void refusesSkippedTickAndUseAfterClose() throws IOException {
         try (TestGraph graph = TestGraph.createStar(directory, 2, 1)) {
             ShardProgram program = graph.createProgram(graph.loadModel(1, "name = 'signal-audit'"));
