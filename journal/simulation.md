@@ -19,6 +19,9 @@ Raft is a model. Running Ratis would need its threads and clock replaced.
 | Commit before replication | 10 |
 | Ignored epoch | 4 |
 
+With the later protocol, the same 60 seeds caught these 59, 38, 31, 9, 3 and **0** times. Of 400 seeds, 20 catch the ignored
+epoch, so 60 miss it about one time in 20. The script now uses 400 seeds, as the tests do.
+
 ## Real bugs
 
 | Seeds run | Found |
