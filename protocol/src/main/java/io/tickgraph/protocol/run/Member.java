@@ -40,8 +40,7 @@ final class Member {
     }
 
     int getCheckpointTick() {
-        Report.ReplicaStatus status = findStatus();
-        return status == null ? -1 : status.checkpointTick();
+        return link.getCheckpointTick(shard);
     }
 
     boolean hasLoadedExecutor() {

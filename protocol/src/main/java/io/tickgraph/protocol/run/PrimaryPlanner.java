@@ -116,6 +116,7 @@ final class PrimaryPlanner {
                         .thenComparing(link -> shard.findMember(member -> member.link.equals(link)) == null)
                         .thenComparing(link -> !planning.capacity().holdsTopology(link, index))
                         .thenComparing(link -> !link.isInPool || link.isStraggler)
+                        .thenComparing(link -> link.getCheckpointTick(index), Comparator.reverseOrder())
                         .thenComparingDouble(link -> planning.costs().estimateTimeWith(link, index)))
                 .filter(link -> link.isAvailable
                         && !link.memoryPenalty.isActive(ledger.getNanos())

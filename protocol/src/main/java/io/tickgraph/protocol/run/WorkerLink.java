@@ -115,6 +115,11 @@ final class WorkerLink {
                 : replica.executor().get().tick();
     }
 
+    int getCheckpointTick(int shard) {
+        Report.ReplicaStatus replica = replicas.get(shard);
+        return replica == null ? -1 : replica.checkpointTick();
+    }
+
     boolean hasLoadedExecutor(int shard) {
         return getExecutorTick(shard) != Integer.MIN_VALUE;
     }

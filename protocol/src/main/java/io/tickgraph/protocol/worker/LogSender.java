@@ -8,6 +8,7 @@ import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,11 @@ final class LogSender {
         long sendNanos;
         boolean isReading;
 
-        Subscription(LogPosition position, long nowNanos) {
+        /** The tick of the last checkpoint that the follower had or was offered. */
+        int checkpointTick;
+
+        Subscription(LogPosition position, int checkpointTick, long nowNanos) {
+            this.checkpointTick = checkpointTick;
             this.position = position;
             sendNanos = nowNanos;
         }
@@ -64,20 +69,25 @@ final class LogSender {
         long nowNanos = context.scope.getNanos();
         for (PeerMessage.Cursor cursor : subscribe.cursors()) {
             Replica replica = store.getReplica(cursor.shard());
-            if (replica.checkpoint.tick() > cursor.checkpointTick()) {
+            Subscription existing = subscriptions.get(replica.shard);
+            // Any stall repeats all subscriptions, and must not start the downloads that were skipped.
+            boolean isSkipped = existing != null
+                    && existing.checkpointTick < replica.checkpoint.tick()
+                    && canSkipCheckpoint(replica, cursor.checkpointTick(), cursor.position());
+            if (replica.checkpoint.tick() > cursor.checkpointTick() && !isSkipped) {
                 offerCheckpoint(address, replica);
             }
             if (replica.contradicts(cursor.position()) && cursor.position().tick() <= context.committedTick) {
                 context.scope.send(
                         address, new PeerMessage.RejectCursor(context.generation, replica.shard, cursor.position()));
             }
-            Subscription existing = subscriptions.get(replica.shard);
             if (existing == null
                     || cursor.isRestart()
                     || (!existing.isReading
                             && nowNanos - existing.sendNanos > TRANSIT_TIMEOUT_NANOS
                             && context.scope.getQueuedBytes(address) < MAX_MESSAGE_BYTES)) {
-                subscriptions.put(replica.shard, new Subscription(cursor.position(), nowNanos));
+                int checkpointTick = isSkipped ? cursor.checkpointTick() : replica.checkpoint.tick();
+                subscriptions.put(replica.shard, new Subscription(cursor.position(), checkpointTick, nowNanos));
             }
         }
         sendRecords(address);
@@ -92,13 +102,37 @@ final class LogSender {
         subscriptionsByAddress.values().removeIf(Map::isEmpty);
     }
 
+    /**
+     * Offers a new checkpoint to the followers in turn, since one recent copy keeps a takeover short. All get it if the
+     * shard is heavy or their logs would grow long.
+     */
     void handleRebase(int shard) {
+        Replica replica = store.getReplica(shard);
+        int tick = replica.checkpoint.tick();
+        var followers = new ArrayList<Map.Entry<String, Subscription>>();
         subscriptionsByAddress.forEach((address, subscriptions) -> {
-            if (subscriptions.containsKey(shard)
-                    && store.getReplica(shard).checkpoint.tick() >= 0) {
-                offerCheckpoint(address, store.getReplica(shard));
+            Subscription subscription = subscriptions.get(shard);
+            if (subscription != null && tick >= 0) {
+                followers.add(Map.entry(address, subscription));
             }
         });
+        followers.sort(Comparator.comparingInt(follower -> follower.getValue().checkpointTick));
+        for (int index = 0; index < followers.size(); index++) {
+            Subscription subscription = followers.get(index).getValue();
+            boolean isMostRecent = index > 0 && index == followers.size() - 1;
+            if (!isMostRecent || !canSkipCheckpoint(replica, subscription.checkpointTick, subscription.position)) {
+                subscription.checkpointTick = tick;
+                offerCheckpoint(followers.get(index).getKey(), replica);
+            }
+        }
+    }
+
+    private boolean canSkipCheckpoint(Replica replica, int followerCheckpointTick, LogPosition followerPosition) {
+        long logBytes = (long) (replica.checkpoint.tick() - followerCheckpointTick) * replica.getLastRecordBytes();
+        return !context.spec.isHeavy(replica.shard)
+                && !replica.entries.isEmpty()
+                && replica.contains(followerPosition)
+                && 3 * logBytes < context.computeLogLimitBytes(replica.shard);
     }
 
     void handleAppend(int shard) {
