@@ -19,9 +19,9 @@ import java.util.concurrent.Callable;
 /** Streams this worker's logs to the followers that subscribe to them, and offers them its checkpoints. */
 final class LogSender {
     /** Small records leave with a tick's frames, to share their packets, but no more often than this. */
-    private static final long MIN_SEND_INTERVAL_NANOS = 50 * MILLISECOND_NANOS;
+    private static final long MIN_SEND_INTERVAL_NANOS = 100 * MILLISECOND_NANOS;
 
-    private static final long MAX_SEND_DELAY_NANOS = 150 * MILLISECOND_NANOS;
+    private static final long MAX_SEND_DELAY_NANOS = 160 * MILLISECOND_NANOS;
 
     /** A larger record fills packets of its own, and does not wait for frames. */
     private static final int MAX_DELAYED_RECORD_BYTES = 256 << 10;

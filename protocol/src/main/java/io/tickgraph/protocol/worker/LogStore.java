@@ -34,7 +34,7 @@ final class LogStore {
     static final String LIMIT_SEPARATOR = "-until-";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
-    private static final long MIN_WRITE_INTERVAL_NANOS = 40 * MILLISECOND_NANOS;
+    private static final long MIN_WRITE_INTERVAL_NANOS = 70 * MILLISECOND_NANOS;
     private static final long RETRY_DELAY_NANOS = 500 * MILLISECOND_NANOS;
     private static final long MAX_SEGMENT_AGE_NANOS = 2 * SECOND_NANOS;
     private static final long MAX_SEGMENT_BYTES = 64L << 20;
