@@ -44,7 +44,39 @@ kernel workers 29, event loop 14, checkpoints 7, log 2, idle 63.
 - Garbage collection (2.5 pauses of 4 ms per second and worker) was suspected for the tail. Nearly removing it changed
   nothing measurable.
 
-## Not tried
+## The tail is mostly our own sporadic work
 
-Two-hop routing (10 frames instead of 31, at twice the bytes and a second wait), sharing one shard among idle threads,
-and logging each broadcast once.
+The conclusion above, that no placement removes the tail, stopped too early. Scheduler traces of each worker's four
+slowest ticks showed work that hits one machine at a time and so stalls all of them: graph files copied for migrations,
+replays of standbys and auditors, G1 marking cycles (checkpoint chunks were humongous objects in a 126 MB heap), and
+checkpoint transfers. Garbage collection did matter after all, through marking and not through pauses.
+
+The host's speed drifts by more than most gains, so options were switched inside one running job, in windows of 4 to 5 s.
+Milliseconds per tick:
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| No migrations | 42.9, 56.0, 95.2 | 37.4, 54.8, 51.5 | Moves must now pay off; see `failure-detection.md` |
+| Each checkpoint goes to one follower, in turn | 41.6, 36.3, 32.6, 35.4, 33.9 | 34.6, 34.7, 29.5, 31.2, 32.8 | Yes: 9% |
+| Log sent every 110 ms and synced every 80 ms, not 50 and 40 | 34.6, 34.7, 29.5, 31.2, 32.8 | 31.6, 31.8, 28.8, 30.6, 28.9 | As 100 and 70 ms: 7% |
+| Checkpoints sent slowly, in chunks of 64 KB | 34.6, 34.7, 29.5, 31.2, 32.8 | 37.2, 43.5, 31.1, 31.8, 33.1 | No: the extra packets cost more than the bursts |
+| All workers send their logs in every fourth tick | 47.3, 38.2, 35.8, 30.5 | 42.9, 36.8, 37.4, 29.8 | No: no better than the longer interval |
+| No checkpoint transfers, as a bound | 34.6, 34.7, 29.5, 31.2, 32.8 | 30.1, 28.1, 27.9, 29.4, 28.0 | |
+| Compiler and marking threads at nice 16 | 35.2, 39.7, 36.2 | 37.9, 36.5, 48.9 | No |
+| Frames in two hops | See `frame-relay.md` | | Yes |
+
+The windows followed a fixed order, so the first row's and the fifth row's first values include some warm-up. Replays at
+low priority and the heap options were not timed by themselves. A first set of such windows was invalid: a bug in the
+script left checkpoints off on all workers.
+
+With all logs, checkpoints and replication switched off, ticks took 27.7, 27.0 and 24.4 ms against 37.6, 34.3 and 35.4:
+a cost of 26%, measured before the second and third rows.
+
+Without TLS between workers and coordinators, ticks took 37.3, 35.6 and 36.6 ms against 40.5, 41.2, 40.1 and 33.9. Each
+switch reconnects everything, and TLS recovers from that more slowly; in a profile, TLS is 2% of a worker's CPU time.
+
+## What remains
+
+The median worker reports after 16 ms and the last after 30 to 38 ms. Hosts steal up to half of single machines' time,
+and the executors take 950 core-ms here against 640 on an idle machine. Delivering remote batches as they arrive, before
+the release, would take about a quarter of the execution off the critical path; it is not built.

@@ -8,7 +8,7 @@ main job; that is arithmetic, it was not run. A takeover from checkpoint and log
 
 Hot standbys would remove the replay but double the executors' CPU time, which is the largest term of a tick. The engine
 therefore keeps them only for states above 256 MiB. At 400 million people a shard is below that, with 230 MB of topology,
-and a takeover took 3.0 to 4.3 s. Keeping the topology of standby replicas in memory is the next thing to try there.
+and a takeover took 3.0 to 4.3 s.
 
 ## Topology in memory
 
@@ -16,14 +16,25 @@ Executors first read their memory-mapped graph file. The simulation damaged such
 and an executor then read the damage. They now run on a private copy that is hashed as it is read. In a profile of
 takeovers, that hash took about two thirds of the loading time.
 
+In a timeline of takeovers on 32 machines, reading that copy took 93 to 243 ms, far more than its hash: the host supplies
+fresh memory slowly. Replicas now keep their copy while memory is plentiful, and loading takes the 10 to 30 ms of the
+restore alone. The price is the graph three times in memory, within a quarter of each worker's share.
+
+A pause used to make 24 replacement replicas fetch 680 MB of graph files, only to drop them 30 s later. They now copy the
+state at once, and the file when a second holder is absent or after 40 s. This was not timed by itself.
+
 ## The timeout
 
-It is twice the longest recent silence of a live worker, at least 200 ms, with a half-life of 5 s. A fixed 200 ms would
+It is twice the longest recent silence of a live worker, at least 140 ms, with a half-life of 5 s. A fixed timeout would
 suspect healthy workers whenever the cores are saturated.
 
 Workers also report peers that do not answer. The first version isolated one worker per planning round. After a cold
 start, when all 496 pairs were in their TLS handshakes, it isolated five healthy workers in 70 ms. It now ignores a
 worker's first 6 s and isolates at most one worker per timeout.
+
+That was not enough. In a restart with logs of 5,000 ticks, repairs congested the links, each isolation added replays and
+repairs, and 33 isolations in a minute left one worker with 25 shards to replay. No worker is now isolated while a primary
+is rebuilding committed ticks, since the barrier cannot advance then anyway, and nothing is balanced before a tick completes.
 
 ## Load balancing
 
@@ -34,3 +45,16 @@ worker's first 6 s and isolates at most one worker per timeout.
 
 The balancer gave the fastest machine 26 mean shards' worth of topology and the slowest 4.4. Its gain in tick time was
 not measured by itself.
+
+Even the second rule kept moving 40 shards per 500 ticks, and a tick took 37 ms without moves against 43 ms or more with
+them. A move now waits until its imbalance has cost as much as the move will, and a copy of the graph file counts. Tasks
+that spanned a pause made a resumed worker look very slow, so that it got its shards back and lost them again; they are
+now ignored. A settled run makes about 7 moves per 500 ticks.
+
+## Slow workers
+
+One machine lost 46% of its time to its host. The balancer left it 3 shards, at which its executors were as quick as the
+others', yet it reported last in 39% of the ticks: it stalled between tasks, and exchanging frames costs the same for any
+number of shards. The coordinator now sums the time for which the barrier waits for each worker alone. A worker that
+exceeds 8% of the run's time with less than the mean load loses all primaries for 1 to 16 minutes. With one worker limited
+to a fifth of its CPU time, ticks went from 37 to 100 ms for 10 s, and then took 39 ms.
