@@ -29,7 +29,7 @@ public final class WorkerSelector {
      * A tick on n machines takes about {@code work / n + n * frameCost}, which is least at {@code sqrt(work /
      * frameCost)}. A frame costs about as much as a tick on this much topology.
      */
-    private static final double TOPOLOGY_BYTES_PER_FRAME = 2 << 20;
+    private static final double TOPOLOGY_BYTES_PER_FRAME = 6.5 * (1 << 20);
 
     private static final int MIN_MACHINE_COUNT = 8;
 
