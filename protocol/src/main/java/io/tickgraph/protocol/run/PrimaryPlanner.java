@@ -176,8 +176,10 @@ final class PrimaryPlanner {
     private void demote(Member primary) {
         lastPrimaryNames[primary.shard] = primary.link.name;
         Assignments.Shard shard = assignments.shards.get(primary.shard);
+        // Rebuilding a heavy executor takes minutes, so it is retained even if an earlier primary is absent too.
         if (primary.link.isAvailable
-                || shard.findMember(member -> member.isSuccessor && !member.link.isAvailable) != null) {
+                || (!ledger.spec.isHeavy(shard.index)
+                        && shard.findMember(member -> member.isSuccessor && !member.link.isAvailable) != null)) {
             assignments.setRole(primary, Role.STORAGE);
         } else {
             // When the worker returns, it catches up and takes the shard back.

@@ -157,6 +157,20 @@ class PlanningTest {
     }
 
     @Test
+    void retainsHeavyExecutorOfSecondAbsentPrimary() {
+        planning.ledger().spec.stateBytes()[0] = HEAVY_STATE_BYTES;
+        List.of("a", "b", "c").forEach(machine -> addMember(machine, COMMITTED));
+        var primaries = new PrimaryPlanner(planning);
+        primaries.ensurePrimary(shard);
+        for (int failureCount = 0; failureCount < 2; failureCount++) {
+            Member absent = Objects.requireNonNull(shard.findPrimary());
+            planning.links().setAvailable(absent.link, false, "it is silent");
+            primaries.ensurePrimary(shard);
+            assertTrue(absent.isSuccessor, "failureCount=" + failureCount);
+        }
+    }
+
+    @Test
     void treatsCommitInFlightAsCommitted() {
         addMember("a", COMMITTED);
         planning.window().markProposed(COMPLETED.tick());
