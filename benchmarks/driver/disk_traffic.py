@@ -24,7 +24,7 @@ def read_file_sizes(directories: list[Path]) -> tuple[dict[int, int], int]:
         for parent, _, names in os.walk(directory):
             for name in names:
                 with contextlib.suppress(FileNotFoundError):
-                    status = os.stat(f"{parent}/{name}")
+                    status = Path(parent, name).stat()
                     if name.startswith(LOG_PREFIX) or name == SEGMENT_COPY_NAME:
                         log_bytes += status.st_size
                     else:
