@@ -2,6 +2,7 @@ package io.tickgraph.storage;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -24,6 +25,36 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RecordCodecTest {
+    record Gathered(ByteRanges data) {}
+
+    @Test
+    void byteRangesShareLargeRangesAndDecodeAsTheirConcatenation() {
+        var source = new byte[100_000];
+        new Random(3).nextBytes(source);
+        var builder = new ByteRanges.Builder(16);
+        ByteBuffer expected = ByteBuffer.allocate(source.length);
+        for (int sizeBytes : new int[] {0, 5, 1023, 1024, 0, 70_000, 127, 128}) {
+            builder.addSizedRange(source, 7, sizeBytes);
+            Varints.write(expected, sizeBytes);
+            expected.put(source, 7, sizeBytes);
+        }
+        var value = new Gathered(builder.build());
+        RecordCodec<Gathered> codec = RecordCodec.create(Gathered.class);
+
+        assertEquals(expected.flip(), ByteBuffer.wrap(value.data().toArray()));
+        assertEquals(
+                expected,
+                ByteBuffer.wrap(codec.decode(codec.encode(value)).data().toArray()));
+        List<ByteBuffer> segments = codec.encodeSegments(value);
+        source[50_000]++;
+        assertNotEquals(
+                expected,
+                ByteBuffer.wrap(codec.decodeSegments(segments.toArray(ByteBuffer[]::new))
+                        .data()
+                        .toArray()));
+        ;
+    }
+
     enum Color {
         RED,
         GREEN

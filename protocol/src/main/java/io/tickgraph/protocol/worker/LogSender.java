@@ -136,10 +136,10 @@ final class LogSender {
     }
 
     void handleAppend(int shard) {
-        scheduleSend(
-                store.getReplica(shard).getLastRecordBytes() > MAX_DELAYED_RECORD_BYTES
-                        ? CONGESTED_DELAY_NANOS
-                        : MAX_SEND_DELAY_NANOS);
+        Replica replica = store.getReplica(shard);
+        boolean isUrgent = replica.getLastRecordBytes() > MAX_DELAYED_RECORD_BYTES
+                || replica.getLastPosition().tick() == context.spec.finalTick();
+        scheduleSend(isUrgent ? CONGESTED_DELAY_NANOS : MAX_SEND_DELAY_NANOS);
     }
 
     void handleFramesSent() {
