@@ -2,9 +2,9 @@
 
 ## Problem
 
-Four workers on 16 cores should come within 1.5 times of the Java kernel on `endemic`, and within 1.3 times of the disk
-floor on `dense`. Neither holds, and none of the changes below was kept. The final figures and the method are in
-docs/performance.md. CPU times come from `/proc/PID/task/*/stat`, and pauses from `-Xlog:gc`.
+Four workers on 16 cores should come within 1.5 times of the Java kernel on `endemic`; they started at 1.9. The final
+figures and the method are in docs/performance.md, `dense` is in dense-traffic.md and pauses are in
+garbage-collection.md. CPU times come from `/proc/PID/task/*/stat`.
 
 ## `endemic`: the executors dominate
 
@@ -21,52 +21,19 @@ At 5 million people the barrier costs 1 ms, and the division of shards among thr
 engine, 16, 32 and 64 shards took 11.0, 10.8 and 8.9 ms in the second half of one run each (in that order on one cluster,
 so JIT warm-up favours the last).
 
-## `dense`: roofline at 50 million people
+## After the engine got faster
 
-| Term | Basis | Seconds per tick |
-|---|---|--:|
-| Kernel, `pull` | Ten times the 15.8 ms measured at 5 million; 263 ms on another machine | 0.16 to 0.26 |
-| Disk, direct I/O | 120 million cut signals x 8 bytes x 3 replicas = 2.9 GB; four `dd` processes reach 1.9 GB/s | 1.5 |
-| Disk, page cache | The same at 0.46 GB/s | 6.3 |
-| Event loops, as built | 7.7 CPU-s on 4 threads, loopback TCP included | 1.9 |
-| Executors, as built | 18 CPU-s on 16 cores | 1.1 |
+CPU-ms per tick at 50 million people, at 58 ms per tick on a busy machine:
 
-## Attempts
+| Compute threads | Coordinators | Event loops | Checkpoint and disk threads | JIT compiler |
+|--:|--:|--:|--:|--:|
+| 644 | 62 | 59 | 41 | 28 |
 
-### Direct I/O for log records of 1 MiB or more
-
-The commit "Write large log records with direct I/O", which the next commit reverts. Alternating runs of `dense`, 5
-million people, 32 shards, 50 ticks, each on a new cluster; all final digests agreed.
-
-| | ms per tick | Wall time (s) | Workers' system CPU-ms per tick | False takeovers |
-|---|---|---|---|---|
-| Page cache | timeout, 269, 219 | timeout, 18.2, 16.7 | 832, 426 | 0, 0 |
-| Direct | 225, 253, 272 | 19.3, 17.0, 19.4 | 410, 378, 395 | 0, 1, 1 |
-
-`dd` had suggested a fourfold gain; there was none at this size, hence the revert. **It may be the wrong decision.** The
-only run at 50 million that finished used direct I/O: 12 ticks in 72.5 s, 4.6 s per tick after the warm-up, three times
-the floor. All four direct runs finished, while four of eight page-cache runs hit their timeouts (two of them with the
-flags of the last attempt below). The timeouts were short (35 to 40 s at 5 million, 90 and 135 s at 50 million, set-up
-included) and those runs were not examined, so a stall is not excluded.
-
-That run at 50 million also shows the next problem: 33 GB resident, GC pauses of up to 953 ms, 232 takeovers without a
-fault and 285 migrations. Pauses of that length exceed the failure detector's minimum timeout, and each takeover adds a
-replay to a saturated machine.
-
-### JVM flags
-
-Single runs, not alternated.
-
-| Flags | Workload | Without | With |
-|---|---|---|---|
-| `-Xms2g -XX:+UseTransparentHugePages` | `endemic`, 5 million, 16 shards | 11.8 ms; longest pause 44 ms; 3.4 GB | 10.8 ms; 11 ms; 4.9 GB |
-| The same | `dense`, 5 million | 185 ms; longest pause 56 ms | 210 ms; 29 ms |
-| `-XX:G1HeapRegionSize=1m -XX:+UseTransparentHugePages`, so that G1 copies no large frame | `dense`, 5 and 50 million | See above | Both timed out; longest pause 350 ms at 50 million |
-
-A large initial heap shortens pauses, but conflicts with a small idle worker.
-
-## Not tried
-
-- Each cut byte is copied on the heap into an outbox, a frame, a decoded frame, an inbox, a log record and two replicas'
-  records, and `FrameReader` copies messages above 2 MiB once more. Pooled native buffers would remove that allocation.
-- One event loop per worker encodes and checksums all frames. For `dense` it is slower than the disk.
+- **Per-batch work was a wrong suspect.** With 16,000 batches per worker and tick, hashing them takes 0.4% of the compute
+  threads' time, and assembling and checksumming records 0.2%. Packing and unpacking frames is 7% of the event loop.
+- **Polls were 15% of the event loop,** a third of it in tree searches for evictable records. Log entries now link to
+  their predecessors. The gain alone is below the noise.
+- **The driver disturbed the run.** It polled the run's status 66 times a second, and each poll is a linearizable read. At
+  the CLI's rate of 10 the coordinators' time fell from 107 CPU-ms per tick (with a profiler attached for 8 s) to 69.
+- With 32 local workers of 8 shards, the event loop's profile is flat: 32% system calls, 11% decoding, 7% polls, 5%
+  inboxes. The cost follows the number of messages, so log records now leave together with a tick's frames.
