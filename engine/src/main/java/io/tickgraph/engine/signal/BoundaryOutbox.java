@@ -6,6 +6,7 @@ import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.graph.GraphShard;
+import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,8 @@ final class BoundaryOutbox {
     /** Indexed by the roles of {@link SectionKind}; null for a role without entries. */
     private final @Nullable BoundaryEntries[] entriesByRole = new BoundaryEntries[SectionKind.ROLE_COUNT];
 
-    /** The entries of all vertices, retained from the first tick in which all of them broadcast once. */
-    private @Nullable BoundaryEntries allEntries;
+    /** The entries of all vertices, retained from the first tick in which all broadcast once, if the heap allows. */
+    private SoftReference<@Nullable BoundaryEntries> allEntries = new SoftReference<>(null);
 
     /** The number of repeating broadcasts toward each destination shard, and the sum of those numbers. */
     private final int[] repeatingCounts;
@@ -64,12 +65,12 @@ final class BoundaryOutbox {
         }
         BoundaryEntries entries = workspace.getSenderBuffers(type.index()).entriesByRole()[role];
         if (role == SectionKind.ONCE && senders.getSize() == graph.getVertexCount()) {
-            if (allEntries != null) {
-                entriesByRole[role] = allEntries;
+            entriesByRole[role] = allEntries.get();
+            if (entriesByRole[role] != null) {
                 return (long) graph.getLocalEdgeCount() + graph.getOutgoingEdgeCount();
             }
             entries = new BoundaryEntries();
-            allEntries = entries;
+            allEntries = new SoftReference<>(entries);
         }
         long signalCount = 0;
         EdgeBatch batch = workspace.edges;

@@ -139,6 +139,9 @@ public final class BroadcastSender implements Sender {
     @Override
     public void encodeBatch(int destinationShard, ByteWriter output, Workspace workspace) {
         outbox.encodeBatch(destinationShard, output, workspace);
+        if (destinationShard == graph.getShardCount() - 1) {
+            outbox.clear();
+        }
     }
 
     @Override
@@ -165,6 +168,7 @@ public final class BroadcastSender implements Sender {
         senders.clear();
         onceSenders.clear();
         finishTick(workspace);
+        outbox.clear();
     }
 
     private void appendCall(int vertex, int mode) {
