@@ -1,7 +1,8 @@
 # The engine's hot path
 
 The goal was a tick no slower than a hand-written Java kernel that has no digest, no model API and no batches. The
-first correct engine needed about three times the kernel's time. It now needs 1.3 to 1.6 times: the goal is missed.
+first correct engine needed about three times the kernel's time. This round brought it to 1.3 to 1.6 times;
+`engine-memory-traffic.md` continues from there.
 
 ## Result
 
@@ -89,5 +90,5 @@ Single runs on the loaded machine, in CPU nanoseconds per signal, unless stated.
   tolerates extra updates; the allocation rate did. The test model now makes every wake-up observable. An edge function
   may depend on the tick, so its edges are not cached, and the ratio to `endemic` grew as `endemic` became faster.
 
-Not tried: the Vector API, one array for incoming groups with a single edge, cached edge attributes, and sharing one
+Not tried in this round: the Vector API, one array for incoming groups with a single edge, cached edge attributes, and sharing one
 shard among threads.

@@ -38,7 +38,7 @@ interventions.
 Wrong guess: a profile attributed about 30% to sorting and reading the lists, 15% to the edge function and 10% to
 loading rows, so option 4 should have saved a quarter. Its gain was below the noise. Probably the samples in the sort
 are cache misses on the messages, which the bound also reads. The next thing to try is accumulating the bound at delivery
-and grouping the lists only for the few recipients that pass it.
+and grouping the lists only for the few recipients that pass it; see `deferred-edge-functions.md`.
 
 ## Cost of the choice
 
