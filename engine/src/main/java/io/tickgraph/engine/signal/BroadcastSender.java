@@ -201,7 +201,7 @@ public final class BroadcastSender implements Sender {
             senders.toggleAscending(vertices.getValues(), vertices.getSize());
         }
         if ((usedModes & ONCE) != 0) {
-            selectOnceSenders(vertices);
+            vertices = reduceToOnceSenders();
             payloadListener.accept(vertices.getValues(), vertices.getSize());
             Arrays.fill(weights, 0, vertices.getSize(), 1);
             signalCount = outbox.setSenders(SectionKind.ONCE, vertices, weights, workspace);
@@ -266,16 +266,17 @@ public final class BroadcastSender implements Sender {
         vertices.resize(count);
     }
 
-    private void selectOnceSenders(IndexList vertices) {
+    /** Replaces the calls with the vertices that broadcast once, and returns that list. */
+    private IndexList reduceToOnceSenders() {
         int[] values = calls.getValues();
-        int[] selected = vertices.resize(calls.getSize());
         int count = 0;
         for (int index = 0; index < calls.getSize(); index++) {
             int call = values[index];
-            selected[count] = call >>> FLAG_BITS;
+            values[count] = call >>> FLAG_BITS;
             count += call & ONCE;
         }
-        vertices.resize(count);
+        calls.resize(count);
+        return calls;
     }
 
     private boolean hasLocalEdge(IndexList vertices) {
