@@ -16,7 +16,7 @@ the receiver would have to keep counts incrementally, which `engine-hot-path.md`
 | `uniform` | Receiver | 76.2 | 315,000 |
 | | Sender | 78.9 | 2,732,000 |
 
-The receiver wins. I had expected the sender to save CPU time at least, but sorting and encoding 28,000 signals per shard
+The receiver wins. The sender does not even save CPU time: sorting and encoding 28,000 signals per shard
 costs what the lookups for 8,300 changes do. Its 9 to 11 times the bytes would also be sent, logged and replicated. Sorted
 and gap-coded targets might take half of that. The prototype derives remote indexes from consecutive ids; an imported
 graph would need them in its files, and a shard could no longer be written without the others.

@@ -13,7 +13,7 @@ ran 40 ticks each of `wcc`, a sparse `signal-audit` and `realistic`. CPU ms per 
 | `realistic`, 16 shards | 187 | 193 | | |
 
 Other models cost up to 8% on either side, probably through the branch profiles of the engine's own methods. The clones gain
-1% on average, which is within the noise. I had expected far more. But one interface call is little beside an update of
+1% on average, which is within the noise. One interface call is little beside an update of
 600 instructions, and C2 often compiles `update` first and then finds it too large to inline into the clone. What keeps the
 loop fast is that `Vertex` has one implementation, so the many calls from a model into the engine stay monomorphic.
 

@@ -19,8 +19,8 @@ JVM on a loaded machine. CPU ms per tick, means of 8 ticks; the digests are equa
 | 95% | 890 | 761 |
 | 100% | 858 | 569 |
 
-The two are equal between 70% and 85%, so the engine switches at 80%. I had expected 50%; the counting pass, which the last
-row does not need, costs more than I thought. Each shard decides in each tick from its own signal count, which affects no
+The two are equal between 70% and 85%, so the engine switches at 80%. Only the last row needs no
+counting pass. Each shard decides in each tick from its own signal count, which affects no
 batch. `endemic`, at 6%, always pushes.
 
 ## The cost of `dense`
@@ -32,6 +32,7 @@ turn; ms per tick:
 |---|---|---|---|
 | 1,127, 729, 849 | 622, 515, 489 | 249, 229, 207 | 2.5, 2.2, 2.4 |
 
-On 32 shards, 0485ad2 alone gave 0.69 and 0.74: the sorted boundary entries are retained when all vertices send, and
+On 32 shards, the changes for `endemic` up to 3a3a442 gave 0.69 and 0.74, probably through 0485ad2:
+the sorted boundary entries are retained when all vertices send, and
 payloads are read from their column instead of being scattered first. Shorter loops for 64-bit sums (8ffc96c) gave another
 0.91. The pull is now 45% of the tick and waits for its operands, whose 1.6 MB exceed the second-level cache.
