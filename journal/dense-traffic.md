@@ -8,8 +8,9 @@ Current figures are in docs/performance.md; those here come from 16 cores of a s
 
 ## Diagnosis
 
-Ten runs at 5 million finished, in 17 to 37 s each. With about 15 s of set-up, that explains timeouts of 35 to 40 s.
-Eight of them ran under a watchdog that would have saved status, events and thread dumps after 5 s without a commit; it
+Ten runs at 5 million finished, in 17 to 37 s each; another hit a 60 s timeout that included generating the graph. With
+about 15 s of set-up, such times explain timeouts of 35 to 40 s.
+Eight runs ran under a watchdog that would have saved status, events and thread dumps after 5 s without a commit; it
 never fired. Their commit gaps and disk use, and a reading of the code, showed six defects.
 
 | Defect | Evidence | Fix |
@@ -40,7 +41,7 @@ therefore needs disk for 30 s of logs or more, or a larger budget.
 |---|---|--:|
 | Kernel, `pull` | | 0.16 to 0.26 |
 | Disk | 2.9 GB at the 1.9 GB/s of four `dd` processes with direct I/O | 1.5 |
-| Event loops | 4.4 CPU-s on 4 threads, loopback TCP included; 7.7 before the copies below were removed | 1.1 |
+| Event loops | 4.4 CPU-s on 4 threads, loopback TCP included | 1.1 |
 | Executors | 8.7 CPU-s on 16 cores | 0.5 |
 
 ## Copies
@@ -48,7 +49,8 @@ therefore needs disk for 30 s of logs or more, or a larger budget.
 A cut byte was allocated in an outbox, a frame, a decoded frame, an inbox, a record and two followers' records, and
 followers copied long messages once more. Now frames refer to outboxes (`ByteRanges`), local batches need no frame, the
 inbox is a range of the record, and a message is decoded straight from the socket buffers. That leaves the outbox, the
-decoded frame and three records. Pooled native buffers were not built: zeroing and filling the decoded arrays is 16% of
+decoded frame and three records. At 5 million people the event loops then took 448 CPU-ms per tick, against 443 to 540
+before: a smaller gain than expected. Pooled native buffers were not built: zeroing and filling the decoded arrays is 16% of
 the event loop's time, against 41% in the kernel, and the disk is the limit.
 
 ## Direct I/O

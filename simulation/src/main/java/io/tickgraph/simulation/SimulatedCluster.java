@@ -29,11 +29,11 @@ final class SimulatedCluster implements AutoCloseable {
     final SimulatedNetwork network;
     final SimulatedCommitLog commitLog;
     final PromiseChecker checker;
+    int minRelayWorkerCount;
     long checkpointBytesPerSecond = WorkerSettings.DEFAULT_CHECKPOINT_BYTES_PER_SECOND;
 
     private final Map<String, Host> hosts = new TreeMap<>();
     private final Engine engine;
-    private final int minRelayWorkerCount;
 
     SimulatedCluster(World world, Workload workload) {
         this.world = world;

@@ -50,6 +50,8 @@ class OverloadTest {
             for (int machine = 0; machine < 4; machine++) {
                 cluster.addWorker("machine-" + machine, 1L << 40);
             }
+            // Real dense frames are too large to be relayed.
+            cluster.minRelayWorkerCount = Integer.MAX_VALUE;
             configuration.accept(cluster);
             var client = new SimulatedClient(cluster, -1, -1);
             cluster.getHosts().forEach(Host::start);
@@ -65,6 +67,7 @@ class OverloadTest {
                             .filter(path -> path.equals("event: TAKEOVER") || path.startsWith("recovery: pause"))
                             .toList());
             assertTrue(isCommitted, "The run did not commit tick=" + tick);
+            assertTrue(cluster.network.sentBatchBytes > 50L * tick, "The batches bypassed the congested links");
             return cluster.network.sentBatchBytes;
         }
     }
