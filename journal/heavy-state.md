@@ -1,53 +1,92 @@
-# Heavy state and hubs on real processes
+# Heavy state and hubs
 
-All figures are single runs of `benchmarks/driver` on one overloaded machine, with two threads per worker and data
-directories in memory. They show CPU contention, but no disk or network contention.
+Unless a section says otherwise, the figures come from 32 virtual machines of 2 cores with tunnelled networking;
+[docs/heavy-workloads.md](../docs/heavy-workloads.md) has the method and the workloads (a) and (b).
 
-## Checkpoints and tick time
+## Problem
 
-A tick counts as "with" if any worker wrote checkpoint bytes in its heartbeat interval. The budget is 67.1 MB/s.
+A paused worker stops every tick. The run can wait, replay the worker's shards elsewhere from checkpoint and log, or
+promote executors that already follow them. Frequent checkpoints shorten the replay, but slow the ticks.
 
-| Workload | p99 with | p99 without | Ratio | Peak per worker |
-|---|--:|--:|--:|--:|
-| 8 shards of 100 MB, 4 workers | 28.9 ms | 28.9 ms (688 ticks) | 1.00 | 64.5 MB/s |
-| The same with an unlimited budget | 36.4 ms | 22.2 ms | 1.64 | 290 MB/s |
-| 2 shards of 3 GB, 3 workers of 10 GB | 26.8 ms | 30.8 ms | 0.87 | 63.4 MB/s |
-| 2 shards of 3 GB, 3 workers of 5 GB | 20.8 ms | 15.4 ms | 1.35 | 64.2 MB/s |
+## Waiting, replaying or a hot standby
 
-The two 3 GB runs include faults and disagree, so they do not settle whether the ratio is below 1.2. Snapshots (the final
-tick and `snapshot_ticks`) are blobs, and the budget does not pace them.
+Longest commit gap at a client; each figure is one pause. An instrumented build forced the options that the engine would
+not choose.
 
-## Losing the worker of a 3 GB shard
+| State | Waiting | Checkpoint and log | Hot standby |
+|---|--:|--:|--:|
+| Light: `endemic`, 50M people, pauses of 10 s | 10.01 s | 0.38, 0.53 s | 0.35, 0.49 s |
+| (a), 100 MB, pauses of 30 s | The pause (not run) | 4.7 s | 0.46 s |
+| (b), 3 GB, pauses of 30 s | 30.1 s to the next commit | 92 s (a kill; 29,400 ticks replayed) | 0.15, 0.21, 0.30 s |
 
-| Response | Commit gap |
+On light state, detection and the repeated exchange make up the gap, so a standby doubles the work for nothing. On (b),
+a replay is slower than waiting out a pause.
+
+**How the engine chooses.** It knows each shard's state size from the model's schema, and each worker's memory.
+
+1. Below 64 MiB, it checkpoints after 250 ms of execution time, or 50 ns per byte of state if that is more, and replays.
+2. From 64 MiB, that replay takes seconds. The shard gets a standby on any machine with spare memory, and the run takes
+   further machines for it. A primary evicts a standby when memory is short.
+3. Without a standby, it cannot tell a pause from a crash, so it both waits and replays. The absent worker keeps its
+   executor, and takes the shard back if it returns before the replay ends.
+
+## What a checkpoint costs
+
+We expected capturing and writing to be the cost. It is the network. In one run of (a), six settings alternated every 3 s
+on all machines, for 100 to 230 ticks each:
+
+| Traffic per machine | Median tick | p90 |
+|---|--:|--:|
+| None | 72 ms | 118 ms |
+| Writing 16 MB/s | 67 ms | 115 ms |
+| Writing 41 MB/s | 76 ms | 132 ms |
+| Writing 4 MB/s and downloading 8 MB/s | 84 ms | 150 ms |
+| Downloading 16 MB/s in chunks of 128 KiB | 107 ms | 163 ms |
+| Downloading 44 MB/s in chunks of 512 KiB | 150 ms | 220 ms |
+
+One budget for both was therefore wrong. Writes keep the whole budget, which also keeps a capture's undo logs small. A
+download that only shortens a follower's log gets a sixteenth, rising with the fourth power of the log's size to all of
+it at twice the log limit. The price is a third copy that may be minutes old, and twice the log. The standby offsets
+that: it checkpoints locally, which halves the downloads, and a takeover does not need the third copy. So the threshold
+for standbys fell from 256 MiB to 64 MiB.
+
+On one machine with data directories in memory, the same code had shown a p99 ratio of 1.00 at the full budget, and 1.64
+without a budget (8 shards of 100 MB). That set-up cannot show the cost of the network.
+
+The p99 of (a) is a weak test. Migrations stall one tick for 200 to 400 ms, with or without checkpoints, and are frequent
+enough to set the p99; the median shows that checkpoints still cost 15 to 21% while they run. Sending the pending log
+records before a handover did not remove those stalls. In (b), captures stay open while the traffic is off, so its
+baseline includes the write barrier; the 30 s before the first checkpoint were no faster (p99 65 ms).
+
+Repairs are not throttled, because they shorten the time with two copies. On (a) they miss the ratio of 1.2; the intervals
+measured include the takeovers and the loading of new standbys. A slower repair was not tried.
+
+## The priority of standbys
+
+| Standbys of (a), while they catch up | Mean tick |
 |---|--:|
-| Hot standby, 30 s pause | 0.24 s, 0.30 s |
-| No spare memory, so the run waits out a 30 s pause | 29.9 s |
-| Kill, no standby, 57,000 ticks replayed just before the first checkpoint was due | 141 s |
-| For comparison, kill with 100 MB shards: checkpoint and log | 1.4 s, 4.8 s |
+| On the compute threads, in slices of 4 ms | 203 ms |
+| On low-priority threads | 79-82 ms |
+| Suspended | 69 ms |
 
-The budget bounds the replay from below: three whole 3 GB replicas per machine take 141 s to refresh. That is why large
-states get a hot standby wherever memory permits.
+## Defects that the measurements found
 
-Two defects showed up. Both causes were inferred from the events and the code, and the 3 GB runs were not repeated.
+| Observation | Cause | Change, and its result |
+|---|---|---|
+| (b) had no standbys beside 16 idle machines | Only the three replicas were candidates. Once others were, a new standby was removed as surplus in the round that added it | Both fixed; 16 of 16 shards have one |
+| 9 migrations of two 3 GB shards in 9 minutes, on one machine | The balancer ignored state size | A move waits until the imbalance has cost as much as the move. In (b), every move went to the standby |
+| Snapshots were written and copied at full speed | They are blobs, which had no budget | Paced; 61.1 MB/s at most. Three runs with 1.8 GB of copies per machine now wait 45 s at a snapshot tick |
+| After a restart of (a), workers had 2 to 15 shards; gap 132 s | The first to return took all that they held | Wait up to 5 s for the other holders, prefer the former primary, and verify checkpoints after joining. In (b), all 16 shards returned to their workers. (a) took 95 s, but with other checkpoints and cold caches |
+| After a restart of (b), most replicas were replaced | Repair began before their holders had answered | Repair waits for a primary and prefers holders. Not measured again on (b) |
+| A pause after another worker's death discarded a 3 GB executor | Only one absent worker per shard kept its role | Every absent primary of a heavy shard keeps it. Covered by a unit test only |
+| A kill cost 18 s despite spare memory, on one machine | A replaying successor ranked equal to the standby | The most advanced executor is promoted |
 
-- A kill cost 18 s despite spare memory: the chosen executor was 10,000 ticks behind. The planner ranked all executors
-  equally, a migration's replaying successor included. It now prefers the most advanced one.
-- A worker refused a shard for lack of memory for over 10 s after its other shard had migrated away. An open capture
-  keeps a discarded executor's memory, and a paced write takes 47 s. Such a checkpoint is now cancelled.
-
-Noise in measured speeds also started 9 migrations of 3 GB shards in 9 minutes; the balancer ignores state size.
+A restart remains slow. In (a), 22 s passed until a coordinator had the run and 13 s until it was resumed. The other
+60 s were replay: a few shards went to third copies that had no checkpoint yet.
 
 ## Hubs
 
-4 workers, 64 shards, a hub of degree 5 million. In `examples/hub.toml` every vertex sends in every tenth tick, so fan-in
-and fan-out coincide, and the other ticks are empty (under 1 ms). Medians of 15 or 16 ticks:
-
-| Graph | Combined: send, delivery | Uncombined: send, delivery |
-|---|--:|--:|
-| 6M people, mean degree 2, no hub | 140 ms, 193 ms | 135 ms, 488 ms |
-| The same with the hub | 145 ms, 192 ms | 184 ms, 719 ms |
-| Only the hub's edges | 120 ms, 103 ms | 135 ms, 461 ms |
-
-With three pauses and two kills of the workers of the hub and its senders, all 161 digests equalled the reference
-engine's, combined and uncombined. Commit gaps were 0.9 to 3.4 s.
+With a combiner, the hub's 5 million signals arrive as at most 256 partial sums, and the delivery tick is no longer than on the
+same graph without the hub. Without one, a single thread sorts and reads them, which adds 240 to 450 ms. We guessed that
+page faults dominate, since the buffers are freed after each tick. Huge pages did not change the median (601 ms, after
+519 to 676 ms), so the guess is unconfirmed. The buffers are still freed, which bounds the memory.

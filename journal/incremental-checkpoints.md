@@ -39,7 +39,7 @@ an overloaded machine.
 
 A delta saves disk and network traffic, not CPU time: capturing and digesting the state dominates.
 
-**Deltas gain nothing on `heavy` at the default interval**, which is over 1,000 ticks for (a) and about 35,000 for (b).
+**Deltas gain nothing on `heavy` at the default interval**, which is about 1,000 ticks for (a) and over 35,000 for (b).
 There a delta is abandoned and costs 1.3% more bytes. A wrong guess: with 0.6% of the vertices changing per tick, we
 expected a gain, but a cluster still wrote 5.0 GB for two 100 MB shards in 60,000 ticks, because the changes drift over
 all vertices. With the same 3% changing in every tick, 30,000 ticks wrote 0.85 GB, of which the six bases are 0.6 GB.
