@@ -55,7 +55,7 @@ without a budget (8 shards of 100 MB). That set-up cannot show the cost of the n
 
 The p99 of (a) is a weak test. Migrations stall one tick for 200 to 400 ms, with or without checkpoints, and are frequent
 enough to set the p99; the median shows that checkpoints still cost 15 to 21% while they run. Sending the pending log
-records before a handover did not remove those stalls. In (b), captures stay open while the traffic is off, so its
+records before a handover, tried in the second run only, did not remove those stalls. In (b), captures stay open while the traffic is off, so its
 baseline includes the write barrier; the 30 s before the first checkpoint were no faster (p99 65 ms).
 
 Repairs are not throttled, because they shorten the time with two copies. On (a) they miss the ratio of 1.2; the intervals
