@@ -69,7 +69,16 @@ final class GrayFailureDetector {
                     || backlogNanos > Math.max(minLimitNanos, MAX_BACKLOG_RATIO * backlogs[backlogs.length / 2])) {
                 link.diskPenalty.start(nowNanos);
             }
-            link.hasBadDisk = link.diskPenalty.isActive(nowNanos);
+        }
+        // After a fault of most disks, avoiding the recovered ones would move the whole run to a few others.
+        List<WorkerLink> pool = available.stream().filter(link -> link.isInPool).toList();
+        boolean isClusterWide = 2
+                        * pool.stream()
+                                .filter(link -> link.diskPenalty.isActive(nowNanos))
+                                .count()
+                > pool.size();
+        for (WorkerLink link : available) {
+            link.hasBadDisk = isClusterWide ? !link.getStorageError().isEmpty() : link.diskPenalty.isActive(nowNanos);
         }
     }
 

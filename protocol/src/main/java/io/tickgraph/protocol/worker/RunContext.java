@@ -100,7 +100,9 @@ final class RunContext {
     /** Makes the statuses of the next moments report that a checkpoint or blob could not be written. */
     void reportStorageError(Throwable failure) {
         if (!(failure instanceof Capture.DigestMismatchException)) {
-            LOGGER.warn("Cannot write in {}: {}", directory, failure.toString());
+            if (getRecentStorageError().isEmpty()) {
+                LOGGER.warn("Cannot write in {}: {}", directory, failure.toString());
+            }
             storageError = failure.toString();
             storageErrorNanos = scope.getNanos();
         }

@@ -326,6 +326,23 @@ class PlanningTest {
         assertTrue(links.getFirst().hasBadDisk);
     }
 
+    @Test
+    void avoidsRecoveredDiskUnlessMostDisksHadFailed() {
+        List<WorkerLink> links = Stream.of("a", "b", "c")
+                .map(machine -> addMember(machine, COMMITTED).link)
+                .toList();
+        links.forEach(link -> link.isInPool = true);
+        var detector = new GrayFailureDetector(planning.ledger(), planning.links());
+
+        links.getFirst().diskPenalty.start(services.nowNanos);
+        detector.checkWorkers(false, false);
+        assertTrue(links.getFirst().hasBadDisk);
+
+        links.getLast().diskPenalty.start(services.nowNanos);
+        detector.checkWorkers(false, false);
+        assertTrue(links.stream().noneMatch(link -> link.hasBadDisk));
+    }
+
     private Member addMember(String machine, LogPosition durable) {
         String name = "worker-" + shard.members.size();
         services.sendHeartbeat(new NodeIdentity(name, machine, name, 1));

@@ -24,6 +24,7 @@ final class LaneExecutors implements AutoCloseable {
 
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 60;
     private static final Duration COMPUTE_TASK_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration BACKGROUND_TASK_TIMEOUT = Duration.ofSeconds(60);
 
     private final ComputePool computePool;
     private final ComputePool backgroundComputePool;
@@ -36,7 +37,7 @@ final class LaneExecutors implements AutoCloseable {
         computePool = new ComputePool(
                 computeThreadCount, createThreadFactory("compute-", COMPUTE_NICE_INCREMENT), COMPUTE_TASK_TIMEOUT);
         backgroundComputePool = new ComputePool(
-                computeThreadCount, createThreadFactory("replay-", BACKGROUND_NICE_INCREMENT), COMPUTE_TASK_TIMEOUT);
+                computeThreadCount, createThreadFactory("replay-", BACKGROUND_NICE_INCREMENT), BACKGROUND_TASK_TIMEOUT);
         diskPool = createElasticPool(
                 Math.max(DISK_THREAD_COUNT, computeThreadCount), createThreadFactory("disk-", DISK_NICE_INCREMENT));
     }
