@@ -11,9 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the graph files of this worker's replicas in memory while memory is plentiful. Reading and verifying one is
@@ -32,9 +30,6 @@ final class WarmTopologies {
     private final long startNanos;
     private long reservedBytes;
     private boolean isLoading;
-
-    /** Written by the loading task, so that closing the run finds it even if the task's callback is dropped. */
-    private volatile @Nullable MappedFile loadedCopy;
 
     WarmTopologies(RunContext context) {
         this.context = context;
@@ -65,7 +60,6 @@ final class WarmTopologies {
     /** Returns what must be closed once the run has no pending task. */
     List<AutoCloseable> takeResources() {
         var resources = new ArrayList<AutoCloseable>(copies.values());
-        Optional.ofNullable(loadedCopy).ifPresent(resources::add);
         addReservedBytes(-reservedBytes);
         return resources;
     }
@@ -76,14 +70,9 @@ final class WarmTopologies {
         addReservedBytes(blob.sizeBytes());
         context.scope.submit(
                 Environment.Lane.BACKGROUND,
-                () -> {
-                    MappedFile copy = context.worker.topologies.load(blob);
-                    loadedCopy = copy;
-                    return copy;
-                },
+                () -> context.worker.topologies.load(blob),
                 copy -> {
                     isLoading = false;
-                    loadedCopy = null;
                     copies.put(shard, copy);
                     updateCopies();
                 },
