@@ -18,7 +18,9 @@ takeovers, that hash took about two thirds of the loading time.
 
 In a timeline of takeovers on 32 machines, reading that copy took 93 to 243 ms, far more than its hash: the host supplies
 fresh memory slowly. Replicas now keep their copy while memory is plentiful, and loading takes the 10 to 30 ms of the
-restore alone. The price is the graph three times in memory, within a quarter of each worker's share.
+restore alone. The price is the graph three times in memory, within a quarter of each worker's share. The first
+version closed a copy twice when its run ended during the load, and so freed it under another run's executor. One of about
+2,600 simulation seeds showed that.
 
 A pause used to make 24 replacement replicas fetch 680 MB of graph files, only to drop them 30 s later. They now copy the
 state at once, and the file when a second holder is absent or after 40 s. This was not timed by itself.
