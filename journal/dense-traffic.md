@@ -17,12 +17,13 @@ never fired. Their commit gaps and disk use, and a reading of the code, showed s
 |---|---|---|
 | Logs grew at the disk's speed, while the checkpoints that truncate them are paced at 64 MiB/s | 10 GB on disk for a run admitted with about 4.5. With `--worker-disk 700M` the logs filled the quotas in 18 s and the run paused; in simulation it never resumed, since a checkpoint needs space too | `LogThrottle` |
 | A fetch repeated every batch, also those in transit, and further fetches were then ignored for 1 s | Gaps of 1.1 to 1.3 s in five of eight runs, all of which had migrations | Numbered frames; a fetch names its missing sources and the last frame received |
-| The answer to a fetch queued behind batches, and 500 ms without one counts as a partition | From the code | Batches have a priority below control messages |
+| The answer to a fetch queued behind batches, and 500 ms without one counts as a partition | Takeovers in a simulation of congested links | Batches have a priority below control messages |
 | A failure timeout of 200 ms, with ticks of seconds and GC pauses of up to 950 ms | "is silent", then "answers" 10 to 160 ms later | The timeout covers the transfer of one tick's batches, and starts to decay only after tick 1 |
 | A log backlog of 2 s marked a disk as slow | 96 migrations in nine ticks; the cause is inferred | The limit is at least five failure timeouts |
 | The balancer moved shards although the log limited the run, and the copies used the checkpoint budget | 126 migrations in 20 ticks | No balancing while releases wait for the log |
 
-`OverloadTest` and `PlanningTest` cover the first five. Only the disk test was also seen to fail without its fix.
+`OverloadTest` and `PlanningTest` cover the first five. The tests of the first three were seen to fail with their fixes
+disabled, the disk test under the first throttling rule.
 
 ### Throttling
 
@@ -30,7 +31,7 @@ never fired. Their commit gaps and disk use, and a reading of the code, showed s
 |---|---|
 | Stop releases when a worker's log exceeds a quarter of the free space | Full speed, then no commit for over 25 s: a segment is shared by all replicas, so nothing is freed until a whole round of checkpoints ends |
 | Let logs use up their headroom (free space minus twice the log) in 60 s | Ticks lengthen steadily from 2 to 11 s over 20 ticks, with the 126 migrations |
-| In 30 s, with a headroom of free space minus the log | Chosen |
+| In 30 s, with a headroom of free space minus the log | Chosen; at this size it has run for nine ticks only |
 
 A checkpoint of such a shard holds its last outbox, so one round is about 1.5 GB per worker, or 25 s of budget. Full speed
 therefore needs disk for 30 s of logs or more, or a larger budget.
