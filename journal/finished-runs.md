@@ -19,7 +19,10 @@ event loop that runs barriers: 128,000 blobs for 500 final states.
 What remains is the final state's 256 blob names, its frontier and the last layout.
 
 A history cannot be uploaded again like a graph, so its blob is kept on three worker machines **and on every
-coordinator**. It is then as durable as it was in the commit log, and reading it needs no worker.
+coordinator**. It is then as durable as it was in the commit log, and reading it needs no worker. At first the
+coordinators fetched their copies only after the history had left the log. In one of 102,700 simulation seeds, both
+existing copies were damaged within that second, and the history was lost. It now leaves the log only once every live
+coordinator, and at least three, hold the blob.
 
 The state machine compares a recomputation with its target's history and cannot read a blob. Moving that comparison to
 the coordinators would have made it a second protocol. Instead the leader puts the history back, and the recomputation

@@ -1,7 +1,10 @@
 package io.tickgraph.protocol.coordinator;
 
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.blob.BlobMessage;
 import io.tickgraph.protocol.blob.LocalBlobs;
+import io.tickgraph.protocol.message.ClusterMessage;
 import io.tickgraph.protocol.run.RunServices;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
@@ -10,6 +13,7 @@ import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.TickHistory;
 import io.tickgraph.storage.BlobRef;
 import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -25,6 +29,11 @@ final class HistoryMaintainer {
 
     /** A larger history stays resident, because its restoration would exceed the size limit of a command. */
     private static final long MAX_FILE_BYTES = 12 << 20;
+
+    private static final int MIN_COORDINATOR_COPY_COUNT = 3;
+
+    /** No replication job waits for these copies; the next round finds them in the inventories. */
+    private static final long NO_JOB_ID = -1;
 
     private final RunServices services;
     private final LocalBlobs blobs;
@@ -74,10 +83,7 @@ final class HistoryMaintainer {
         blobs.store(
                 output -> output.write(new HistoryFile(history, run.activity().events()).encode()),
                 blob -> services.blobs().replicate(List.of(blob), isReplicated -> {
-                    // Replication also succeeds with fewer copies while most machines are down.
-                    if (!isReplicated
-                            || services.blobs().getHolderNames(blob).size()
-                                    <= run.submission().getRequiredCopyCount()) {
+                    if (!isReplicated || !ensureCoordinatorCopies(blob)) {
                         isStoring = false;
                         return;
                     }
@@ -90,6 +96,21 @@ final class HistoryMaintainer {
                     LOGGER.warn("Cannot store the history of runId={}: {}", run.id(), failure.toString());
                     isStoring = false;
                 });
+    }
+
+    /** Requests the missing copies. Returns whether the coordinators hold {@code blob} as widely as a committed entry. */
+    private boolean ensureCoordinatorCopies(BlobRef blob) {
+        List<String> holderNames = services.blobs().getHolderNames(blob);
+        var sourceAddresses = new ArrayList<String>();
+        var targetAddresses = new ArrayList<String>();
+        for (ClusterMessage.CoordinatorHeartbeat heartbeat :
+                services.directory().getCoordinatorHeartbeats()) {
+            NodeIdentity coordinator = heartbeat.coordinator();
+            (holderNames.contains(coordinator.name()) ? sourceAddresses : targetAddresses).add(coordinator.address());
+        }
+        var request = new BlobMessage.Retain(NO_JOB_ID, blob, sourceAddresses, false);
+        targetAddresses.forEach(address -> services.environment().send(address, request));
+        return targetAddresses.isEmpty() && sourceAddresses.size() >= MIN_COORDINATOR_COPY_COUNT;
     }
 
     private void restoreHistory(RunRecord run) {
