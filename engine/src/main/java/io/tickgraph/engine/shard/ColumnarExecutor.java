@@ -5,6 +5,7 @@ import io.tickgraph.api.TickView;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.ModelException;
+import io.tickgraph.engine.RejectedTickException;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.engine.TickResult;
@@ -268,7 +269,7 @@ final class ColumnarExecutor implements ShardExecutor {
                 || tick > getNextWakeTick()
                 || inbox.getShardCount() != graph.getShardCount()
                 || plan.needsSetup(globals)) {
-            throw new IllegalArgumentException("shard=" + graph.getShardIndex() + " cannot execute tick=" + tick
+            throw new RejectedTickException("shard=" + graph.getShardIndex() + " cannot execute tick=" + tick
                     + ": lastTick=" + lastTick + ", nextWakeTick=" + getNextWakeTick() + ", inbox shardCount="
                     + inbox.getShardCount() + ", needsSetup=" + plan.needsSetup(globals));
         }

@@ -3,6 +3,7 @@ package io.tickgraph.protocol.worker;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 
 import io.tickgraph.engine.ModelException;
+import io.tickgraph.engine.RejectedTickException;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.guard.HeapExhaustionError;
@@ -240,10 +241,11 @@ final class ShardRunner {
         ReadyTick ready = store.log.isCongested() ? null : host.findReadyTick(shard, loaded.position.tick());
         if (ready != null) {
             LogPosition previous = loaded.position;
+            long digest = loaded.digest;
             slot.run(
-                    executor -> ExecutedTick.execute(
-                            context,
+                    executor -> executeTick(
                             executor,
+                            digest,
                             new ExecutedTick.Request(
                                     shard,
                                     previous,
@@ -262,6 +264,17 @@ final class ShardRunner {
                     },
                     loaded::addBusyTime,
                     failure -> handleFailure(loaded.position.tick() + 1, failure));
+        }
+    }
+
+    /** Runs in a task. A damaged timer makes the executor reject a tick, which is corruption and no fault of the run. */
+    private ExecutedTick executeTick(ShardExecutor executor, long expectedDigest, ExecutedTick.Request request)
+            throws Capture.DigestMismatchException {
+        try {
+            return ExecutedTick.execute(context, executor, request);
+        } catch (RejectedTickException exception) {
+            Capture.checkDigest(executor.computeFullDigest(), expectedDigest);
+            throw exception;
         }
     }
 
