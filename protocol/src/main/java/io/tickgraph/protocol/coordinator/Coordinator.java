@@ -88,7 +88,7 @@ public final class Coordinator implements Node, ClusterService {
         lastHeartbeatNanos = environment.getNanos();
         awakeSinceNanos = lastHeartbeatNanos;
         sendHeartbeats();
-        var historyMaintainer = new HistoryMaintainer(services, blobs, settings.residentHistoryBytes());
+        var historyMaintainer = new HistoryMaintainer(services, blobs, settings);
         blobs.start(
                 () -> environment.scheduleRepeatedly(SECOND_NANOS, () -> historyMaintainer.maintain(isActingLeader())));
         catalog.start();

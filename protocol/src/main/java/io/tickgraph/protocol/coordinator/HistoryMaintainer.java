@@ -38,14 +38,17 @@ final class HistoryMaintainer {
     private final RunServices services;
     private final LocalBlobs blobs;
     private final long maxResidentBytes;
+    private final int requiredCopyCount;
     private Set<BlobRef> requiredBlobs = Set.of();
     private boolean isStoring;
     private boolean isRestoring;
 
-    HistoryMaintainer(RunServices services, LocalBlobs blobs, long maxResidentBytes) {
+    HistoryMaintainer(RunServices services, LocalBlobs blobs, CoordinatorSettings settings) {
         this.services = services;
         this.blobs = blobs;
-        this.maxResidentBytes = maxResidentBytes;
+        maxResidentBytes = settings.residentHistoryBytes();
+        requiredCopyCount = Math.min(
+                MIN_COORDINATOR_COPY_COUNT, settings.coordinatorAddresses().size());
     }
 
     void maintain(boolean isLeader) {
@@ -110,7 +113,7 @@ final class HistoryMaintainer {
         }
         var request = new BlobMessage.Retain(NO_JOB_ID, blob, sourceAddresses, false);
         targetAddresses.forEach(address -> services.environment().send(address, request));
-        return targetAddresses.isEmpty() && sourceAddresses.size() >= MIN_COORDINATOR_COPY_COUNT;
+        return targetAddresses.isEmpty() && sourceAddresses.size() >= requiredCopyCount;
     }
 
     private void restoreHistory(RunRecord run) {
