@@ -45,6 +45,7 @@ abstract class SystemTestBase {
     final void stopProcessesAndCheckLogs() throws IOException {
         stopProcesses();
         Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        cluster.releasePortGuard();
         if (cluster.isCreated() && !expectsHalt) {
             for (String name : cluster.listProcesses()) {
                 assertEquals(

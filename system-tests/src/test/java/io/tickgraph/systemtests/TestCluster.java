@@ -6,6 +6,9 @@ import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.server.config.ClusterConfig;
 import io.tickgraph.server.config.ClusterFile;
 import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -27,6 +30,7 @@ final class TestCluster {
     private final Cli cli;
     private final Path directory;
     private @Nullable ClusterClient client;
+    private @Nullable ServerSocket portGuard;
     private final HttpClient httpClient = HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY)
@@ -38,11 +42,7 @@ final class TestCluster {
     }
 
     void createCluster(int coordinatorCount, int machineCount, Object... options) throws Exception {
-        cli.runCommand(
-                "cluster",
-                "start",
-                "--directory",
-                directory,
+        runStartCommand(
                 "--coordinators",
                 coordinatorCount,
                 "--machines",
@@ -71,16 +71,7 @@ final class TestCluster {
                 .map(name -> getProcess(name).machine())
                 .distinct()
                 .count();
-        cli.runCommand(
-                "cluster",
-                "start",
-                "--directory",
-                directory,
-                "--machines",
-                machineCount + 1,
-                "--worker-threads",
-                2,
-                List.of(options));
+        runStartCommand("--machines", machineCount + 1, "--worker-threads", 2, List.of(options));
         String name = listWorkers().getLast();
         waitUntilLive(name);
         return name;
@@ -168,12 +159,7 @@ final class TestCluster {
     }
 
     void startProcesses(List<String> names) throws Exception {
-        cli.runCommand(
-                "cluster",
-                "start",
-                "--directory",
-                directory,
-                names.stream().map(name -> "--process=" + name).toList());
+        runStartCommand(names.stream().map(name -> "--process=" + name).toList());
     }
 
     /** Starts a process, and waits until it is live and, if it is a coordinator, a voter again. */
@@ -271,5 +257,27 @@ final class TestCluster {
         ClusterFile.ProcessEntry process = getProcess(name);
         return ProcessHandle.of(process.pid())
                 .filter(handle -> handle.info().commandLine().orElse("").contains(process.dataDirectory()));
+    }
+
+    /** Afterwards holds the guard port of the cluster's block, so that no other test takes the ports of killed processes. */
+    private void runStartCommand(Object... options) throws Exception {
+        releasePortGuard();
+        cli.runCommand(Stream.concat(Stream.of("cluster", "start", "--directory", directory), Arrays.stream(options))
+                .toArray());
+        int guardPort = URI.create(readClusterFile().apiUrls().getFirst()).getPort() - 1;
+        Polling.waitUntil("port " + guardPort + " to be free", () -> {
+            try {
+                portGuard = new ServerSocket(guardPort, 1, InetAddress.getLoopbackAddress());
+                return true;
+            } catch (BindException probedByOtherLauncher) {
+                return false;
+            }
+        });
+    }
+
+    void releasePortGuard() throws IOException {
+        if (portGuard != null) {
+            portGuard.close();
+        }
     }
 }
