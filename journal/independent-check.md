@@ -73,3 +73,54 @@ A jar's bytecode is now instrumented against `System.exit` and a full heap; see 
   no disk has an intact copy. Seeds 0 to 199 pass.
   A later change counts the machines at the upload, since a joining machine's disk may be full. That is correct, but
   after exactly two losses this rule no longer notices a graph that was never copied to a healthy joining machine.
+
+## Second check, on real machines
+
+It followed the speed work: frame relay, deferred graph copies, log back-pressure, histories in blobs. The cluster had 4
+coordinators and 22 or 32 machines of 2 cores with 3 workers each, with default settings and TLS.
+
+- **Load.** `endemic` on 50 million people, and uncombined `signal-audit` on 1.5 million in 96 shards. Both were cancelled
+  after the faults. Two clients kept submitting, pausing, forking, exporting and deleting short runs, some with
+  `verify = "all"`.
+- **Record.** Each of the two long runs was polled on every coordinator, by the separate script and by `tickgraph check`.
+  Digests and counters of all ticks, exported states and output tables were compared with the reference engine's.
+- **Faults.** Two seeded schedules ran independently, so their faults overlapped. One cut power, paused machines,
+  partitioned the network, dropped 20% of packets and limited disks to 20 operations per second. The other killed and stopped
+  processes, and filled, emptied and rolled back disks. Processes were restarted; nothing else was repaired.
+
+| Round | Build | Machines | Faults | Ticks of the two runs | Longest commit gap | Outcome |
+|---|---|--:|--:|---|---|---|
+| 1 | da3014a | 32 | About 150 | 7,358; 31,067 | 34.9 s: power loss of all machines | No violation |
+| 2 | 61559b3 | 22 | 144 | 6,263; 28,592 | 17.9 s: three workers lost within 0.2 s | No violation |
+| 3 | 1b59729 | 22 | 115 | 3,470; 14,536 | 6.0 s: no quorum | No violation |
+| 4 | 498b653 | 22 | | 795; 2,896 | Permanent | **The commit log lost its quorum** |
+
+Rounds 2 and 3 ended early, before their partitions, because a fix had changed the build. Their finished runs were
+probably too few to move a history to a blob. In round 1 a mistake in the restart script left five machines down for minutes.
+
+### A full disk destroys a coordinator's vote file
+
+In round 4 an election took place while one coordinator's disk was full. Ratis writes its term and vote to a temporary
+file, and `AtomicFileOutputStream.close` renames that file even after the write has failed. `raft-meta` was left with 0
+bytes, and the member could not start again although its log was intact. Two seconds later another coordinator's disk was
+emptied, which alone is tolerated. Two usable voters remained, and nothing was committed again. No wrong answer was given.
+
+Earlier rounds had filled coordinators' disks too. While the others have a quorum, a failed member is replaced by a
+new copy, so such damage is never read. The first check's reading of the Raft code had trusted the library's atomic write.
+
+### Findings without a broken promise
+
+| Finding | Evidence | Change |
+|---|---|---|
+| After all workers' disks were full for 8 s, shards moved to other workers on the same disks | Round 1: 64 workers with primaries, 15 ticks in 25 s | A fault of most disks leaves no penalty. Not repeated on real machines |
+| Every failed write was logged | Round 1: 20,000 lines | Repeated checkpoint errors are not logged; blob errors still are |
+| Starved replay threads were reported as infinite loops | Round 1: 5 times | Their timeout is 60 s |
+| The simulation's congested links do not delay relayed frames | Code | `OverloadTest` disables relaying and asserts that batches cross the links. The random fault still spares relayed frames |
+
+### Test changes
+
+No changed fault test is less strict. `PromiseChecker` compares a fork's first tick with the signal count recorded when
+its predecessor was committed, where it used to read that predecessor again; it also checks restored histories.
+`UserModelTest` now exits through reflection in `configure`, because a direct call is rewritten. The system tests' guard
+port changes no assertion, timeout or workload. Planted bugs run against 400 seeds instead of 60, which had missed the
+ignored epoch; 400 is the least that the test suite runs.
