@@ -94,9 +94,12 @@ coordinators and 22 or 32 machines of 2 cores with 3 workers each, with default 
 | 2 | 61559b3 | 22 | 144 | 6,263; 28,592 | 17.9 s: three workers lost within 0.2 s | No violation |
 | 3 | 1b59729 | 22 | 115 | 3,470; 14,536 | 6.0 s: no quorum | No violation |
 | 4 | 498b653 | 22 | | 795; 2,896 | Permanent | **The commit log lost its quorum** |
+| 5 | 498b653 | 22 | About 120 | 4,011; 15,700 | 16.0 s: no quorum | No violation |
 
 Rounds 2 and 3 ended early, before their partitions, because a fix had changed the build. Their finished runs were
 probably too few to move a history to a blob. In round 1 a mistake in the restart script left five machines down for minutes.
+Round 5 added partitions and moved two histories to blobs. It had another schedule and does not answer round 4.
+No single round has reached 200 faults.
 
 ### A full disk destroys a coordinator's vote file
 
