@@ -60,3 +60,10 @@ others', yet it reported last in 39% of the ticks: it stalled between tasks, and
 number of shards. The coordinator now sums the time for which the barrier waits for each worker alone. A worker that
 exceeds 8% of the run's time with less than the mean load loses all primaries for 1 to 16 minutes. With one worker limited
 to a fifth of its CPU time, ticks went from 37 to 100 ms for 10 s, and then took 39 ms.
+
+## Two faults at once
+
+The main job's longest gap, 2.43 s, came when its coordinator was killed in the second in which a worker was paused. A new
+coordinator waits 600 ms for silent workers and starts with a timeout of 1 s, which probably explains it. Inheriting the
+predecessor's timeout is not tried. At 400 million people takeovers still take 2.5 to 3.4 s with warm graph files, so
+loading was not their main cost; that is not yet profiled.

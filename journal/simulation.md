@@ -35,6 +35,10 @@ epoch, so 60 miss it about one time in 20. The script now uses 400 seeds, as the
 The machine count came from a fix made an hour earlier, and about one seed in 2,000 showed it. With the four fixes, the
 same 102,300 seeds left only the test's own error, seed 80064.
 
+After the work on speed and scale, further sweeps found three bugs, each in one seed: a warm graph file freed twice (5310),
+a history lost before the coordinators had copied it (135475), and a flipped timer bit reported as a fault of the run
+(202086). With those fixed, seeds 100,000 to 202,299 all pass. Only the second has a scripted test, `StoredHistoryTest`.
+
 One seed with a bit flip gave two different traces with equal event counts. The suspect is the JIT compiler, which drops
 the messages of frequent exceptions; fault reports contain those messages. Tests now turn that optimization off.
 
