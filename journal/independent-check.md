@@ -111,6 +111,10 @@ emptied, which alone is tolerated. Two usable voters remained, and nothing was c
 Earlier rounds had filled coordinators' disks too. While the others have a quorum, a failed member is replaced by a
 new copy, so such damage is never read. The first check's reading of the Raft code had trusted the library's atomic write.
 
+`VoteFile` now keeps a hard link to the last term and vote that the member has acted on, and restores it if the file is
+empty. That has a unit test, but the check has not been repeated with it. Ratis writes `raft-meta.conf` in the same way;
+what an empty one does after the log has been purged is not examined.
+
 ### Findings without a broken promise
 
 | Finding | Evidence | Change |

@@ -46,6 +46,7 @@ final class Member implements AutoCloseable {
     private final String id;
     private final ElectionBackoff electionBackoff;
     private final RatisStateMachine stateMachine;
+    private final VoteFile voteFile;
     private final QuorumTracker quorumTracker = new QuorumTracker();
     /** Serializes appends and snapshot chunks: a retry must not overtake a request that still waits for the disk. */
     private final ReentrantLock replicationLock = new ReentrantLock();
@@ -104,6 +105,8 @@ final class Member implements AutoCloseable {
         Path directory = settings.directory().resolve(id);
         PrivateFiles.createDirectory(directory);
         var groupId = RaftGroupId.valueOf(new UUID(0, clusterId));
+        voteFile = new VoteFile(directory.resolve(groupId.getUuid().toString()));
+        voteFile.restoreIfEmpty();
         stateMachine = new RatisStateMachine(context.appliedState(), clusterId, this::recordFailure);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(id))
@@ -236,6 +239,7 @@ final class Member implements AutoCloseable {
 
     /** Makes the term and vote durable. Ratis renames their file without syncing the directory. */
     void syncVote() throws IOException {
+        voteFile.createBackup();
         stateMachine.syncLogDirectory();
     }
 
