@@ -112,8 +112,11 @@ Earlier rounds had filled coordinators' disks too. While the others have a quoru
 new copy, so such damage is never read. The first check's reading of the Raft code had trusted the library's atomic write.
 
 `VoteFile` now keeps a hard link to the last term and vote that the member has acted on, and restores it if the file is
-empty. That has a unit test, but the check has not been repeated with it. Ratis writes `raft-meta.conf` in the same way;
-what an empty one does after the log has been purged is not examined.
+empty. That has a unit test, but the check has not been repeated with it.
+
+Ratis writes `raft-meta.conf` in the same way, and **that is not fixed**. With that file emptied on all four voters after
+300 commits, nothing was committed again. The same backup is not obviously safe here: after a snapshot installation it
+would pair an old configuration with a new state.
 
 ### Findings without a broken promise
 
