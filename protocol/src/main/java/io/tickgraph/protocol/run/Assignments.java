@@ -58,6 +58,11 @@ final class Assignments {
             return null;
         }
 
+        @Nullable
+        Member findMemberOn(WorkerLink link) {
+            return findMember(member -> member.link.equals(link));
+        }
+
         /** Returns the number of distinct machines among the members that satisfy {@code condition}. */
         int countMachines(Predicate<Member> condition) {
             var machines = new ArrayList<String>(members.size());
@@ -86,7 +91,7 @@ final class Assignments {
 
     /** Returns the shard's member on {@code link}, which is added if there is none. */
     Member ensureMember(Shard shard, WorkerLink link) {
-        Member member = shard.findMember(other -> other.link.equals(link));
+        Member member = shard.findMemberOn(link);
         if (member == null) {
             member = new Member(shard.index, link, version + 1);
             shard.members.add(member);

@@ -159,7 +159,7 @@ final class LoadBalancer {
 
     /** A state that is copied within one round adds nothing to the cost, and a hot standby needs no copy. */
     private long estimateCostNanos(int shard, WorkerLink target) {
-        Member replica = planning.assignments().shards.get(shard).findMember(member -> member.link.equals(target));
+        Member replica = planning.assignments().shards.get(shard).findMemberOn(target);
         long stateNanos = Math.max(0, planning.getCopyNanos(shard) - INTERVAL_NANOS);
         long topologyBytes = planning.capacity().holdsTopology(target, shard)
                 ? 0

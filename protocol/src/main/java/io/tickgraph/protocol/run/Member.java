@@ -51,6 +51,11 @@ final class Member {
         return link.getExecutorTick(shard);
     }
 
+    /** Returns whether the member's executor is absent or has not reached the committed position. */
+    boolean isRebuilding(TickWindow window) {
+        return getExecutorTick() < window.getCommitted().getPosition(shard).tick();
+    }
+
     /** Returns the tick of the durable position if {@code window} confirms its hash, else {@link Integer#MIN_VALUE}. */
     int getVerifiedDurableTick(TickWindow window) {
         Report.ReplicaStatus status = findStatus();

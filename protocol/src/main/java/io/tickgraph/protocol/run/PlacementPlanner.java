@@ -115,11 +115,7 @@ final class PlacementPlanner {
                 && primary.link.isAvailable
                 && primary.hasInputs()
                 && !primary.lacksMemory()
-                && primary.getExecutorTick()
-                        < planning.window()
-                                .getCommitted()
-                                .getPosition(shard.index)
-                                .tick();
+                && primary.isRebuilding(planning.window());
     }
 
     /** Keeps yielding for a while after the other run has resumed, until heartbeats show the memory that it took. */

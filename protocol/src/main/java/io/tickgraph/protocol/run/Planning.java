@@ -31,8 +31,7 @@ record Planning(
 
     /** Returns whether {@code link} is a member of {@code shard}, or has room to become one. */
     boolean canHostReplica(WorkerLink link, Assignments.Shard shard) {
-        return shard.findMember(member -> member.link.equals(link)) != null
-                || capacity.hasDiskForReplica(link, shard.index);
+        return shard.findMemberOn(link) != null || capacity.hasDiskForReplica(link, shard.index);
     }
 
     /** Names {@code link}, and the shard's primary if that is another worker. */

@@ -113,7 +113,7 @@ final class PrimaryPlanner {
                         // A successor that is still replaying may be minutes behind a hot standby.
                         .thenComparing(link -> link.getExecutorTick(index), Comparator.reverseOrder())
                         .thenComparing(link -> rankCheckpoint(link, index), Comparator.reverseOrder())
-                        .thenComparing(link -> shard.findMember(member -> member.link.equals(link)) == null)
+                        .thenComparing(link -> shard.findMemberOn(link) == null)
                         .thenComparing(link -> !planning.capacity().holdsTopology(link, index))
                         .thenComparing(link -> !link.isInPool || link.isStraggler)
                         .thenComparing(link -> link.getCheckpointTick(index), Comparator.reverseOrder())

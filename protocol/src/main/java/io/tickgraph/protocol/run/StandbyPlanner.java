@@ -52,9 +52,7 @@ final class StandbyPlanner {
         if (!needsStandby || retained != null) {
             return Optional.empty();
         }
-        int committedTick =
-                planning.window().getCommitted().getPosition(shard.index).tick();
-        if (!ledger.spec.verifiesAll() && primary.getExecutorTick() < committedTick) {
+        if (!ledger.spec.verifiesAll() && primary.isRebuilding(planning.window())) {
             // The run waits for the replays of primaries, with which restoring a standby would compete.
             return Optional.empty();
         }
