@@ -200,15 +200,19 @@ final class FollowerAppender extends LogAppenderBase {
     }
 
     private void sendSnapshot(SnapshotInfo snapshot) throws IOException {
-        member.verifySnapshot(snapshot);
+        // Ratis would send the leader's current configuration, which may be uncommitted.
+        LogEntryProto configuration = member.readSnapshotConfiguration(snapshot);
         for (InstallSnapshotRequestProto chunk :
                 newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
             // A chunk carries the current term, which a former leader must not use.
             if (!isRunning()) {
                 return;
             }
+            InstallSnapshotRequestProto request = chunk.toBuilder()
+                    .setLastRaftConfigurationLogEntryProto(configuration)
+                    .build();
             var reply = InstallSnapshotReplyProto.parseFrom(
-                    sendCall(RatisCall.Method.INSTALL_SNAPSHOT, chunk.toByteArray()));
+                    sendCall(RatisCall.Method.INSTALL_SNAPSHOT, request.toByteArray()));
             switch (reply.getResult()) {
                 case SUCCESS, ALREADY_INSTALLED -> {}
                 default -> throw handleRejection(reply.getTerm());

@@ -105,8 +105,9 @@ final class Member implements AutoCloseable {
         Path directory = settings.directory().resolve(id);
         PrivateFiles.createDirectory(directory);
         var groupId = RaftGroupId.valueOf(new UUID(0, clusterId));
-        voteFile = new VoteFile(directory.resolve(groupId.getUuid().toString()));
-        voteFile.restoreIfEmpty();
+        Path groupDirectory = directory.resolve(groupId.getUuid().toString());
+        StorageRepair.repairDirectory(groupDirectory, clusterId);
+        voteFile = new VoteFile(groupDirectory);
         stateMachine = new RatisStateMachine(context.appliedState(), clusterId, this::recordFailure);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(id))
@@ -226,9 +227,11 @@ final class Member implements AutoCloseable {
     }
 
     /** Fails this member if its latest snapshot is corrupt, instead of sending that snapshot to others. */
-    void verifySnapshot(SnapshotInfo snapshot) throws IOException {
+    LogEntryProto readSnapshotConfiguration(SnapshotInfo snapshot) throws IOException {
         try {
-            stateMachine.verifySnapshot(snapshot);
+            Path file = snapshot.getFiles().getFirst().getPath();
+            return SnapshotFile.readFrom(file, context.settings().credentials().clusterId())
+                    .configuration();
         } catch (IOException exception) {
             if (!Thread.currentThread().isInterrupted() && snapshot.equals(stateMachine.getLatestSnapshot())) {
                 recordFailure(exception);
@@ -343,10 +346,23 @@ final class Member implements AutoCloseable {
     }
 
     private byte[] installSnapshot(InstallSnapshotRequestProto request) throws IOException, InterruptedException {
-        InstallSnapshotReplyProto reply = server.installSnapshot(request);
-        if (request.getSnapshotChunk().getDone() && reply.getServerReply().getSuccess()) {
+        long index = request.getSnapshotChunk().getTermIndex().getIndex();
+        boolean replacesLog = request.getSnapshotChunk().getDone()
+                && request.getLeaderTerm() >= getTerm()
+                && index > division.getRaftLog().getLastCommittedIndex();
+        // Ratis 3.2.2 adopts the configuration of any request, even of one that it rejects, and forgets later ones.
+        InstallSnapshotReplyProto reply = server.installSnapshot(
+                replacesLog
+                        ? request
+                        : request.toBuilder()
+                                .clearLastRaftConfigurationLogEntryProto()
+                                .build());
+        if (replacesLog) {
+            if (!reply.getServerReply().getSuccess()) {
+                throw new IOException("The snapshot at index=" + index + " was not installed: " + reply.getResult());
+            }
+            syncVote();
             // Loading syncs and verifies the snapshot.
-            long index = request.getSnapshotChunk().getTermIndex().getIndex();
             waitUntilApplied(index, Deadline.after(SNAPSHOT_LOAD_TIMEOUT));
         }
         return reply.toByteArray();

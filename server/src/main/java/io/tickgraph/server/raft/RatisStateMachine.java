@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
@@ -35,6 +36,8 @@ final class RatisStateMachine extends BaseStateMachine {
     private final Object progressMonitor = new Object();
     private volatile @Nullable Path logDirectory;
     private volatile @Nullable SnapshotInfo latestSnapshot;
+    /** The last applied entry with voters. The first entry of every log is one. */
+    private volatile @Nullable LogEntryProto configuration;
     /** Used by the log writer thread only. */
     private String @Nullable [] syncedLogFileNames;
 
@@ -65,7 +68,9 @@ final class RatisStateMachine extends BaseStateMachine {
             for (Path path : List.of(file, snapshotDirectory, snapshotDirectory.resolveSibling(""))) {
                 PrivateFiles.syncPath(path);
             }
-            appliedState.restoreState(SnapshotFile.readState(file, clusterId));
+            SnapshotFile content = SnapshotFile.readFrom(file, clusterId);
+            appliedState.restoreState(content.state());
+            configuration = content.configuration();
             latestSnapshot = snapshot;
             setLastAppliedTermIndex(snapshot.getTermIndex());
         }
@@ -105,6 +110,15 @@ final class RatisStateMachine extends BaseStateMachine {
         signalProgress();
     }
 
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto voters) {
+        configuration = LogEntryProto.newBuilder()
+                .setTerm(term)
+                .setIndex(index)
+                .setConfigurationEntry(voters)
+                .build();
+    }
+
     /** The state may be ahead of this member's applied index. It is committed, and replay skips what it includes. */
     @Override
     public long takeSnapshot() throws IOException {
@@ -113,7 +127,8 @@ final class RatisStateMachine extends BaseStateMachine {
                 .getSnapshotFile(position.getTerm(), position.getIndex())
                 .toPath();
         try {
-            SnapshotFile.writeState(file, clusterId, appliedState.encodeState());
+            new SnapshotFile(Objects.requireNonNull(configuration), appliedState.encodeState())
+                    .writeTo(file, clusterId);
         } catch (IOException exception) {
             onStorageFailure.accept(exception);
             throw exception;
@@ -150,10 +165,6 @@ final class RatisStateMachine extends BaseStateMachine {
     /** Makes new segments, and the rename that stores the term and vote, durable. */
     void syncLogDirectory() throws IOException {
         PrivateFiles.syncPath(Objects.requireNonNull(logDirectory));
-    }
-
-    void verifySnapshot(SnapshotInfo snapshot) throws IOException {
-        SnapshotFile.readState(snapshot.getFiles().getFirst().getPath(), clusterId);
     }
 
     void waitUntilApplied(long index, Deadline deadline) throws IOException, InterruptedException {

@@ -1,0 +1,58 @@
+package io.tickgraph.server.raft;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+
+/** Repairs what a crash or a full disk can leave in a member's directory, before Ratis opens it. */
+final class StorageRepair {
+    private static final Pattern OPEN_SEGMENT_NAME = Pattern.compile("log_inprogress_\\d+");
+
+    private StorageRepair() {}
+
+    static void repairDirectory(Path groupDirectory, long clusterId) throws IOException {
+        new VoteFile(groupDirectory).restoreIfEmpty();
+        restoreConfiguration(groupDirectory, clusterId);
+        for (Path segment : listFiles(groupDirectory.resolve("current"), OPEN_SEGMENT_NAME)) {
+            OpenSegment.truncateTornWrite(segment);
+        }
+    }
+
+    /**
+     * Ratis ignores a failed write of its configuration file, which may therefore be empty or outdated. It gets the
+     * voters of the latest snapshot instead, and finds later ones in the log.
+     */
+    private static void restoreConfiguration(Path groupDirectory, long clusterId) throws IOException {
+        Path configurationFile = groupDirectory.resolve("current", "raft-meta.conf");
+        Optional<Path> snapshot =
+                listFiles(groupDirectory.resolve("sm"), SimpleStateMachineStorage.SNAPSHOT_REGEX).stream()
+                        .max(Comparator.comparing(
+                                file -> SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile())));
+        if (snapshot.isPresent()) {
+            Files.write(
+                    configurationFile,
+                    SnapshotFile.readFrom(snapshot.get(), clusterId)
+                            .configuration()
+                            .toByteArray());
+        } else {
+            Files.deleteIfExists(configurationFile);
+        }
+    }
+
+    private static List<Path> listFiles(Path directory, Pattern fileName) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file ->
+                            fileName.matcher(file.getFileName().toString()).matches())
+                    .toList();
+        }
+    }
+}
