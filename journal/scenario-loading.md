@@ -15,7 +15,10 @@ Read tracking has two gaps, both closed:
 - A misspelled required key fails as "missing" before the unknown-key check runs. Each error therefore also searches its
   table for an unread key within an edit distance of a third of the name, and reports that key's line.
 - EpiHiper files carry annotations that no model reads. Inlined subtrees are exempt, and the resolved JSON lists them in
-  `inlined_keys` so that workers apply the same rule. A `--set` into such a subtree is still checked.
+  `inlined_keys` so that workers apply the same rule. A `--set` into such a subtree is still checked. Exempting
+  every key was a mistake: with `layer` for `layers` in an `interventions_file`, a school closure closed all layers. A key
+  that resembles a missing one is now refused when the file is read. Resolved JSON keeps the full exemption, so that
+  stored runs load.
 
 A scenario was saved in 26 other ways. 12 gave the same result. 14 were refused with line and cause: invalid TOML (bare
 CR, a no-break space, a Markdown fence), quoted numbers, and changed or missing values. None was misread.

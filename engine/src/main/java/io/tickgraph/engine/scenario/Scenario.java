@@ -25,6 +25,7 @@ public final class Scenario {
     private static final long FORMAT_VERSION = 1;
     private static final String VERSION_KEY = "format_version";
     private static final String INLINED_PATHS_KEY = "inlined_keys";
+    private static final String STORED_LOCATION = "scenario";
     private static final Path WORKING_DIRECTORY = Path.of("");
 
     private final Node.Table root;
@@ -86,7 +87,7 @@ public final class Scenario {
     /** Parses the result of {@link #toJson}. It reads no file. */
     public static Scenario parseJson(String json) {
         checkLength(json, "scenario");
-        if (!(JsonNodes.parse(json, _ -> "scenario") instanceof Node.Table table)) {
+        if (!(JsonNodes.parse(json, _ -> STORED_LOCATION) instanceof Node.Table table)) {
             throw new InvalidInputException("scenario: expected a JSON object");
         }
         var stored = new TrackedParameter(table);
@@ -166,6 +167,11 @@ public final class Scenario {
         return !KeyOverride.isOverride(node)
                 && inlinedPaths.stream()
                         .anyMatch(path -> keyPath.startsWith(path + ".") || keyPath.startsWith(path + "["));
+    }
+
+    /** Returns whether {@code node} was read by {@link #parseJson}. */
+    static boolean isStored(Node node) {
+        return node.location().equals(STORED_LOCATION);
     }
 
     private static void checkTopLevelKeys(Node.Table root) {

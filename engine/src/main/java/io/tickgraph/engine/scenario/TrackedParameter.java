@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,9 @@ final class TrackedParameter implements Parameter {
     private final Node node;
     private final Map<String, TrackedParameter> readChildren = new TreeMap<>();
     private final List<TrackedParameter> readElements = new ArrayList<>();
+
+    /** The keys that were read but that this table does not have. */
+    private final Set<String> missingKeys = new TreeSet<>();
 
     TrackedParameter(Node root) {
         this(null, "", root);
@@ -61,6 +66,9 @@ final class TrackedParameter implements Parameter {
 
     @Override
     public TrackedParameter get(String key) {
+        if (!getEntries().containsKey(key)) {
+            missingKeys.add(key);
+        }
         Node child = getEntries().getOrDefault(key, new Node.Scalar(null, node.location()));
         return readChildren.computeIfAbsent(key, _ -> new TrackedParameter(this, appendKey(path, key), child));
     }
@@ -113,18 +121,24 @@ final class TrackedParameter implements Parameter {
         return node.createError(path + ": " + cause + hint);
     }
 
-    /** Refuses the first key below this node that was not read, unless {@code isExempt(path, node)} holds. */
-    void checkAllKeysRead(BiPredicate<String, Node> isExempt) {
+    /** Refuses the first key below this node that was not read. {@code isInlined} selects those of referenced files. */
+    void checkAllKeysRead(BiPredicate<String, Node> isInlined) {
         if (node instanceof Node.Table table) {
             table.entries().forEach((key, child) -> {
                 String childPath = appendKey(path, key);
-                if (!readChildren.containsKey(key) && !isExempt.test(childPath, child)) {
+                if (!readChildren.containsKey(key) && !(isInlined.test(childPath, child) && isIgnorable(key, child))) {
                     throw child.createError("unknown key '" + childPath + "'. " + suggestCorrection(key));
                 }
             });
         }
-        readChildren.values().forEach(child -> child.checkAllKeysRead(isExempt));
-        readElements.forEach(element -> element.checkAllKeysRead(isExempt));
+        readChildren.values().forEach(child -> child.checkAllKeysRead(isInlined));
+        readElements.forEach(element -> element.checkAllKeysRead(isInlined));
+    }
+
+    /** An unread key of a referenced file is ignored unless it resembles a missing key. A stored run must still load. */
+    private boolean isIgnorable(String key, Node child) {
+        return Scenario.isStored(child)
+                || Suggestions.findSimilar(key, missingKeys).isEmpty();
     }
 
     private String suggestCorrection(String key) {
@@ -138,9 +152,7 @@ final class TrackedParameter implements Parameter {
 
     private String describeMisspelling() {
         if (node instanceof Node.Table table) {
-            List<String> missingKeys = readChildren.keySet().stream()
-                    .filter(key -> !table.entries().containsKey(key))
-                    .toList();
+
             for (var entry : table.entries().entrySet()) {
                 var similar = Suggestions.findSimilar(entry.getKey(), missingKeys);
                 if (!readChildren.containsKey(entry.getKey()) && similar.isPresent()) {

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.scenario;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -130,6 +131,18 @@ class ScenarioTest {
                 "Did you mean 'transmissibility'?",
                 () -> loadModel(resolved.withOverrides(List.of("model.epihiper.transmisibility=1"))));
         assertRefused("s.toml:4: model.epihiper_file: Cannot read", () -> Scenario.readFile(file, List.of()));
+    }
+
+    @Test
+    void refusesMisspelledKeyInReferencedFileUnlessAlreadyStored() throws IOException {
+        Files.writeString(directory.resolve("rules.json"), "[{\"type\": \"closure\",\n\"layer\": \"school\"}]");
+        Path file = Files.writeString(directory.resolve("s.toml"), EPIDEMIC + "interventions_file = 'rules.json'");
+        Scenario scenario = Scenario.readFile(file, List.of());
+
+        assertRefused(
+                "rules.json:2: unknown key 'model.interventions[0].layer'. Did you mean 'layers'?",
+                () -> loadModel(scenario));
+        assertDoesNotThrow(() -> loadModel(Scenario.parseJson(scenario.toJson())));
     }
 
     @Test
