@@ -99,6 +99,41 @@ class EpidemicModelTest extends ModelTestBase {
     }
 
     @Test
+    void ignoresRealLayerAttributeUnlessLayersAreNamed() throws IOException {
+        Graph graph = createExposureGraph(2);
+        String model = EXPOSURE + "interventions = [{type='closure', factor=0.5}]";
+
+        assertEquals(
+                ModelRun.runModel(graph, 1, model).listDigests(),
+                ModelRun.runModel(graph, 1, model, "layer_attribute='weight'").listDigests());
+        var error = assertThrows(
+                InvalidInputException.class,
+                () -> ModelRun.runModel(graph, 1, model, "layer_attribute='weight'", "interventions.0.layers=2"));
+        assertTrue(error.toString().contains("'weight' has real values"), error.toString());
+    }
+
+    @Test
+    void acceptsKeywordsInAnyLetterCase() throws IOException {
+        Graph graph = createExposureGraph(1);
+        String model = EXPOSURE + """
+                transitions = [{ from = "E", to = "R", dwell = { distribution = "lognormal", mean = 2, sd = 1 } }]
+                first_weekday = "fri"
+                interventions = [{ type = "closure", weekdays = ["sat", "sun"] }]
+                """;
+
+        assertEquals(
+                ModelRun.runModel(graph, 5, model).listDigests(),
+                ModelRun.runModel(
+                                graph,
+                                5,
+                                model,
+                                "transitions.0.dwell.distribution='LogNormal'",
+                                "first_weekday='Fri'",
+                                "interventions.0={type='Closure', weekdays=['Sat', 'SUN']}")
+                        .listDigests());
+    }
+
+    @Test
     void transmitsVariantOfInfector() throws IOException {
         ModelRun run = ModelRun.runModel(
                 createExposureGraph(1),

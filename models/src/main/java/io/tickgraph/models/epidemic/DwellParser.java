@@ -14,7 +14,7 @@ final class DwellParser {
     private DwellParser() {}
 
     static DwellDistribution parseDwell(Parameter dwell) {
-        return switch (DISTRIBUTIONS.get(Parameters.parseName(dwell.get("distribution"), DISTRIBUTIONS))) {
+        return switch (DISTRIBUTIONS.get(Parameters.parseKeyword(dwell.get("distribution"), DISTRIBUTIONS))) {
             case "fixed" -> parseUniform(dwell.get("ticks"), dwell.get("ticks"));
             case "uniform" -> parseUniform(dwell.get("min"), dwell.get("max"));
             case "geometric" ->

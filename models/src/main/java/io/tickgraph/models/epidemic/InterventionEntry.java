@@ -22,7 +22,7 @@ record InterventionEntry(Configuration configuration, Parameter table, String na
         List<Parameter> tables =
                 configuration.builder().getParameters().get("interventions").asList();
         return IntStream.range(0, tables.size())
-                .filter(index -> Parameters.parseName(tables.get(index).get("type"), TYPES) == TYPES.indexOf(type))
+                .filter(index -> Parameters.parseKeyword(tables.get(index).get("type"), TYPES) == TYPES.indexOf(type))
                 .mapToObj(index -> new InterventionEntry(configuration, tables.get(index), "interventions." + index))
                 .toList();
     }

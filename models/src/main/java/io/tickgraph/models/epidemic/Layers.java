@@ -4,7 +4,6 @@ import io.tickgraph.api.Edge;
 import io.tickgraph.api.EdgeAttribute;
 import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.Parameter;
-import io.tickgraph.api.ValueType;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +22,11 @@ record Layers(@Nullable EdgeAttribute attribute, int count) {
         if (attribute == null) {
             return SINGLE;
         }
-        int valueCount =
-                attribute.type() == ValueType.CATEGORY ? attribute.labels().size() : Integer.MAX_VALUE;
+        int valueCount = switch (attribute.type()) {
+            case CATEGORY -> attribute.labels().size();
+            case INTEGER -> Integer.MAX_VALUE;
+            case REAL -> 0;
+        };
         return new Layers(attribute, Math.min(valueCount, MAX_NAMED_LAYER_COUNT) + 1);
     }
 
@@ -51,7 +53,7 @@ record Layers(@Nullable EdgeAttribute attribute, int count) {
     }
 
     int getIndex(Edge edge) {
-        if (attribute == null) {
+        if (attribute == null || count == 1) {
             return 0;
         }
         long value = edge.getLong(attribute);

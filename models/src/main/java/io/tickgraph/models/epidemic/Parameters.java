@@ -3,6 +3,7 @@ package io.tickgraph.models.epidemic;
 import io.tickgraph.api.Parameter;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -31,6 +32,12 @@ final class Parameters {
     /** Returns the index in {@code names} of a string parameter. */
     static int parseName(Parameter parameter, List<String> names) {
         return findName(parameter, parameter.asString(), names);
+    }
+
+    /** Like {@link #parseName} for lowercase {@code keywords}, ignoring the parameter's letter case. */
+    static int parseKeyword(Parameter parameter, List<String> keywords) {
+        int index = keywords.indexOf(parameter.asString().toLowerCase(Locale.ROOT));
+        return index >= 0 ? index : parseName(parameter, keywords);
     }
 
     /** Returns the index of {@code name}, or reports an error at {@code parameter}. */

@@ -15,12 +15,13 @@ record Week(int ticksPerDay, int firstWeekday) {
         Parameter firstWeekday = model.get("first_weekday");
         return new Week(
                 model.get("ticks_per_day").asIntIn(1, MAX_TICKS_PER_DAY, 1),
-                firstWeekday.isPresent() ? Parameters.parseName(firstWeekday, WEEKDAYS) : 0);
+                firstWeekday.isPresent() ? Parameters.parseKeyword(firstWeekday, WEEKDAYS) : 0);
     }
 
     /** Returns {@code rule} restricted to the days in {@code weekdays}. */
     TriggerRule restrictRule(TriggerRule rule, Parameter weekdays) {
-        BitSet days = Parameters.parseNames(weekdays, WEEKDAYS);
+        var days = new BitSet();
+        Parameters.getElements(weekdays).forEach(day -> days.set(Parameters.parseKeyword(day, WEEKDAYS)));
         int periodTicks = WEEKDAYS.size() * ticksPerDay;
         return rule.withSchedule(
                 periodTicks,
