@@ -10,6 +10,6 @@ public interface EdgeSignal extends Edge, TickView {
      */
     void setWord(int wordIndex, long value);
 
-    /** Replaces the probability of {@link RandomWake} for this signal. It has no effect if the type declares none. */
+    /** Replaces the probability of the type's {@link RandomWake}, if any, for this signal. It must be at least 0. */
     void setWakeProbability(double probability);
 }

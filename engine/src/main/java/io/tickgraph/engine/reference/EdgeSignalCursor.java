@@ -7,7 +7,6 @@ import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
 import io.tickgraph.api.Trigger;
-import io.tickgraph.engine.guard.ModelAbortError;
 
 /** The argument of an edge function: it reads {@code payload} and writes {@code words}. */
 final class EdgeSignalCursor extends EdgeCursor implements EdgeSignal {
@@ -37,8 +36,8 @@ final class EdgeSignalCursor extends EdgeCursor implements EdgeSignal {
         wakeUnits = defaultWakeUnits;
         try {
             return function.apply(this);
-        } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError | ModelAbortError cause) {
-            throw new ModelFailureException(getTick(), getSourceId(), cause);
+        } catch (Throwable cause) {
+            throw ModelFailureException.wrapFailure(getTick(), getSourceId(), cause);
         }
     }
 
@@ -52,9 +51,7 @@ final class EdgeSignalCursor extends EdgeCursor implements EdgeSignal {
 
     @Override
     public void setWakeProbability(double probability) {
-        if (type.randomWake() != null) {
-            wakeUnits = RandomWake.convertToUnits(probability);
-        }
+        wakeUnits = RandomWake.convertToUnits(probability);
     }
 
     @Override

@@ -4,7 +4,15 @@ package io.tickgraph.engine.reference;
 public final class ModelFailureException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
-    ModelFailureException(int tick, long vertexId, Throwable cause) {
+    private ModelFailureException(int tick, long vertexId, Throwable cause) {
         super("The model failed at tick=" + tick + ", vertexId=" + vertexId + ": " + cause, cause);
+    }
+
+    /** Wraps what model code threw. An error of the process, such as exhausted memory, is rethrown instead. */
+    static ModelFailureException wrapFailure(int tick, long vertexId, Throwable failure) {
+        if (failure instanceof VirtualMachineError error && !(failure instanceof StackOverflowError)) {
+            throw error;
+        }
+        return new ModelFailureException(tick, vertexId, failure);
     }
 }

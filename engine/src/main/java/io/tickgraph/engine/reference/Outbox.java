@@ -51,6 +51,7 @@ final class Outbox {
     }
 
     void stopBroadcast(int vertex) {
+        checkSendMethod(false);
         broadcastModes[vertex] = NO_BROADCAST;
     }
 
@@ -92,16 +93,20 @@ final class Outbox {
                 sent.payloads().add(payload.getBits(vertex));
             }
             if (broadcastModes[vertex] == SINGLE_BROADCAST) {
-                stopBroadcast(vertex);
+                broadcastModes[vertex] = NO_BROADCAST;
             }
         }
         return signalCount;
     }
 
-    private void prepareSend(boolean perEdge, long[] payload) {
+    private void checkSendMethod(boolean perEdge) {
         if (perEdge != type.perEdge()) {
             throw createError("requires " + (type.perEdge() ? "send" : "a broadcast"));
         }
+    }
+
+    private void prepareSend(boolean perEdge, long[] payload) {
+        checkSendMethod(perEdge);
         if (payload.length != type.getPayloadWordCount()) {
             throw createError("requires " + type.getPayloadWordCount() + " payload words, found " + payload.length);
         }

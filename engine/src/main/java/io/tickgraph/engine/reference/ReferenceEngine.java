@@ -3,7 +3,6 @@ package io.tickgraph.engine.reference;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexProgram;
-import io.tickgraph.engine.guard.ModelAbortError;
 import io.tickgraph.engine.results.OutputSink;
 import io.tickgraph.engine.results.StateView;
 import io.tickgraph.graph.Graph;
@@ -127,8 +126,8 @@ public final class ReferenceEngine implements AutoCloseable {
             cursor.selectVertex(vertex);
             try {
                 step.accept(cursor);
-            } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError | ModelAbortError cause) {
-                throw new ModelFailureException(cursor.getTick(), cursor.getId(), cause);
+            } catch (Throwable cause) {
+                throw ModelFailureException.wrapFailure(cursor.getTick(), cursor.getId(), cause);
             }
         }
         return rangeEffects;

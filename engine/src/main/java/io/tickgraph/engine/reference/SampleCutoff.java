@@ -2,7 +2,6 @@ package io.tickgraph.engine.reference;
 
 import io.tickgraph.api.Sample;
 import io.tickgraph.api.VertexView;
-import io.tickgraph.engine.guard.ModelAbortError;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -19,12 +18,8 @@ record SampleCutoff(long size, long maxRank) {
                     if (sample.predicate().test(cursor)) {
                         ranks.add(sample.computeRank(cursor.getId()));
                     }
-                } catch (RuntimeException
-                        | LinkageError
-                        | AssertionError
-                        | StackOverflowError
-                        | ModelAbortError cause) {
-                    throw new ModelFailureException(0, cursor.getId(), cause);
+                } catch (Throwable cause) {
+                    throw ModelFailureException.wrapFailure(0, cursor.getId(), cause);
                 }
             }
             return ranks.build().sorted().limit(sample.count()).toArray();

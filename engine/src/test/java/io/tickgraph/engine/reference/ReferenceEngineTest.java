@@ -270,6 +270,13 @@ class ReferenceEngineTest {
             var type = builder.addSignalType("x", 1).buildUncombined(1);
             return vertex -> vertex.broadcast(type, 256);
         });
+        assertFailure("requires send", builder -> {
+            var type = builder.addSignalType("x", 0).sendPerEdge().buildCombined();
+            return vertex -> vertex.stopBroadcast(type);
+        });
+        assertFailure("custom error", _ -> _ -> {
+            throw new Error("custom error");
+        });
         assertFailure("already sent", builder -> {
             var type = builder.addSignalType("x", 0).sendPerEdge().buildCombined();
             return vertex -> {
@@ -277,6 +284,20 @@ class ReferenceEngineTest {
                 vertex.send(type, 0);
             };
         });
+    }
+
+    @Test
+    void invalidWakeProbabilityFailsWithoutRandomWake() {
+        var error = assertThrows(
+                ModelFailureException.class,
+                () -> runTicks(1, builder -> {
+                    var type = builder.addSignalType("x", 0)
+                            .withEdgeFunction(_ -> true, (_, _) -> -1)
+                            .buildCombined();
+                    return vertex -> vertex.broadcast(type);
+                }));
+
+        assertTrue(error.toString().contains("must not be negative"), error.toString());
     }
 
     private void assertFailure(String expectedCause, Function<ModelBuilder, Consumer<Vertex>> configuration) {

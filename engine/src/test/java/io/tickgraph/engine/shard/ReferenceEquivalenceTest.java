@@ -13,7 +13,6 @@ import io.tickgraph.engine.reference.ReferenceEngine;
 import io.tickgraph.engine.reference.TickSummary;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -73,8 +72,26 @@ final class ReferenceEquivalenceTest {
 
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
-    void changedForkIsIndependentOfSharding(int seed) throws IOException {
-        assertEquals(computeForkDigests(seed, 1), computeForkDigests(seed, 2 + seed % 4));
+    void matchesReferenceAfterChangedFork(int seed) throws IOException {
+        try (TestGraph graph = createGraph(seed, 1 + seed % 6)) {
+            ModelDefinition parent = graph.loadModel(seed, formatModelTable(seed));
+            ModelDefinition fork = graph.loadModel(seed + 1L, formatModelTable(seed) + "\nextended = true");
+            int forkTick = seed % 17;
+            try (var reference = new ReferenceEngine(graph.graph(), parent, 1);
+                    LocalRun run = graph.startRun(parent)) {
+                for (int tick = 0; tick < forkTick + 4; tick++) {
+                    TickTotals actual = run.executeNextTick();
+                    assertTickMatches(reference, tick <= forkTick ? parent : fork, actual);
+                    if (tick == forkTick) {
+                        reference.continueAs(fork);
+                        run.continueAsFork(graph.createProgram(fork));
+                    }
+                    assertEquals(
+                            actual.digest(),
+                            computeFullDigest(run, graph.shardFiles().size()));
+                }
+            }
+        }
     }
 
     @ParameterizedTest(name = "seed={0}")
@@ -132,8 +149,7 @@ final class ReferenceEquivalenceTest {
                     assertTickMatches(reference, model, actual);
                     assertEquals(previousSentCount, actual.signalsApplied(), "signalsApplied at tick=" + tick);
                     previousSentCount = actual.signalsSent();
-                    // The first tick of a fork wakes every shard, and a model may restart its repeating broadcasts in
-                    // it.
+                    // A fork's first tick wakes every shard and may restart repeating broadcasts.
                     boolean includeCosts = tick != forkTick + 1;
                     assertEquals(
                             describeTick(actual, includeCosts), describeTick(restored.executeNextTick(), includeCosts));
@@ -187,25 +203,10 @@ final class ReferenceEquivalenceTest {
         }
     }
 
-    private List<Long> computeForkDigests(int seed, int shardCount) throws IOException {
-        var digests = new ArrayList<Long>();
-        try (TestGraph graph = createGraph(seed, shardCount);
-                LocalRun run = graph.startRun(graph.loadModel(seed, formatModelTable(seed)))) {
-            int forkTick = seed % 17;
-            for (int tick = 0; tick < forkTick + 4; tick++) {
-                digests.add(run.executeNextTick().digest());
-                if (tick == forkTick) {
-                    run.continueAsFork(graph.createProgram(
-                            graph.loadModel(seed + 1L, formatModelTable(seed) + "\nextended = true")));
-                }
-                assertEquals(
-                        digests.getLast(),
-                        IntStream.range(0, shardCount)
-                                .mapToLong(shard -> run.getExecutor(shard).computeFullDigest())
-                                .sum());
-            }
-        }
-        return digests;
+    private static long computeFullDigest(LocalRun run, int shardCount) {
+        return IntStream.range(0, shardCount)
+                .mapToLong(shard -> run.getExecutor(shard).computeFullDigest())
+                .sum();
     }
 
     private TestGraph createGraph(int seed, int shardCount) throws IOException {
