@@ -3,35 +3,17 @@ package io.tickgraph.storage;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.util.Locale;
 import java.util.zip.CRC32C;
 
 /** Reads what {@link BlockOutputStream} wrote, and returns no byte before its block's checksum is verified. */
-final class BlockInputStream extends InputStream {
+final class BlockInputStream extends ChunkedInputStream {
     private final DataInputStream source;
     private final CRC32C checksum = new CRC32C();
-    private final ByteBuffer block =
-            ByteBuffer.allocate(BlockOutputStream.MAX_DATA_BYTES).limit(0);
-    private boolean isAtEnd;
 
     BlockInputStream(InputStream source) {
+        super(BlockOutputStream.MAX_DATA_BYTES);
         this.source = new DataInputStream(source);
-    }
-
-    @Override
-    public int read() throws IOException {
-        return fillBlock() ? Byte.toUnsignedInt(block.get()) : -1;
-    }
-
-    @Override
-    public int read(byte[] target, int offset, int length) throws IOException {
-        if (length > 0 && !fillBlock()) {
-            return -1;
-        }
-        int count = Math.min(length, block.remaining());
-        block.get(target, offset, count);
-        return count;
     }
 
     @Override
@@ -39,24 +21,20 @@ final class BlockInputStream extends InputStream {
         source.close();
     }
 
-    private boolean fillBlock() throws IOException {
-        if (block.hasRemaining() || isAtEnd) {
-            return !isAtEnd;
-        }
+    @Override
+    int readChunk() throws IOException {
         long header = source.readLong();
         int dataBytes = (int) (header >>> Integer.SIZE);
-        if (dataBytes < 0 || dataBytes > block.capacity()) {
+        if (dataBytes < 0 || dataBytes > chunkArray.length) {
             throw new IOException("A checkpoint block has the invalid sizeBytes=" + dataBytes);
         }
-        source.readFully(block.array(), 0, dataBytes);
-        checksum.update(block.array(), 0, dataBytes);
+        source.readFully(chunkArray, 0, dataBytes);
+        checksum.update(chunkArray, 0, dataBytes);
         if ((int) checksum.getValue() != (int) header) {
             throw new IOException(String.format(
                     Locale.ROOT, "A checkpoint block has checksum %08x, expected %08x", checksum.getValue(), (int)
                             header));
         }
-        block.position(0).limit(dataBytes);
-        isAtEnd = dataBytes == 0;
-        return !isAtEnd;
+        return dataBytes;
     }
 }

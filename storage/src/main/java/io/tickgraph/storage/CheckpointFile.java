@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Locale;
 
 /** The format of checkpoints and snapshot blobs: checksummed blocks with a version, a header and a state capture. */
 public final class CheckpointFile {
@@ -69,13 +70,27 @@ public final class CheckpointFile {
 
     static Reader open(InputStream source, int magic, long runKey, int shard) throws IOException {
         var input = new DataInputStream(new BlockInputStream(source));
-        if (input.readInt() != magic || input.readInt() != FORMAT_VERSION) {
-            throw new IOException(
-                    "The file for shard=" + shard + " is not a checkpoint of format version " + FORMAT_VERSION);
+        int actualMagic = input.readInt();
+        int version = input.readInt();
+        if (actualMagic != magic || version != FORMAT_VERSION) {
+            throw new IOException(String.format(
+                    Locale.ROOT,
+                    "The checkpoint for shard=%d has magic=%08x and formatVersion=%d, expected %08x and %d",
+                    shard,
+                    actualMagic,
+                    version,
+                    magic,
+                    FORMAT_VERSION));
         }
         Header header = CODEC.decode(input.readNBytes(input.readInt()));
         if (header.runKey() != runKey || header.shard() != shard) {
-            throw new IOException("The checkpoint for shard=" + shard + " belongs to another cluster, run or shard");
+            throw new IOException(String.format(
+                    Locale.ROOT,
+                    "A checkpoint has shard=%d and runKey=%016x, expected %d and %016x",
+                    header.shard(),
+                    header.runKey(),
+                    shard,
+                    runKey));
         }
         return new Reader(header, input);
     }

@@ -75,13 +75,13 @@ final class CodecFactory {
         ValueCodec codec = recordCodecs.get(type);
         if (codec == null) {
             // The codec is registered before its components are derived, because they may refer to this type.
-            ComponentCodec[] target = new ComponentCodec[1];
+            ComponentCodec[] deferredCodec = new ComponentCodec[1];
             codec = new ValueCodec(
-                    (output, value) -> target[0].writeRecord(output, value),
-                    input -> target[0].readRecord(input),
-                    () -> target[0].createDefault());
+                    (output, value) -> deferredCodec[0].writeRecord(output, value),
+                    input -> deferredCodec[0].readRecord(input),
+                    () -> deferredCodec[0].createDefault());
             recordCodecs.put(type, codec);
-            target[0] = new ComponentCodec(type, this);
+            deferredCodec[0] = new ComponentCodec(type, this);
         }
         return codec;
     }
@@ -105,19 +105,19 @@ final class CodecFactory {
     private ValueCodec createContainerCodec(ParameterizedType type) {
         Class<?> container = (Class<?>) type.getRawType();
         Type[] arguments = type.getActualTypeArguments();
-        ValueCodec first = createCodec(arguments[0]);
+        ValueCodec firstArgumentCodec = createCodec(arguments[0]);
         if (container == Optional.class) {
-            return CollectionCodecs.createOptionalCodec(first);
+            return CollectionCodecs.createOptionalCodec(firstArgumentCodec);
         }
         if (container == List.class) {
-            return CollectionCodecs.createListCodec(first);
+            return CollectionCodecs.createListCodec(firstArgumentCodec);
         }
-        Comparator<Object> keyOrder = createKeyOrder(arguments[0], first);
+        Comparator<Object> keyOrder = createKeyOrder(arguments[0], firstArgumentCodec);
         if (Set.class.isAssignableFrom(container) && container.isAssignableFrom(NavigableSet.class)) {
-            return CollectionCodecs.createSetCodec(container, first, keyOrder);
+            return CollectionCodecs.createSetCodec(container, firstArgumentCodec, keyOrder);
         }
         if (container.isAssignableFrom(NavigableMap.class)) {
-            return CollectionCodecs.createMapCodec(container, first, createCodec(arguments[1]), keyOrder);
+            return CollectionCodecs.createMapCodec(container, firstArgumentCodec, createCodec(arguments[1]), keyOrder);
         }
         throw createUnsupportedError(type);
     }

@@ -5,50 +5,31 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 
-/** Yields the capture that a {@link DeltaEncoder} received. The checksums of both inputs are verified before this. */
-final class DeltaDecoder extends InputStream {
+/** Yields the capture that a {@link DeltaEncoder} received. Both input streams verify their own checksums. */
+final class DeltaDecoder extends ChunkedInputStream {
     private final BaseCursor base;
     private final DataInputStream delta;
-    private final ByteBuffer window =
-            ByteBuffer.allocate(BaseCursor.MAX_WINDOW_BYTES).limit(0);
     private final ByteBuffer edits = ByteBuffer.allocate(DeltaEncoder.MAX_EDIT_BYTES);
 
     DeltaDecoder(InputStream base, InputStream delta) {
+        super(BaseCursor.MAX_WINDOW_BYTES);
         this.base = new BaseCursor(base);
         this.delta = new DataInputStream(delta);
     }
 
     @Override
-    public int read() throws IOException {
-        return fillWindow() ? Byte.toUnsignedInt(window.get()) : -1;
-    }
-
-    @Override
-    public int read(byte[] target, int offset, int length) throws IOException {
-        if (length > 0 && !fillWindow()) {
-            return -1;
-        }
-        int count = Math.min(length, window.remaining());
-        window.get(target, offset, count);
-        return count;
-    }
-
-    private boolean fillWindow() throws IOException {
-        if (window.hasRemaining()) {
-            return true;
-        }
+    int readChunk() throws IOException {
         int sizeBytes = base.getNextSizeBytes();
         if (base.isAtFrameHeader()) {
-            if (delta.readNBytes(window.array(), 0, sizeBytes) < sizeBytes) {
-                return false;
+            if (delta.readNBytes(chunkArray, 0, sizeBytes) < sizeBytes) {
+                return 0;
             }
-            base.startFrame(window.array());
+            base.startFrame(chunkArray);
         } else {
-            base.readWindow(window.array());
+            base.readWindow(chunkArray);
             applyEdits();
         }
-        window.position(0).limit(sizeBytes);
-        return true;
+        return sizeBytes;
     }
 
     private void applyEdits() throws IOException {
@@ -58,7 +39,7 @@ final class DeltaDecoder extends InputStream {
         while (edits.hasRemaining()) {
             offset += Varints.read(edits);
             int runBytes = Byte.toUnsignedInt(edits.get());
-            edits.get(window.array(), offset, runBytes);
+            edits.get(chunkArray, offset, runBytes);
             offset += runBytes;
         }
     }

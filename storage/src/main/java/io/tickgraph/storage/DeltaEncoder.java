@@ -10,7 +10,7 @@ import java.util.Arrays;
  * Encodes a capture as its differences from a base. Frame headers are copied. Each window of content becomes a 32-bit
  * size and that many bytes of edits: a varint count of unchanged bytes, an 8-bit count of new bytes, and the new bytes.
  */
-final class DeltaEncoder extends OutputStream {
+final class DeltaEncoder extends ChunkedOutputStream {
     /** An edit has at most four bytes beside its data, and all but the last of a window have at least eight of data. */
     static final int MAX_EDIT_BYTES = 2 * BaseCursor.MAX_WINDOW_BYTES;
 
@@ -23,13 +23,14 @@ final class DeltaEncoder extends OutputStream {
     private final OutputStream target;
     private final long slackBytes;
     private final DeltaFile.Pacer pacer;
-    private final ByteBuffer window = ByteBuffer.allocate(BaseCursor.MAX_WINDOW_BYTES);
     private final ByteBuffer baseWindow = ByteBuffer.allocate(BaseCursor.MAX_WINDOW_BYTES);
     private final ByteBuffer edits = ByteBuffer.allocate(MAX_EDIT_BYTES);
     private long comparedBytes;
     private long deltaBytes;
 
     DeltaEncoder(InputStream base, long baseBytes, OutputStream target, DeltaFile.Pacer pacer) {
+        super(BaseCursor.MAX_WINDOW_BYTES);
+        chunk.limit(BaseCursor.FRAME_HEADER_BYTES);
         this.base = new BaseCursor(base);
         this.target = target;
         this.pacer = pacer;
@@ -38,27 +39,15 @@ final class DeltaEncoder extends OutputStream {
     }
 
     @Override
-    public void write(int value) throws IOException {
-        write(new byte[] {(byte) value}, 0, 1);
-    }
-
-    @Override
-    public void write(byte[] source, int offset, int length) throws IOException {
-        int writtenBytes = 0;
-        while (writtenBytes < length) {
-            int count = Math.min(base.getNextSizeBytes() - window.position(), length - writtenBytes);
-            window.put(source, offset + writtenBytes, count);
-            writtenBytes += count;
-            if (window.position() == base.getNextSizeBytes()) {
-                encodePart(window.position());
-                window.clear();
-            }
-        }
+    void writeChunk() throws IOException {
+        encodePart(chunk.position());
+        chunk.clear().limit(base.getNextSizeBytes());
     }
 
     void checkComplete() {
-        if (!base.isAtFrameHeader() || window.position() > 0) {
-            throw new IllegalStateException("The state capture ends inside a frame");
+        if (!base.isAtFrameHeader() || chunk.position() > 0) {
+            throw new IllegalStateException(
+                    "The state capture ends at least " + chunk.remaining() + " bytes before the end of a frame");
         }
     }
 
@@ -66,7 +55,7 @@ final class DeltaEncoder extends OutputStream {
         boolean isFrameHeader = base.isAtFrameHeader();
         try {
             if (isFrameHeader) {
-                base.startFrame(window.array());
+                base.startFrame(chunkArray);
             } else {
                 base.readWindow(baseWindow.array());
             }
@@ -74,7 +63,7 @@ final class DeltaEncoder extends OutputStream {
             throw new DeltaFile.UnusableBaseException(exception);
         }
         if (isFrameHeader) {
-            target.write(window.array(), 0, sizeBytes);
+            target.write(chunkArray, 0, sizeBytes);
             return;
         }
         collectEdits(sizeBytes);
@@ -91,16 +80,15 @@ final class DeltaEncoder extends OutputStream {
         edits.clear().position(Integer.BYTES);
         int end = 0;
         int equalBytes;
-        while ((equalBytes = Arrays.mismatch(window.array(), end, sizeBytes, baseWindow.array(), end, sizeBytes))
-                >= 0) {
+        while ((equalBytes = Arrays.mismatch(chunkArray, end, sizeBytes, baseWindow.array(), end, sizeBytes)) >= 0) {
             int start = end + equalBytes;
             int limit = Math.min(sizeBytes, start + MAX_RUN_BYTES);
             end = Math.min(limit, start + Long.BYTES);
-            while (end + Long.BYTES <= limit && window.getLong(end) != baseWindow.getLong(end)) {
+            while (end + Long.BYTES <= limit && chunk.getLong(end) != baseWindow.getLong(end)) {
                 end += Long.BYTES;
             }
             Varints.write(edits, equalBytes);
-            edits.put((byte) (end - start)).put(window.array(), start, end - start);
+            edits.put((byte) (end - start)).put(chunkArray, start, end - start);
         }
         edits.putInt(0, edits.position() - Integer.BYTES);
     }

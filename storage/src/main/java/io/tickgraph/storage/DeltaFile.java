@@ -79,7 +79,7 @@ public record DeltaFile(DiskFile file, long offset, int tick, CheckpointLayout l
         int tick = trailer.rewind().getInt();
         var base = new CheckpointLayout.Base(trailer.getLong(), trailer.getLong());
         if (trailer.get() != COMMIT_MARKER) {
-            throw new IOException("A checkpoint file has no commit marker");
+            throw new IOException("A checkpoint file of sizeBytes=" + sizeBytes + " has no commit marker");
         }
         return new DeltaFile(file, 0, tick, new CheckpointLayout(base, base.sizeBytes() + sizeBytes));
     }

@@ -20,7 +20,7 @@ final class DiskQuota {
 
     private static final class FileUsage {
         long sizeBytes;
-        boolean deleted;
+        boolean isDeleted;
     }
 
     DiskQuota(long quotaBytes) {
@@ -43,7 +43,7 @@ final class DiskQuota {
     synchronized void removeFile(Path path) {
         FileUsage usage = usageByPath.remove(path);
         if (usage != null) {
-            usage.deleted = true;
+            usage.isDeleted = true;
             usedBytes -= usage.sizeBytes;
         }
     }
@@ -71,7 +71,7 @@ final class DiskQuota {
             throw new IOException("No space left: cannot append sizeBytes=" + sizeBytes + " with usedBytes=" + usedBytes
                     + " of quotaBytes=" + quotaBytes);
         }
-        if (!usage.deleted) {
+        if (!usage.isDeleted) {
             usage.sizeBytes += sizeBytes;
             usedBytes += sizeBytes;
         }

@@ -51,8 +51,8 @@ public final class DiskStreams {
 
             @Override
             public int read() throws IOException {
-                var single = new byte[1];
-                return read(single, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(single[0]);
+                var singleByte = new byte[1];
+                return read(singleByte, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(singleByte[0]);
             }
 
             @Override
@@ -60,10 +60,10 @@ public final class DiskStreams {
                 if (position == sizeBytes && length > 0) {
                     return -1;
                 }
-                int count = (int) Math.min(length, sizeBytes - position);
-                file.read(position, ByteBuffer.wrap(target, offset, count));
-                position += count;
-                return count;
+                int readBytes = (int) Math.min(length, sizeBytes - position);
+                file.read(position, ByteBuffer.wrap(target, offset, readBytes));
+                position += readBytes;
+                return readBytes;
             }
         };
     }

@@ -9,9 +9,8 @@ import java.util.List;
  * <p>Components may be primitives and their boxes, {@code String}, enums, {@code byte[]}, {@code int[]}, {@code
  * long[]}, {@link ByteRanges}, arrays of other supported reference types, {@code BitSet}, {@code Optional}, {@code
  * OptionalInt}, {@code OptionalLong}, {@code List}, sets, maps, records and sealed interfaces. No value may be null.
- * Decoded collections are unmodifiable.
- * A component declared as {@code SequencedSet} or {@code SequencedMap} keeps its order; other sets and
- * maps decode in the natural order of their keys or, without one, in the order of the keys' encodings.
+ * Decoded collections are unmodifiable. A component declared as {@code SequencedSet} or {@code SequencedMap} keeps its
+ * order; other sets and maps decode in the natural order of their keys or, without one, in that of the keys' encodings.
  *
  * <p>Stored values stay readable after these changes: appending a record component, which then decodes as zero, false,
  * empty, the first enum constant or a record of such defaults; adding or reordering enum constants and permitted

@@ -60,9 +60,9 @@ public final class ResidentBlobs {
         var copy = new Copy(blob);
         try {
             readVerified(blob, copy.segment);
-        } catch (IOException exception) {
+        } catch (IOException | RuntimeException | Error failure) {
             copy.close();
-            throw exception;
+            throw failure;
         }
         synchronized (this) {
             copies.putIfAbsent(blob, copy);

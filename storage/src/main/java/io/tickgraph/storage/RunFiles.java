@@ -7,7 +7,6 @@ public final class RunFiles {
     public static final String RUNS_DIRECTORY = "runs";
     public static final String SEGMENT_PREFIX = "log-";
     public static final String CHECKPOINT_PREFIX = "checkpoint-";
-    public static final String DELTA_SUFFIX = ".delta";
     public static final String TEMPORARY_PREFIX = "temporary-";
 
     private RunFiles() {}

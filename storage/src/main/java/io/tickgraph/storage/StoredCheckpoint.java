@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * rename installs a checkpoint. A delta file of another base is left over from a crash, and is ignored.
  */
 public final class StoredCheckpoint implements Closeable {
+    private static final String DELTA_SUFFIX = ".delta";
+
     private final DiskFile mainFile;
     private final @Nullable DiskFile deltaFile;
     private final @Nullable DeltaFile delta;
@@ -52,7 +54,7 @@ public final class StoredCheckpoint implements Closeable {
     }
 
     public static String getDeltaPath(String path) {
-        return path + RunFiles.DELTA_SUFFIX;
+        return path + DELTA_SUFFIX;
     }
 
     /** Durably deletes the delta file, if any, of the main file at {@code path}. */
@@ -89,13 +91,13 @@ public final class StoredCheckpoint implements Closeable {
     /** Fills {@code target} from {@code offset} of the layout. */
     public void read(long offset, byte[] target) throws IOException {
         long baseBytes = layout.base().sizeBytes();
-        int baseCount = delta == null ? target.length : Math.clamp(baseBytes - offset, 0, target.length);
-        if (baseCount > 0) {
-            mainFile.read(offset, ByteBuffer.wrap(target, 0, baseCount));
+        int bytesFromBase = delta == null ? target.length : Math.clamp(baseBytes - offset, 0, target.length);
+        if (bytesFromBase > 0) {
+            mainFile.read(offset, ByteBuffer.wrap(target, 0, bytesFromBase));
         }
-        if (delta != null && baseCount < target.length) {
-            long deltaOffset = delta.offset() + offset + baseCount - baseBytes;
-            delta.file().read(deltaOffset, ByteBuffer.wrap(target, baseCount, target.length - baseCount));
+        if (delta != null && bytesFromBase < target.length) {
+            long deltaOffset = delta.offset() + offset + bytesFromBase - baseBytes;
+            delta.file().read(deltaOffset, ByteBuffer.wrap(target, bytesFromBase, target.length - bytesFromBase));
         }
     }
 

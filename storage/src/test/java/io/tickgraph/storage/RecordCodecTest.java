@@ -25,35 +25,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RecordCodecTest {
-    record Gathered(ByteRanges data) {}
-
-    @Test
-    void byteRangesShareLargeRangesAndDecodeAsTheirConcatenation() {
-        var source = new byte[100_000];
-        new Random(3).nextBytes(source);
-        var builder = new ByteRanges.Builder(16);
-        ByteBuffer expected = ByteBuffer.allocate(source.length);
-        for (int sizeBytes : new int[] {0, 5, 1023, 1024, 0, 70_000, 127, 128}) {
-            builder.addSizedRange(source, 7, sizeBytes);
-            Varints.write(expected, sizeBytes);
-            expected.put(source, 7, sizeBytes);
-        }
-        var value = new Gathered(builder.build());
-        RecordCodec<Gathered> codec = RecordCodec.create(Gathered.class);
-
-        assertEquals(expected.flip(), ByteBuffer.wrap(value.data().toArray()));
-        assertEquals(
-                expected,
-                ByteBuffer.wrap(codec.decode(codec.encode(value)).data().toArray()));
-        List<ByteBuffer> segments = codec.encodeSegments(value);
-        source[50_000]++;
-        assertNotEquals(
-                expected,
-                ByteBuffer.wrap(codec.decodeSegments(segments.toArray(ByteBuffer[]::new))
-                        .data()
-                        .toArray()));
-        ;
-    }
+    record RangePayload(ByteRanges data) {}
 
     enum Color {
         RED,
@@ -166,6 +138,33 @@ class RecordCodecTest {
                     new Object[] {value.bytes(), value.ints(), value.longs(), value.nested()},
                     new Object[] {decoded.bytes(), decoded.ints(), decoded.longs(), decoded.nested()});
         }
+    }
+
+    @Test
+    void byteRangesShareLargeRangesAndDecodeAsTheirConcatenation() {
+        var source = new byte[100_000];
+        new Random(3).nextBytes(source);
+        var builder = new ByteRanges.Builder(16);
+        ByteBuffer expected = ByteBuffer.allocate(source.length);
+        for (int sizeBytes : new int[] {0, 5, 1023, 1024, 0, 70_000, 127, 128}) {
+            builder.addSizedRange(source, 7, sizeBytes);
+            Varints.write(expected, sizeBytes);
+            expected.put(source, 7, sizeBytes);
+        }
+        var value = new RangePayload(builder.build());
+        RecordCodec<RangePayload> codec = RecordCodec.create(RangePayload.class);
+
+        assertEquals(expected.flip(), ByteBuffer.wrap(value.data().toArray()));
+        assertEquals(
+                expected,
+                ByteBuffer.wrap(codec.decode(codec.encode(value)).data().toArray()));
+        List<ByteBuffer> segments = codec.encodeSegments(value);
+        source[50_000]++;
+        assertNotEquals(
+                expected,
+                ByteBuffer.wrap(codec.decodeSegments(segments.toArray(ByteBuffer[]::new))
+                        .data()
+                        .toArray()));
     }
 
     @Test

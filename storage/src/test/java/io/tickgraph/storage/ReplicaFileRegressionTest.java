@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Files with valid checksums that replace other files. The simulation found that these were accepted. */
+/** A file with valid checksums must be rejected if it has replaced another file. */
 class ReplicaFileRegressionTest {
     private static final long RUN_KEY = 7;
 
