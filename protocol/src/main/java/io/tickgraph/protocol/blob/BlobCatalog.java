@@ -71,7 +71,7 @@ public final class BlobCatalog implements BlobLocations {
     public List<String> getHolderNames(BlobRef blob) {
         index.refreshLiveness();
         return index.getCopies(blob).stream()
-                .filter(held -> held.holder().live)
+                .filter(held -> held.holder().isLive)
                 .map(held -> held.holder().identity.name())
                 .sorted()
                 .toList();
@@ -81,7 +81,7 @@ public final class BlobCatalog implements BlobLocations {
     public List<BlobRef> listMissingBlobs() {
         index.refreshLiveness();
         return index.getUnsettledBlobs().stream()
-                .filter(blob -> index.isReferenced(blob) && index.countMachines(blob, holder -> holder.live) == 0)
+                .filter(blob -> index.isReferenced(blob) && index.countMachines(blob, holder -> holder.isLive) == 0)
                 .toList();
     }
 

@@ -41,7 +41,7 @@ final class BlobCollector {
 
     private long stateSequence;
     private long trimAtNanos;
-    private boolean trimming;
+    private boolean isTrimming;
 
     BlobCollector(Environment environment, BlobIndex index, Replicator replicator) {
         this.environment = environment;
@@ -73,32 +73,35 @@ final class BlobCollector {
     }
 
     /**
-     * Records the versions of the dispensable copies, has three machines confirm theirs, then deletes the recorded
+     * Records the versions of the surplus copies, has three machines confirm theirs, then deletes the recorded
      * versions. Of two coordinators that trim at once, the later one to record cannot lose the copies that it confirms.
      */
     void trimSurplus(Set<BlobRef> inputs) {
-        if (trimming || environment.getNanos() - trimAtNanos < 0) {
+        if (isTrimming || environment.getNanos() - trimAtNanos < 0) {
             return;
         }
         trimAtNanos = environment.getNanos() + TRIM_INTERVAL_NANOS;
-        List<HeldCopy> dispensable = index.getUnsettledBlobs().stream()
-                .map(blob -> findDispensableCopies(blob, inputs.contains(blob)))
+        List<HeldCopy> surplusCopies = index.getUnsettledBlobs().stream()
+                .map(blob -> findSurplusCopies(blob, inputs.contains(blob)))
                 .filter(copies -> !copies.isEmpty())
                 .limit(MAX_TRIMMED_BLOBS)
                 .flatMap(List::stream)
                 .toList();
-        if (dispensable.isEmpty()) {
+        if (surplusCopies.isEmpty()) {
             return;
         }
-        trimming = true;
+        isTrimming = true;
         replicator.startJob(
-                dispensable.stream().map(held -> held.copy().blob()).distinct().toList(),
+                surplusCopies.stream()
+                        .map(held -> held.copy().blob())
+                        .distinct()
+                        .toList(),
                 _ -> true,
                 false,
                 confirmed -> {
-                    trimming = false;
+                    isTrimming = false;
                     if (confirmed && index.getTargetMachineCount() == BlobIndex.REPLICA_COUNT) {
-                        sendDeletes(dispensable);
+                        sendDeletes(surplusCopies);
                     }
                 });
     }
@@ -109,12 +112,12 @@ final class BlobCollector {
         if (referencedNanos != null && !held.copy().confirmed()) {
             return true;
         }
-        boolean released = referencedNanos != null && referencedNanos - held.versionNanos() > 0;
-        return ageNanos > (released ? RELEASED_RETENTION_NANOS : UNREFERENCED_RETENTION_NANOS);
+        boolean isReleased = referencedNanos != null && referencedNanos - held.versionNanos() > 0;
+        return ageNanos > (isReleased ? RELEASED_RETENTION_NANOS : UNREFERENCED_RETENTION_NANOS);
     }
 
     /** Returns the copies that may be deleted if three others are confirmed; empty if none would be. */
-    private List<HeldCopy> findDispensableCopies(BlobRef blob, boolean input) {
+    private List<HeldCopy> findSurplusCopies(BlobRef blob, boolean isInput) {
         if (index.getCopies(blob).size() <= BlobIndex.REPLICA_COUNT
                 || lastReferencedNanos.containsKey(blob)
                 || index.countMachines(blob, Holder::isActiveWorker) < BlobIndex.REPLICA_COUNT) {
@@ -132,8 +135,8 @@ final class BlobCollector {
                         0,
                         BlobIndex.REPLICA_COUNT - Set.copyOf(requiringMachines).size());
         Stream<HeldCopy> coordinatorCopies = index.getCopies(blob).stream()
-                .filter(held -> held.holder().live && !held.holder().worker)
-                .filter(held -> !input || !isBackup(held));
+                .filter(held -> held.holder().isLive && !held.holder().isWorker)
+                .filter(held -> !isInput || !isBackup(held));
         return Stream.concat(
                         workerCopies.size() > retainedCount ? workerCopies.stream() : Stream.empty(), coordinatorCopies)
                 .filter(this::isIdle)
@@ -144,7 +147,7 @@ final class BlobCollector {
         BlobRef blob = held.copy().blob();
         return index.getCopies(blob).stream()
                 .map(HeldCopy::holder)
-                .filter(holder -> holder.live && !holder.worker && !holder.isUnderDiskPressure())
+                .filter(holder -> holder.isLive && !holder.isWorker && !holder.isUnderDiskPressure())
                 .min(Comparator.comparingLong(holder -> holder.computeRank(blob)))
                 .equals(Optional.of(held.holder()));
     }
@@ -159,7 +162,7 @@ final class BlobCollector {
     private void sendDeletes(List<HeldCopy> copies) {
         Map<NodeIdentity, List<BlobMessage.Copy>> copiesByHolder = new LinkedHashMap<>();
         for (HeldCopy held : copies) {
-            if (held.holder().live) {
+            if (held.holder().isLive) {
                 copiesByHolder
                         .computeIfAbsent(held.holder().identity, _ -> new ArrayList<>())
                         .add(held.copy());

@@ -23,7 +23,7 @@ final class BlobFetch {
     private static final long MAX_RESTART_DELAY_NANOS = SECONDS.toNanos(4);
 
     private final Environment environment;
-    private final ChunkAssembler.Target target;
+    private final FetchStorage storage;
     private final BlobRef blob;
     private final SourceMonitor monitor;
     private final SourceSelector sources = new SourceSelector();
@@ -36,15 +36,15 @@ final class BlobFetch {
     private long waitingSinceNanos;
     private long restartAtNanos;
     private long restartDelayNanos;
-    private boolean diskFailed;
+    private boolean hasDiskFailed;
 
-    BlobFetch(Environment environment, ChunkAssembler.Target target, BlobRef blob, SourceMonitor monitor) {
+    BlobFetch(Environment environment, FetchStorage storage, BlobRef blob, SourceMonitor monitor) {
         this.environment = environment;
-        this.target = target;
+        this.storage = storage;
         this.blob = blob;
         this.monitor = monitor;
         restartAtNanos = environment.getNanos();
-        assembler = new ChunkAssembler(environment, target, blob, this::handleAssemblerEvent);
+        assembler = new ChunkAssembler(environment, storage, blob, this::handleAssemblerEvent);
     }
 
     void setBudget(CheckpointBudget checkpointBudget) {
@@ -68,11 +68,11 @@ final class BlobFetch {
     }
 
     boolean hasDiskFailed() {
-        return diskFailed;
+        return hasDiskFailed;
     }
 
     /** Selects a source, if one is available, and requests one chunk. The window opens when the source answers. */
-    void activate(Predicate<String> inUse) {
+    void activate(Predicate<String> isSourceInUse) {
         long nowNanos = environment.getNanos();
         if (nowNanos - restartAtNanos < 0) {
             return;
@@ -84,7 +84,7 @@ final class BlobFetch {
         sourceAddress = sources.selectSource(
                         nowNanos,
                         address -> monitor.pollAvailability(address)
-                                && (monitor.hasSpareCapacity(address) || !inUse.test(address)))
+                                && (monitor.hasSpareCapacity(address) || !isSourceInUse.test(address)))
                 .orElse(null);
         windowChunks = 1;
         requestedBytes = assembler.getContiguousBytes();
@@ -118,9 +118,9 @@ final class BlobFetch {
         return restartDelayNanos == 0;
     }
 
-    void handleRefusal(String address, boolean busy) {
+    void handleRefusal(String address, boolean isBusy) {
         if (address.equals(sourceAddress)) {
-            sources.recordRefusal(address, busy, environment.getNanos());
+            sources.recordRefusal(address, isBusy, environment.getNanos());
             sourceAddress = null;
         }
     }
@@ -169,7 +169,7 @@ final class BlobFetch {
                 scheduleRestart();
             }
             case DISK_FAILED -> {
-                diskFailed = true;
+                hasDiskFailed = true;
                 scheduleRestart();
             }
         }
@@ -180,6 +180,6 @@ final class BlobFetch {
         contributingAddresses.clear();
         restartDelayNanos = Math.clamp(2 * restartDelayNanos, MIN_RESTART_DELAY_NANOS, MAX_RESTART_DELAY_NANOS);
         restartAtNanos = environment.getNanos() + restartDelayNanos;
-        assembler = new ChunkAssembler(environment, target, blob, this::handleAssemblerEvent);
+        assembler = new ChunkAssembler(environment, storage, blob, this::handleAssemblerEvent);
     }
 }

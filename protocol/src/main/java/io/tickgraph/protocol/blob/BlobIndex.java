@@ -56,8 +56,8 @@ final class BlobIndex {
     }
 
     /**
-     * Returns the blobs that may need maintenance. The others, which are nearly all, are referenced and have exactly three copies, on
-     * active workers of distinct machines.
+     * Returns the blobs that may need maintenance. The others, which are nearly all, are referenced and have exactly
+     * three copies, on active workers of distinct machines.
      */
     Set<BlobRef> getUnsettledBlobs() {
         return unsettledBlobs;
@@ -116,12 +116,12 @@ final class BlobIndex {
         String key = blob.sha256() + readerAddress;
         List<Holder> sources = getCopies(blob).stream()
                 .map(HeldCopy::holder)
-                .filter(holder -> holder.live && !holder.identity.address().equals(readerAddress))
+                .filter(holder -> holder.isLive && !holder.identity.address().equals(readerAddress))
                 .sorted(Comparator.comparingLong(holder -> BlobPlacement.computeRank(key, holder.identity.name())))
                 .toList();
         return Stream.concat(
-                        sources.stream().filter(holder -> holder.worker).limit(MAX_WORKER_SOURCES),
-                        sources.stream().filter(holder -> includeCoordinators && !holder.worker))
+                        sources.stream().filter(holder -> holder.isWorker).limit(MAX_WORKER_SOURCES),
+                        sources.stream().filter(holder -> includeCoordinators && !holder.isWorker))
                 .map(holder -> holder.identity.address())
                 .toList();
     }
@@ -138,8 +138,8 @@ final class BlobIndex {
         long nowNanos = environment.getNanos();
         Set<Holder> previousWorkers = Set.copyOf(workers);
         for (Holder holder : holders.values()) {
-            if (holder.live) {
-                holder.live = false;
+            if (holder.isLive) {
+                holder.isLive = false;
                 holder.lastLiveNanos = nowNanos;
             }
         }
@@ -167,9 +167,9 @@ final class BlobIndex {
     void reconcileHolders() {
         refreshLiveness();
         for (Holder holder : List.copyOf(holders.values())) {
-            if (holder.live && holder.sequence == 0) {
+            if (holder.isLive && holder.sequence == 0) {
                 environment.send(holder.identity.address(), new BlobMessage.InventoryRequest());
-            } else if (!holder.live && environment.getNanos() - holder.lastLiveNanos > HOLDER_EXPIRY_NANOS) {
+            } else if (!holder.isLive && environment.getNanos() - holder.lastLiveNanos > HOLDER_EXPIRY_NANOS) {
                 List.copyOf(holder.copies.keySet()).forEach(blob -> removeCopy(holder, blob));
                 holders.remove(holder.identity);
             }
@@ -197,12 +197,12 @@ final class BlobIndex {
         environment.send(senderAddress, new BlobMessage.InventoryAck(holder.identity.incarnation(), holder.sequence));
     }
 
-    private List<Holder> markLive(List<NodeIdentity> identities, boolean worker) {
+    private List<Holder> markLive(List<NodeIdentity> identities, boolean isWorker) {
         List<Holder> result = identities.stream().map(this::getOrAddHolder).toList();
         for (Holder holder : result) {
-            holder.live = true;
-            holder.worker = worker;
-            holder.drained = drainedNames.contains(holder.identity.name());
+            holder.isLive = true;
+            holder.isWorker = isWorker;
+            holder.isDrained = drainedNames.contains(holder.identity.name());
         }
         return result;
     }

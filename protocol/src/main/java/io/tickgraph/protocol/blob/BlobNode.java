@@ -43,7 +43,7 @@ public final class BlobNode implements LocalBlobs {
     private final Map<BlobRef, Map<Requester, Long>> pendingRetains = new HashMap<>();
 
     private long highestStateSequence = Long.MIN_VALUE;
-    private boolean ready;
+    private boolean isReady;
     private Optional<CheckpointBudget> budget = Optional.empty();
 
     private record Requirement(Set<BlobRef> blobs, Runnable onStored) {}
@@ -64,7 +64,7 @@ public final class BlobNode implements LocalBlobs {
         chunkServer = new ChunkServer(environment, files, store);
         fetcher = new FetchScheduler(
                 environment,
-                new ChunkAssembler.Target(disk, files, store),
+                new FetchStorage(environment, disk, files, store),
                 ownerCounts::containsKey,
                 identity.incarnation());
     }
@@ -77,7 +77,7 @@ public final class BlobNode implements LocalBlobs {
     /** Reads the list of stored blobs, then calls {@code onReady}. Messages that arrive before that are dropped. */
     public void start(Runnable onReady) {
         store.recoverCopies(() -> {
-            ready = true;
+            isReady = true;
             coordinatorAddresses.forEach(this::addCatalog);
             reporter.start();
             onReady.run();
@@ -86,7 +86,7 @@ public final class BlobNode implements LocalBlobs {
 
     /** Handles {@code message}, or ignores it if it is addressed to a catalog. */
     public void handleMessage(String senderAddress, BlobMessage message) {
-        if (!ready) {
+        if (!isReady) {
             return;
         }
         switch (message) {
@@ -113,13 +113,13 @@ public final class BlobNode implements LocalBlobs {
     @Override
     public void require(String owner, Set<BlobRef> blobs, Runnable onStored) {
         // The iteration order of the caller's set may differ between JVMs.
-        Set<BlobRef> sorted =
+        Set<BlobRef> sortedBlobs =
                 new TreeSet<>(Comparator.comparing(BlobRef::sha256).thenComparingLong(BlobRef::sizeBytes));
-        sorted.addAll(blobs);
-        Requirement previous = sorted.isEmpty()
+        sortedBlobs.addAll(blobs);
+        Requirement previous = sortedBlobs.isEmpty()
                 ? requirements.remove(owner)
-                : requirements.put(owner, new Requirement(sorted, onStored));
-        sorted.forEach(blob -> changeOwnerCount(blob, 1));
+                : requirements.put(owner, new Requirement(sortedBlobs, onStored));
+        sortedBlobs.forEach(blob -> changeOwnerCount(blob, 1));
         if (previous != null) {
             previous.blobs().forEach(blob -> changeOwnerCount(blob, -1));
         }
@@ -202,9 +202,10 @@ public final class BlobNode implements LocalBlobs {
                 fetcher.findFetch(blob).ifPresent(fetch -> budget.ifPresent(fetch::setBudget));
             }
         }
-        boolean failed =
+        boolean hasDiskFailed =
                 fetcher.findFetch(blob).filter(BlobFetch::hasDiskFailed).isPresent();
-        sendStatus(requester, blob, failed ? BlobMessage.RetainState.DISK_FAILED : BlobMessage.RetainState.PENDING);
+        sendStatus(
+                requester, blob, hasDiskFailed ? BlobMessage.RetainState.DISK_FAILED : BlobMessage.RetainState.PENDING);
     }
 
     private void expireRetain(BlobRef blob, Requester requester, long requestNanos) {
@@ -216,8 +217,8 @@ public final class BlobNode implements LocalBlobs {
     }
 
     private void confirmRetains(BlobRef blob) {
-        store.confirmCopy(blob, intact -> {
-            Map<Requester, Long> requesters = intact ? pendingRetains.remove(blob) : null;
+        store.confirmCopy(blob, isIntact -> {
+            Map<Requester, Long> requesters = isIntact ? pendingRetains.remove(blob) : null;
             if (requesters != null) {
                 requesters.keySet().forEach(requester -> sendStatus(requester, blob, BlobMessage.RetainState.DURABLE));
             }

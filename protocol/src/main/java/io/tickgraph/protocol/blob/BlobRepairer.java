@@ -48,12 +48,13 @@ final class BlobRepairer {
             return;
         }
         for (List<BlobRef> group : groups) {
-            Set<BlobRef> deficient = group.stream()
+            Set<BlobRef> underReplicated = group.stream()
                     .filter(blob -> candidates.contains(blob) && !blobsInRepair.contains(blob))
                     .collect(Collectors.toSet());
-            if (!deficient.isEmpty()) {
-                blobsInRepair.addAll(deficient);
-                replicator.startJob(group, deficient::contains, isPaced, _ -> blobsInRepair.removeAll(deficient));
+            if (!underReplicated.isEmpty()) {
+                blobsInRepair.addAll(underReplicated);
+                replicator.startJob(
+                        group, underReplicated::contains, isPaced, _ -> blobsInRepair.removeAll(underReplicated));
             }
         }
     }
@@ -65,7 +66,9 @@ final class BlobRepairer {
             if (requestedBytes >= MAX_BACKUP_BYTES) {
                 break;
             }
-            if (index.countMachines(blob, holder -> !holder.worker && (holder.live || isInGracePeriod(holder, blob)))
+            if (index.countMachines(
+                                    blob,
+                                    holder -> !holder.isWorker && (holder.isLive || isInGracePeriod(holder, blob)))
                             > 0
                     || index.countMachines(blob, Holder::isActiveWorker) == 0) {
                 continue;
@@ -89,16 +92,17 @@ final class BlobRepairer {
         int liveCount = index.countMachines(blob, Holder::isActiveWorker);
         if (liveCount >= targetCount
                 || blobsInRepair.contains(blob)
-                || index.countMachines(blob, holder -> holder.live) == 0) {
+                || index.countMachines(blob, holder -> holder.isLive) == 0) {
             return false;
         }
-        Predicate<Holder> expectedBack =
+        Predicate<Holder> mayReturn =
                 holder -> isInGracePeriod(holder, blob) && !reportingNames.contains(holder.identity.name());
         return liveCount < 2
                 || index.countMachines(
                                 blob,
-                                holder ->
-                                        holder.worker && !holder.drained && (holder.live || expectedBack.test(holder)))
+                                holder -> holder.isWorker
+                                        && !holder.isDrained
+                                        && (holder.isLive || mayReturn.test(holder)))
                         < targetCount;
     }
 

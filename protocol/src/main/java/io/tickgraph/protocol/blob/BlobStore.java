@@ -39,7 +39,7 @@ final class BlobStore {
     private final Listener listener;
     private final Map<BlobRef, StoredCopy> copies = new LinkedHashMap<>();
     private final Map<BlobRef, Queue<Runnable>> operations = new LinkedHashMap<>();
-    private boolean recovered;
+    private boolean isRecovered;
     private long lastVersion;
     private long verifiedBytes;
 
@@ -55,8 +55,8 @@ final class BlobStore {
 
     private static final class StoredCopy {
         long version;
-        boolean confirmed;
-        boolean verified;
+        boolean isConfirmed;
+        boolean isVerified;
     }
 
     BlobStore(Environment environment, Disk disk, BlobFiles files, Listener listener) {
@@ -73,7 +73,7 @@ final class BlobStore {
                 blobs -> {
                     // An earlier incarnation may have confirmed any of these copies.
                     blobs.forEach(blob -> addCopy(blob, true, false));
-                    recovered = true;
+                    isRecovered = true;
                     List.copyOf(operations.values())
                             .forEach(queue -> queue.element().run());
                     onRecovered.run();
@@ -98,12 +98,12 @@ final class BlobStore {
 
     Optional<BlobMessage.Copy> findCopy(BlobRef blob) {
         return Optional.ofNullable(copies.get(blob))
-                .map(copy -> new BlobMessage.Copy(blob, copy.version, copy.confirmed, listener.isRequired(blob)));
+                .map(copy -> new BlobMessage.Copy(blob, copy.version, copy.isConfirmed, listener.isRequired(blob)));
     }
 
     /** Adds the file of the finished {@code writer}, replacing any existing copy. */
     void publishCopy(
-            BlobWriter writer, BlobRef blob, boolean confirmed, Runnable onSuccess, Consumer<Throwable> onFailure) {
+            BlobWriter writer, BlobRef blob, boolean isConfirmed, Runnable onSuccess, Consumer<Throwable> onFailure) {
         enqueueOperation(
                 blob,
                 () -> submitFinalTask(
@@ -113,7 +113,7 @@ final class BlobStore {
                             return blob;
                         },
                         _ -> {
-                            addCopy(blob, confirmed, true);
+                            addCopy(blob, isConfirmed, true);
                             onSuccess.run();
                         },
                         failure -> {
@@ -160,7 +160,7 @@ final class BlobStore {
     void invalidateVerification(BlobRef blob) {
         StoredCopy copy = copies.get(blob);
         if (copy != null) {
-            copy.verified = false;
+            copy.isVerified = false;
         }
     }
 
@@ -188,14 +188,14 @@ final class BlobStore {
             if (copy == null) {
                 onFailure.accept(new NoSuchFileException(BlobFiles.getPath(blob)));
                 finishOperation(blob);
-            } else if (copy.verified) {
+            } else if (copy.isVerified) {
                 operation.run();
             } else {
                 verifyFile(
                         blob,
                         0,
                         () -> {
-                            copy.verified = true;
+                            copy.isVerified = true;
                             operation.run();
                         },
                         onFailure);
@@ -215,8 +215,8 @@ final class BlobStore {
         environment.submit(
                 Lane.DISK,
                 () -> files.verifyContent(blob),
-                intact -> {
-                    if (intact) {
+                isIntact -> {
+                    if (isIntact) {
                         verifiedBytes += blob.sizeBytes();
                         onIntact.run();
                     } else {
@@ -256,14 +256,14 @@ final class BlobStore {
         });
     }
 
-    private void addCopy(BlobRef blob, boolean confirmed, boolean verified) {
-        boolean added = !contains(blob);
+    private void addCopy(BlobRef blob, boolean isConfirmed, boolean isVerified) {
+        boolean isNew = !contains(blob);
         StoredCopy copy = copies.computeIfAbsent(blob, _ -> new StoredCopy());
         copy.version = ++lastVersion;
-        copy.confirmed |= confirmed;
-        copy.verified |= added && verified;
+        copy.isConfirmed |= isConfirmed;
+        copy.isVerified |= isNew && isVerified;
         listener.handleChanged(blob);
-        if (added) {
+        if (isNew) {
             listener.handleAdded(blob);
         }
     }
@@ -301,7 +301,7 @@ final class BlobStore {
     private void enqueueOperation(BlobRef blob, Runnable operation) {
         Queue<Runnable> queue = operations.computeIfAbsent(blob, _ -> new ArrayDeque<>());
         queue.add(operation);
-        if (recovered && queue.size() == 1) {
+        if (isRecovered && queue.size() == 1) {
             environment.schedule(0, operation);
         }
     }

@@ -3,11 +3,8 @@ package io.tickgraph.protocol.blob;
 import io.tickgraph.protocol.CheckpointBudget;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.Environment.Lane;
-import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.BlobWriter;
-import io.tickgraph.storage.Disk;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,15 +12,12 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Writes the chunks of one blob in order, checks the hash and publishes the copy. Not reused after a failure. */
 final class ChunkAssembler {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ChunkAssembler.class);
 
     private final Environment environment;
-    private final Target target;
+    private final FetchStorage storage;
     private final BlobRef blob;
     private final Consumer<Event> listener;
     private final Map<Long, byte[]> unwrittenChunks = new HashMap<>();
@@ -31,11 +25,8 @@ final class ChunkAssembler {
     private @Nullable CheckpointBudget budget;
     private long contiguousBytes;
     private long writtenBytes;
-    private boolean taskRunning;
-    private boolean cancelled;
-
-    /** The storage that receives the blob. */
-    record Target(Disk disk, BlobFiles files, BlobStore store) {}
+    private boolean isTaskRunning;
+    private boolean isCancelled;
 
     enum Event {
         CHUNKS_WRITTEN,
@@ -43,9 +34,9 @@ final class ChunkAssembler {
         DISK_FAILED
     }
 
-    ChunkAssembler(Environment environment, Target target, BlobRef blob, Consumer<Event> listener) {
+    ChunkAssembler(Environment environment, FetchStorage storage, BlobRef blob, Consumer<Event> listener) {
         this.environment = environment;
-        this.target = target;
+        this.storage = storage;
         this.blob = blob;
         this.listener = listener;
     }
@@ -76,22 +67,22 @@ final class ChunkAssembler {
     }
 
     void cancel() {
-        cancelled = true;
+        isCancelled = true;
         startNextTask();
     }
 
     void startNextTask() {
         BlobWriter output = writer;
-        if (taskRunning) {
+        if (isTaskRunning) {
             return;
         }
-        if (cancelled) {
+        if (isCancelled) {
             if (output != null) {
-                target.store().discardWriter(output);
+                storage.getStore().discardWriter(output);
                 writer = null;
             }
         } else if (output == null) {
-            submitTask(this::createWriter, created -> writer = created);
+            submitTask(() -> storage.createWriter(blob), created -> writer = created);
         } else if (writtenBytes < contiguousBytes && budget != null) {
             writePacedChunk(output, budget);
         } else if (writtenBytes < contiguousBytes) {
@@ -101,17 +92,9 @@ final class ChunkAssembler {
         }
     }
 
-    private BlobWriter createWriter() throws IOException {
-        long freeBytes = target.disk().getFreeBytes();
-        if (freeBytes < blob.sizeBytes()) {
-            throw new IOException("No space left: sizeBytes=" + blob.sizeBytes() + " exceeds freeBytes=" + freeBytes);
-        }
-        return target.files().createWriter();
-    }
-
     private void writePacedChunk(BlobWriter output, CheckpointBudget checkpointBudget) {
         int sizeBytes = BlobMessage.Chunk.getSizeBytes(blob, writtenBytes);
-        taskRunning = true;
+        isTaskRunning = true;
         environment.schedule(checkpointBudget.reserve(sizeBytes, environment.getNanos()), () -> {
             checkpointBudget.recordWrite(sizeBytes);
             writeChunks(output, writtenBytes + sizeBytes);
@@ -139,37 +122,37 @@ final class ChunkAssembler {
     private void publishCopy(BlobWriter output, BlobRef actual) {
         if (!actual.equals(blob)) {
             reportEvent(Event.HASH_MISMATCH);
-        } else if (!cancelled) {
-            taskRunning = true; // The store owns the writer from here on.
-            target.store().publishCopy(output, blob, false, () -> {}, this::reportFailure);
+        } else if (!isCancelled) {
+            isTaskRunning = true; // The store owns the writer from here on.
+            storage.getStore().publishCopy(output, blob, false, () -> {}, this::reportFailure);
         }
     }
 
     private <T> void submitTask(Callable<T> task, Consumer<T> onSuccess) {
-        taskRunning = true;
+        isTaskRunning = true;
         environment.submit(
                 Lane.DISK,
                 task,
                 result -> {
-                    taskRunning = false;
+                    isTaskRunning = false;
                     onSuccess.accept(result);
                     startNextTask();
                 },
                 failure -> {
-                    taskRunning = false;
+                    isTaskRunning = false;
                     reportFailure(failure);
                     startNextTask();
                 });
     }
 
     private void reportFailure(Throwable failure) {
-        LOGGER.warn("Cannot store blob sha256={}: {}", blob.sha256(), failure.toString());
+        storage.logFailure(blob, failure);
         reportEvent(Event.DISK_FAILED);
     }
 
     private void reportEvent(Event event) {
-        if (!cancelled) {
-            cancelled = event != Event.CHUNKS_WRITTEN;
+        if (!isCancelled) {
+            isCancelled = event != Event.CHUNKS_WRITTEN;
             listener.accept(event);
         }
     }

@@ -35,12 +35,12 @@ final class ChunkServer {
     void handleRequest(String address, BlobMessage.ChunkRequest request) {
         BlobRef blob = request.blob();
         long offset = request.offset();
-        boolean readable = store.contains(blob)
+        boolean isReadable = store.contains(blob)
                 && offset >= 0
                 && offset < blob.sizeBytes()
                 && waitingAddresses.size() < MAX_PENDING_READS;
-        if (!readable || !admitRequest(new Transfer(address, blob), offset)) {
-            environment.send(address, new BlobMessage.ChunkRefusal(blob, readable));
+        if (!isReadable || !admitRequest(new Transfer(address, blob), offset)) {
+            environment.send(address, new BlobMessage.ChunkRefusal(blob, isReadable));
             return;
         }
         waitingAddresses.add(address);

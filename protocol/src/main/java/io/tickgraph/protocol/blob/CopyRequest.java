@@ -13,7 +13,7 @@ final class CopyRequest {
 
     private final Holder worker;
     private final BlobRef blob;
-    private final boolean transfer;
+    private final boolean isTransfer;
     private final long startNanos;
     private long sentNanos;
     private long responseNanos;
@@ -24,7 +24,7 @@ final class CopyRequest {
     CopyRequest(Holder worker, BlobRef blob, long nowNanos) {
         this.worker = worker;
         this.blob = blob;
-        transfer = !worker.copies.containsKey(blob);
+        isTransfer = !worker.copies.containsKey(blob);
         startNanos = nowNanos;
         sentNanos = nowNanos - RESEND_NANOS;
         responseNanos = nowNanos;
@@ -37,7 +37,7 @@ final class CopyRequest {
 
     /** Returns whether the worker had no copy when the request was made. */
     boolean isTransfer() {
-        return transfer;
+        return isTransfer;
     }
 
     /** The inventory must list the copy too, so that the job's caller finds the worker among the holders. */
@@ -70,17 +70,17 @@ final class CopyRequest {
 
     /** Returns whether a {@link BlobMessage.Retain} is due, and if so records it as sent. */
     boolean pollSend(long nowNanos) {
-        boolean due = !isConfirmed() && nowNanos - sentNanos >= RESEND_NANOS;
-        if (due) {
+        boolean isDue = !isConfirmed() && nowNanos - sentNanos >= RESEND_NANOS;
+        if (isDue) {
             sentNanos = nowNanos;
         }
-        return due;
+        return isDue;
     }
 
     /** Records {@code status} and returns whether it shows progress. */
     boolean recordStatus(BlobMessage.RetainStatus status, long nowNanos) {
         responseNanos = nowNanos;
-        boolean progressed = switch (status.state()) {
+        boolean hasProgressed = switch (status.state()) {
             case DURABLE -> state != BlobMessage.RetainState.DURABLE;
             case PENDING -> !isConfirmed() && progressBytes >= 0 && status.progressBytes() > progressBytes;
             case DISK_FAILED -> false;
@@ -89,9 +89,9 @@ final class CopyRequest {
             state = status.state();
         }
         progressBytes = Math.max(progressBytes, status.progressBytes());
-        if (progressed) {
+        if (hasProgressed) {
             progressNanos = nowNanos;
         }
-        return progressed;
+        return hasProgressed;
     }
 }

@@ -19,8 +19,8 @@ final class FetchScheduler {
     private static final long LOCATE_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
     private final Environment environment;
-    private final ChunkAssembler.Target target;
-    private final Predicate<BlobRef> required;
+    private final FetchStorage storage;
+    private final Predicate<BlobRef> isRequired;
     private final List<String> catalogAddresses = new ArrayList<>();
     private final Map<BlobRef, BlobFetch> fetches = new LinkedHashMap<>();
     private final List<BlobFetch> activeFetches = new ArrayList<>();
@@ -28,13 +28,13 @@ final class FetchScheduler {
     private long catalogIndex;
     private long locateAtNanos;
     private long progressBytes;
-    private boolean polling;
-    private boolean advanceScheduled;
+    private boolean isPolling;
+    private boolean isAdvanceScheduled;
 
-    FetchScheduler(Environment environment, ChunkAssembler.Target target, Predicate<BlobRef> required, long seed) {
+    FetchScheduler(Environment environment, FetchStorage storage, Predicate<BlobRef> isRequired, long seed) {
         this.environment = environment;
-        this.target = target;
-        this.required = required;
+        this.storage = storage;
+        this.isRequired = isRequired;
         catalogIndex = seed;
         monitor = new SourceMonitor(environment);
     }
@@ -57,11 +57,11 @@ final class FetchScheduler {
         if (fetches.containsKey(blob)) {
             return;
         }
-        fetches.put(blob, new BlobFetch(environment, target, blob, monitor));
+        fetches.put(blob, new BlobFetch(environment, storage, blob, monitor));
         locateAtNanos = environment.getNanos();
         scheduleAdvance();
-        if (!polling) {
-            polling = true;
+        if (!isPolling) {
+            isPolling = true;
             environment.schedule(POLL_NANOS, this::pollFetches);
         }
     }
@@ -103,8 +103,8 @@ final class FetchScheduler {
     private void pollFetches() {
         activeFetches.forEach(BlobFetch::checkTimeout);
         advanceFetches();
-        polling = !fetches.isEmpty();
-        if (polling) {
+        isPolling = !fetches.isEmpty();
+        if (isPolling) {
             environment.schedule(POLL_NANOS, this::pollFetches);
         } else {
             monitor.clear();
@@ -112,10 +112,10 @@ final class FetchScheduler {
     }
 
     private void scheduleAdvance() {
-        if (!advanceScheduled && !fetches.isEmpty()) {
-            advanceScheduled = true;
+        if (!isAdvanceScheduled && !fetches.isEmpty()) {
+            isAdvanceScheduled = true;
             environment.schedule(0, () -> {
-                advanceScheduled = false;
+                isAdvanceScheduled = false;
                 advanceFetches();
             });
         }
@@ -129,8 +129,8 @@ final class FetchScheduler {
             }
         }
         activeFetches.removeIf(fetch -> !fetch.isActive());
-        activateFetches(required, MAX_ACTIVE_FETCHES);
-        activateFetches(required.negate(), MAX_ACTIVE_BACKGROUND_FETCHES);
+        activateFetches(isRequired, MAX_ACTIVE_FETCHES);
+        activateFetches(isRequired.negate(), MAX_ACTIVE_BACKGROUND_FETCHES);
         locateSources();
     }
 
@@ -157,7 +157,7 @@ final class FetchScheduler {
         List<BlobRef> blobs = fetches.values().stream()
                 .filter(fetch -> fetch.getSources().isOutdated())
                 .map(BlobFetch::getBlob)
-                .filter(required)
+                .filter(isRequired)
                 .toList();
         if (!blobs.isEmpty()) {
             locateAtNanos = environment.getNanos() + LOCATE_INTERVAL_NANOS;

@@ -17,9 +17,9 @@ final class Holder {
     long freeBytes;
     long heldBytes;
     long lastLiveNanos;
-    boolean live;
-    boolean worker;
-    boolean drained;
+    boolean isLive;
+    boolean isWorker;
+    boolean isDrained;
 
     Holder(NodeIdentity identity, long nowNanos) {
         this.identity = identity;
@@ -32,7 +32,7 @@ final class Holder {
 
     /** Returns whether this process's copies count as replicas. A drained worker is only a source. */
     boolean isActiveWorker() {
-        return live && worker && !drained;
+        return isLive && isWorker && !isDrained;
     }
 
     boolean isUnderDiskPressure() {

@@ -28,8 +28,8 @@ final class InventoryReporter {
     private final Map<String, Subscriber> subscribers = new LinkedHashMap<>();
     private long sequence = 1;
     private long freeBytes;
-    private boolean started;
-    private boolean flushScheduled;
+    private boolean isStarted;
+    private boolean isFlushScheduled;
 
     private static final class Subscriber {
         /** The sequence of the latest unacknowledged change of each blob. */
@@ -95,8 +95,8 @@ final class InventoryReporter {
     }
 
     private void updateFreeSpace(long measuredBytes) {
-        if (!started || Math.abs(measuredBytes - freeBytes) > freeBytes / 8) {
-            started = true;
+        if (!isStarted || Math.abs(measuredBytes - freeBytes) > freeBytes / 8) {
+            isStarted = true;
             freeBytes = measuredBytes;
             sequence++;
             scheduleFlush();
@@ -105,12 +105,12 @@ final class InventoryReporter {
     }
 
     private void scheduleFlush() {
-        if (!started || flushScheduled) {
+        if (!isStarted || isFlushScheduled) {
             return;
         }
-        flushScheduled = true;
+        isFlushScheduled = true;
         environment.schedule(COALESCING_NANOS, () -> {
-            flushScheduled = false;
+            isFlushScheduled = false;
             subscribers.forEach((address, subscriber) -> {
                 if (subscriber.sentSequence <= subscriber.acknowledgedSequence) {
                     sendChanges(address, subscriber);

@@ -36,7 +36,7 @@ final class ReplicationJob {
     private final long jobId;
     private final BlobPlacement.Group group;
     private final boolean isPaced;
-    private final Map<BlobRef, Item> items = new LinkedHashMap<>();
+    private final Map<BlobRef, BlobRequests> requestsByBlob = new LinkedHashMap<>();
     private BlobPlacement placement;
     private long livenessVersion;
     private long progressNanos;
@@ -48,7 +48,7 @@ final class ReplicationJob {
         FAILED
     }
 
-    private record Item(BlobRef blob, int blobIndex, List<CopyRequest> requests) {
+    private record BlobRequests(BlobRef blob, int blobIndex, List<CopyRequest> requests) {
         Set<String> getMachines(Predicate<CopyRequest> filter) {
             Set<String> machines = new HashSet<>();
             for (CopyRequest request : requests) {
@@ -79,8 +79,8 @@ final class ReplicationJob {
         this.jobId = jobId;
         this.group = group;
         this.isPaced = isPaced;
-        blobsByIndex.forEach(
-                (blobIndex, blob) -> items.putIfAbsent(blob, new Item(blob, blobIndex, new ArrayList<>())));
+        blobsByIndex.forEach((blobIndex, blob) ->
+                requestsByBlob.putIfAbsent(blob, new BlobRequests(blob, blobIndex, new ArrayList<>())));
         placement = new BlobPlacement(index, group);
         livenessVersion = index.getLivenessVersion();
         progressNanos = environment.getNanos();
@@ -88,8 +88,9 @@ final class ReplicationJob {
     }
 
     void handleStatus(BlobMessage.RetainStatus status) {
-        Item item = items.get(status.blob());
-        Optional<CopyRequest> request = item == null ? Optional.empty() : item.findRequest(status.holder());
+        BlobRequests blobRequests = requestsByBlob.get(status.blob());
+        Optional<CopyRequest> request =
+                blobRequests == null ? Optional.empty() : blobRequests.findRequest(status.holder());
         if (request.isPresent() && request.get().recordStatus(status, environment.getNanos())) {
             progressNanos = environment.getNanos();
         }
@@ -100,26 +101,28 @@ final class ReplicationJob {
         if (livenessVersion != index.getLivenessVersion()) {
             livenessVersion = index.getLivenessVersion();
             placement = new BlobPlacement(index, group);
-            items.values().forEach(item -> item.requests().removeIf(request -> !request.getWorker().live));
+            requestsByBlob
+                    .values()
+                    .forEach(blobRequests -> blobRequests.requests().removeIf(request -> !request.getWorker().isLive));
         }
         int targetCount = index.getTargetMachineCount();
         long maxDurationNanos = computeStragglerThresholdNanos();
         boolean allConfirmed = true;
         boolean allHeld = true;
-        for (Item item : items.values()) {
-            if (item.getMachines(CopyRequest::isConfirmed).size() >= targetCount) {
+        for (BlobRequests blobRequests : requestsByBlob.values()) {
+            if (blobRequests.getMachines(CopyRequest::isConfirmed).size() >= targetCount) {
                 continue;
             }
             allConfirmed = false;
-            if (index.countMachines(item.blob(), holder -> holder.live) == 0) {
+            if (index.countMachines(blobRequests.blob(), holder -> holder.isLive) == 0) {
                 allHeld = false;
             } else {
-                advanceItem(item, nowNanos, maxDurationNanos);
+                requestCopies(blobRequests, nowNanos, maxDurationNanos);
             }
         }
         if (allConfirmed
                 && (targetCount == BlobIndex.REPLICA_COUNT
-                        || items.isEmpty()
+                        || requestsByBlob.isEmpty()
                         || nowNanos - index.getMachineCountSinceNanos() >= STABLE_MACHINE_COUNT_NANOS)) {
             return Status.SUCCEEDED;
         }
@@ -131,27 +134,33 @@ final class ReplicationJob {
                 : Status.RUNNING;
     }
 
-    private void advanceItem(Item item, long nowNanos, long maxDurationNanos) {
-        BlobRef blob = item.blob();
-        boolean onWorker = index.countMachines(blob, Holder::isActiveWorker) > 0;
+    private void requestCopies(BlobRequests blobRequests, long nowNanos, long maxDurationNanos) {
+        BlobRef blob = blobRequests.blob();
+        boolean isOnWorker = index.countMachines(blob, Holder::isActiveWorker) > 0;
         // The few coordinators limit an upload, so they send a large blob once and its first worker forwards it.
         int targetCount =
-                onWorker || blob.sizeBytes() <= BlobMessage.Chunk.SIZE_BYTES ? index.getTargetMachineCount() : 1;
-        Set<String> healthyMachines = item.getMachines(request -> request.isHealthy(nowNanos, maxDurationNanos));
+                isOnWorker || blob.sizeBytes() <= BlobMessage.Chunk.SIZE_BYTES ? index.getTargetMachineCount() : 1;
+        Set<String> healthyMachines =
+                blobRequests.getMachines(request -> request.isHealthy(nowNanos, maxDurationNanos));
         while (healthyMachines.size() < targetCount
-                && item.getMachines(request -> request.isResponsive(nowNanos)).size() < MAX_RESPONSIVE_MACHINES) {
-            Optional<Holder> worker = selectWorker(item, item.getMachines(_ -> true))
-                    .or(() -> selectWorker(item, item.getMachines(request -> request.isResponsive(nowNanos))));
+                && blobRequests
+                                .getMachines(request -> request.isResponsive(nowNanos))
+                                .size()
+                        < MAX_RESPONSIVE_MACHINES) {
+            Optional<Holder> worker = selectWorker(blobRequests, blobRequests.getMachines(_ -> true))
+                    .or(() -> selectWorker(
+                            blobRequests, blobRequests.getMachines(request -> request.isResponsive(nowNanos))));
             if (worker.isEmpty()) {
                 break;
             }
-            item.requests().add(new CopyRequest(worker.get(), blob, nowNanos));
+            blobRequests.requests().add(new CopyRequest(worker.get(), blob, nowNanos));
             healthyMachines.add(worker.get().getMachine());
         }
-        for (CopyRequest request : item.requests()) {
+        for (CopyRequest request : blobRequests.requests()) {
             if (request.pollSend(nowNanos)) {
                 String address = request.getWorker().identity.address();
-                boolean includeCoordinators = !onWorker || request.getIdleNanos(nowNanos) > COORDINATOR_FALLBACK_NANOS;
+                boolean includeCoordinators =
+                        !isOnWorker || request.getIdleNanos(nowNanos) > COORDINATOR_FALLBACK_NANOS;
                 environment.send(
                         address,
                         new BlobMessage.Retain(
@@ -161,24 +170,24 @@ final class ReplicationJob {
     }
 
     /** Prefers the existing copies that are least likely to be trimmed, then asks the placement. */
-    private Optional<Holder> selectWorker(Item item, Set<String> excludedMachines) {
+    private Optional<Holder> selectWorker(BlobRequests blobRequests, Set<String> excludedMachines) {
         Predicate<Holder> eligible = worker -> worker.isActiveWorker()
                 && !excludedMachines.contains(worker.getMachine())
-                && item.findRequest(worker.identity).isEmpty();
-        return index.getCopies(item.blob()).stream()
+                && blobRequests.findRequest(worker.identity).isEmpty();
+        return index.getCopies(blobRequests.blob()).stream()
                 .filter(held -> eligible.test(held.holder()))
                 .min(Comparator.comparing((HeldCopy held) -> !held.copy().required())
                         .thenComparing(held -> held.holder().isUnderDiskPressure())
                         .thenComparing(held -> !held.copy().confirmed())
-                        .thenComparingLong(held -> held.holder().computeRank(item.blob())))
+                        .thenComparingLong(held -> held.holder().computeRank(blobRequests.blob())))
                 .map(HeldCopy::holder)
-                .or(() -> placement.selectWorker(item.blobIndex(), eligible));
+                .or(() -> placement.selectWorker(blobRequests.blobIndex(), eligible));
     }
 
     /** Once most transfers have finished, one that takes four times their median duration is a straggler. */
     private long computeStragglerThresholdNanos() {
-        List<CopyRequest> transfers = items.values().stream()
-                .flatMap(item -> item.requests().stream())
+        List<CopyRequest> transfers = requestsByBlob.values().stream()
+                .flatMap(blobRequests -> blobRequests.requests().stream())
                 .filter(CopyRequest::isTransfer)
                 .toList();
         long[] durations = transfers.stream()

@@ -23,7 +23,7 @@ final class Replicator {
     private final Map<Long, RunningJob> jobs = new LinkedHashMap<>();
     private long nextJobId;
     private long timerCount;
-    private boolean advanceImminent;
+    private boolean isAdvanceScheduled;
 
     private record RunningJob(long jobId, ReplicationJob job, Consumer<Boolean> callback) {}
 
@@ -69,8 +69,8 @@ final class Replicator {
     }
 
     void scheduleAdvance() {
-        if (!advanceImminent && !jobs.isEmpty()) {
-            advanceImminent = true;
+        if (!isAdvanceScheduled && !jobs.isEmpty()) {
+            isAdvanceScheduled = true;
             resetTimer(COALESCING_NANOS);
         }
     }
@@ -85,7 +85,7 @@ final class Replicator {
     }
 
     private void advanceJobs() {
-        advanceImminent = false;
+        isAdvanceScheduled = false;
         resetTimer(POLL_NANOS);
         index.refreshLiveness();
         for (RunningJob running : List.copyOf(jobs.values())) {

@@ -18,18 +18,18 @@ final class SourceSelector {
     private List<String> addresses = List.of();
     private long busyRetryNanos = MIN_BUSY_RETRY_NANOS;
     private int firstIndex;
-    private boolean outdated = true;
+    private boolean isOutdated = true;
 
     void setAddresses(List<String> newAddresses) {
         if (!newAddresses.isEmpty()) {
             addresses = newAddresses;
-            outdated = false;
+            isOutdated = false;
         }
     }
 
     /** Returns whether an attempt has failed since the addresses were set, so that other holders should be located. */
     boolean isOutdated() {
-        return outdated;
+        return isOutdated;
     }
 
     /** Returns the first {@code available} source that has not recently refused. */
@@ -40,21 +40,21 @@ final class SourceSelector {
                 return Optional.of(address);
             }
         }
-        outdated = true;
+        isOutdated = true;
         return Optional.empty();
     }
 
-    void recordRefusal(String address, boolean busy, long nowNanos) {
-        retryAtNanos.put(address, nowNanos + (busy ? busyRetryNanos : MISSING_RETRY_NANOS));
-        if (busy) {
+    void recordRefusal(String address, boolean isBusy, long nowNanos) {
+        retryAtNanos.put(address, nowNanos + (isBusy ? busyRetryNanos : MISSING_RETRY_NANOS));
+        if (isBusy) {
             // At a fixed interval, hundreds of waiting readers would occupy a source with refusals.
             busyRetryNanos = Math.min(MAX_BUSY_RETRY_NANOS, busyRetryNanos + busyRetryNanos / 8);
         }
-        outdated = true;
+        isOutdated = true;
     }
 
     void rotateSources() {
         firstIndex++;
-        outdated = true;
+        isOutdated = true;
     }
 }

@@ -17,7 +17,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** On the leader, tells the catalog which are referenced, and replaces derived ones that are lost. */
+/** On the leader, tells the catalog which blobs are referenced, and replaces derived ones that are lost. */
 final class ArchiveMaintainer {
     /** A blob without a live holder for this long is taken as lost. */
     private static final long LOSS_TIMEOUT_NANOS = 45 * SECOND_NANOS;

@@ -41,7 +41,10 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A coordinator process: it tracks the other processes, hosts run coordinators, and as leader schedules runs and maintains blobs. */
+/**
+ * A coordinator process. It tracks the other processes and hosts run coordinators. As the leader, it also schedules runs
+ * and maintains blobs.
+ */
 public final class Coordinator implements Node, ClusterService {
     private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
     private static final long HEARTBEAT_INTERVAL_NANOS = 100 * MILLISECOND_NANOS;
@@ -59,8 +62,8 @@ public final class Coordinator implements Node, ClusterService {
     private final Map<Long, RunCoordinator> runs = new TreeMap<>();
     private long lastHeartbeatNanos;
 
-    /** Since when this process has run without a pause, during which it would have missed heartbeats. */
-    private long awakeSinceNanos;
+    /** When this process started or last resumed from a pause, during which it missed heartbeats. */
+    private long lastResumeNanos;
 
     private List<Long> scheduledRunIds = List.of();
 
@@ -86,7 +89,7 @@ public final class Coordinator implements Node, ClusterService {
     @Override
     public void start() {
         lastHeartbeatNanos = environment.getNanos();
-        awakeSinceNanos = lastHeartbeatNanos;
+        lastResumeNanos = lastHeartbeatNanos;
         sendHeartbeats();
         var historyMaintainer = new HistoryMaintainer(services, blobs, settings);
         blobs.start(
@@ -162,6 +165,19 @@ public final class Coordinator implements Node, ClusterService {
         ClusterState state = log.getLocalState();
         directory.setDrainedWorkerNames(state.drainedWorkerNames());
         List<RunRecord> liveRuns = state.getLiveRuns();
+        updateRunCoordinators(state, liveRuns);
+        // A submission, admission or retirement is acted on at once; everything else waits for the timer.
+        List<Long> runIds = Stream.concat(
+                        Stream.of(state.nextRunId()), liveRuns.stream().map(RunRecord::id))
+                .toList();
+        if (!runIds.equals(scheduledRunIds)) {
+            scheduledRunIds = runIds;
+            scheduleRuns();
+        }
+    }
+
+    /** Starts, updates and stops run coordinators, so that each run that this process owns has one. */
+    private void updateRunCoordinators(ClusterState state, List<RunRecord> liveRuns) {
         var previous = new TreeMap<>(runs);
         runs.clear();
         for (RunRecord run : liveRuns) {
@@ -184,14 +200,6 @@ public final class Coordinator implements Node, ClusterService {
             }
         }
         previous.values().forEach(RunCoordinator::stop);
-        // A submission, admission or retirement is acted on at once; everything else waits for the timer.
-        List<Long> runIds = Stream.concat(
-                        Stream.of(state.nextRunId()), liveRuns.stream().map(RunRecord::id))
-                .toList();
-        if (!runIds.equals(scheduledRunIds)) {
-            scheduledRunIds = runIds;
-            scheduleRuns();
-        }
     }
 
     private void scheduleRuns() {
@@ -202,7 +210,7 @@ public final class Coordinator implements Node, ClusterService {
 
     private void sendHeartbeats() {
         if (hasBeenPaused()) {
-            awakeSinceNanos = environment.getNanos();
+            lastResumeNanos = environment.getNanos();
         }
         lastHeartbeatNanos = environment.getNanos();
         var heartbeat = new ClusterMessage.CoordinatorHeartbeat(
@@ -220,7 +228,7 @@ public final class Coordinator implements Node, ClusterService {
     private boolean isActingLeader() {
         return log.isReady()
                 && !hasBeenPaused()
-                && environment.getNanos() - awakeSinceNanos > 3 * HEARTBEAT_INTERVAL_NANOS
+                && environment.getNanos() - lastResumeNanos > 3 * HEARTBEAT_INTERVAL_NANOS
                 && log.getLeaderName().equals(Optional.of(settings.identity().name()));
     }
 

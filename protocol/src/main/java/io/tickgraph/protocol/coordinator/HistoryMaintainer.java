@@ -2,6 +2,7 @@ package io.tickgraph.protocol.coordinator;
 
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.ThrottledLogger;
 import io.tickgraph.protocol.blob.BlobMessage;
 import io.tickgraph.protocol.blob.LocalBlobs;
 import io.tickgraph.protocol.message.ClusterMessage;
@@ -17,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -25,7 +25,6 @@ import org.slf4j.LoggerFactory;
  * a fork or recomputation needs it. Every coordinator keeps a copy of these blobs, as it does of the commit log.
  */
 final class HistoryMaintainer {
-    private static final Logger LOGGER = LoggerFactory.getLogger(HistoryMaintainer.class);
 
     /** A larger history stays resident, because its restoration would exceed the size limit of a command. */
     private static final long MAX_FILE_BYTES = 12 << 20;
@@ -37,6 +36,7 @@ final class HistoryMaintainer {
 
     private final RunServices services;
     private final LocalBlobs blobs;
+    private final ThrottledLogger logger;
     private final long maxResidentBytes;
     private final int requiredCopyCount;
     private Set<BlobRef> requiredBlobs = Set.of();
@@ -46,6 +46,8 @@ final class HistoryMaintainer {
     HistoryMaintainer(RunServices services, LocalBlobs blobs, CoordinatorSettings settings) {
         this.services = services;
         this.blobs = blobs;
+        logger =
+                new ThrottledLogger(LoggerFactory.getLogger(HistoryMaintainer.class), services.environment()::getNanos);
         maxResidentBytes = settings.residentHistoryBytes();
         requiredCopyCount = Math.min(
                 MIN_COORDINATOR_COPY_COUNT, settings.coordinatorAddresses().size());
@@ -59,24 +61,33 @@ final class HistoryMaintainer {
             blobs.require("histories", historyBlobs, () -> {});
         }
         if (isLeader && !isRestoring) {
-            state.runs().stream()
-                    .filter(run -> run.progress()
-                            .history()
-                            .findLastSegment()
-                            .filter(segment -> blobs.contains(segment.blob()))
-                            .isPresent())
-                    .filter(state::needsResidentHistory)
-                    .findFirst()
-                    .ifPresent(this::restoreHistory);
+            restoreRequiredHistory(state);
         }
         if (isLeader && !isStoring) {
-            List<RunRecord> candidates = state.runs().stream()
-                    .filter(run -> run.estimateHistoryBytes() > 0 && run.estimateHistoryBytes() <= MAX_FILE_BYTES)
-                    .filter(run -> !run.isInternal() && !state.needsResidentHistory(run))
-                    .toList();
-            if (candidates.stream().mapToLong(RunRecord::estimateHistoryBytes).sum() > maxResidentBytes) {
-                storeHistory(candidates.getFirst(), state.sequence());
-            }
+            storeOldestHistory(state);
+        }
+    }
+
+    private void restoreRequiredHistory(ClusterState state) {
+        state.runs().stream()
+                .filter(run -> run.progress()
+                        .history()
+                        .findLastSegment()
+                        .filter(segment -> blobs.contains(segment.blob()))
+                        .isPresent())
+                .filter(state::needsResidentHistory)
+                .findFirst()
+                .ifPresent(this::restoreHistory);
+    }
+
+    /** Does nothing while the histories that could be stored are within {@code maxResidentBytes}. */
+    private void storeOldestHistory(ClusterState state) {
+        List<RunRecord> candidates = state.runs().stream()
+                .filter(run -> run.estimateHistoryBytes() > 0 && run.estimateHistoryBytes() <= MAX_FILE_BYTES)
+                .filter(run -> !run.isInternal() && !state.needsResidentHistory(run))
+                .toList();
+        if (candidates.stream().mapToLong(RunRecord::estimateHistoryBytes).sum() > maxResidentBytes) {
+            storeHistory(candidates.getFirst(), state.sequence());
         }
     }
 
@@ -96,7 +107,7 @@ final class HistoryMaintainer {
                             .propose(new Command.UnlessDeletedSince(readSequence, command), _ -> isStoring = false);
                 }),
                 failure -> {
-                    LOGGER.warn("Cannot store the history of runId={}: {}", run.id(), failure.toString());
+                    logger.logWarning("Cannot store the history of runId={}: {}", run.id(), failure.toString());
                     isStoring = false;
                 });
     }
@@ -120,7 +131,7 @@ final class HistoryMaintainer {
         isRestoring = true;
         TickHistory.Segment segment = run.progress().history().findLastSegment().orElseThrow();
         Consumer<Throwable> onFailure = failure -> {
-            LOGGER.warn("Cannot read the history of runId={}: {}", run.id(), failure.toString());
+            logger.logWarning("Cannot read the history of runId={}: {}", run.id(), failure.toString());
             isRestoring = false;
         };
         blobs.invalidateVerification(segment.blob());

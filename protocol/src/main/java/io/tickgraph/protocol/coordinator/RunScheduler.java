@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** The leader's decisions about runs: when a queued run starts, and which coordinator drives a live one. */
 final class RunScheduler {
@@ -37,13 +36,16 @@ final class RunScheduler {
     /** Copying a graph of this size to a run's workers takes longer than starting the run. */
     private static final long LARGE_GRAPH_BYTES = 1L << 30;
 
+    /** The epoch under which the proposal of a run's admission is recorded. */
+    private static final int ADMISSION_EPOCH = -1;
+
     private static final long RETRY_INTERVAL_NANOS = 300 * MILLISECOND_NANOS;
 
     private static final ClusterStateMachine STATE_MACHINE = new ClusterStateMachine();
 
     private final RunServices services;
 
-    /** The last proposal for each run and epoch, in the order of proposal; epoch -1 stands for admission. */
+    /** The last proposal for each run and epoch, in the order of proposal. */
     private final Map<RunEpoch, Proposal> proposals = new LinkedHashMap<>();
 
     private record Proposal(Command command, long nanos) {}
@@ -62,7 +64,7 @@ final class RunScheduler {
         boolean isQueueBlocked = false;
         for (RunRecord run : state.runs()) {
             if (run.isAwaitingSnapshot()) {
-                var admission = new RunEpoch(run.id(), -1);
+                var admission = new RunEpoch(run.id(), ADMISSION_EPOCH);
                 if (!proposals.containsKey(admission)
                         && state.getRecomputations(run.id()).isEmpty()) {
                     propose(admission, Command.Recompute.createForSnapshot(run.id(), run.getCommittedTick()));
@@ -102,7 +104,7 @@ final class RunScheduler {
                 .thenComparing(coordinator -> !runCounts.isEmpty()
                         && services.commitLog().getLeaderName().equals(Optional.of(coordinator.name())));
         for (RunRecord run : state.getLiveRuns()) {
-            // An owner that is cut off from workers which another coordinator reaches gives the run up.
+            // An owner that is cut off from workers which another coordinator reaches loses the run.
             int minWorkerCount = run.lifecycle().stall().isPresent()
                     ? maxWorkerCount - maxWorkerCount / 100
                     : Math.ceilDiv(maxWorkerCount, 2);
@@ -126,7 +128,7 @@ final class RunScheduler {
 
     /** Returns whether the admission of {@code run} is proposed. */
     private boolean admitIfPossible(RunRecord run, ClusterState state) {
-        var admission = new RunEpoch(run.id(), -1);
+        var admission = new RunEpoch(run.id(), ADMISSION_EPOCH);
         if (proposals.containsKey(admission)) {
             return true;
         }
@@ -171,10 +173,7 @@ final class RunScheduler {
                 + placedRuns.stream()
                         .mapToLong(run -> run.getSpec().getRequiredMemoryBytes())
                         .sum();
-        long diskBytes = Submission.FULL_REPLICA_COUNT
-                * IntStream.range(0, spec.getShardCount())
-                        .mapToLong(spec::getReplicaDiskBytes)
-                        .sum();
+        long diskBytes = Submission.FULL_REPLICA_COUNT * spec.sumReplicaDiskBytes();
         long usedSlotCount = placedRuns.stream()
                 .filter(run -> run.lifecycle().getState() == RunState.RUNNING)
                 .mapToLong(run -> Math.min(

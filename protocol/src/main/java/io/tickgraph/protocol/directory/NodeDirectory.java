@@ -30,8 +30,8 @@ public final class NodeDirectory implements LiveNodes {
 
     private final Environment environment;
     private final NodeIdentity self;
-    private final Map<String, Heard<ClusterMessage.WorkerHeartbeat>> workers = new TreeMap<>();
-    private final Map<String, Heard<ClusterMessage.CoordinatorHeartbeat>> coordinators = new TreeMap<>();
+    private final Map<String, Received<ClusterMessage.WorkerHeartbeat>> workers = new TreeMap<>();
+    private final Map<String, Received<ClusterMessage.CoordinatorHeartbeat>> coordinators = new TreeMap<>();
     private final Map<String, Set<String>> workerNamesByMachine = new HashMap<>();
     private final Set<String> disconnectedAddresses = new HashSet<>();
     private List<String> drainedWorkerNames = List.of();
@@ -41,7 +41,7 @@ public final class NodeDirectory implements LiveNodes {
     /** Until this time, no worker in {@link #liveWorkers} can time out. */
     private long liveWorkersExpiryNanos;
 
-    private record Heard<T>(T heartbeat, long nanos) {}
+    private record Received<T>(T heartbeat, long nanos) {}
 
     public NodeDirectory(Environment environment, NodeIdentity self) {
         this.environment = environment;
@@ -51,7 +51,7 @@ public final class NodeDirectory implements LiveNodes {
 
     public void handleHeartbeat(ClusterMessage.WorkerHeartbeat heartbeat) {
         NodeIdentity worker = heartbeat.worker();
-        var previous = workers.put(worker.name(), new Heard<>(heartbeat, environment.getNanos()));
+        var previous = workers.put(worker.name(), new Received<>(heartbeat, environment.getNanos()));
         if (previous == null
                 || !previous.heartbeat().worker().equals(worker)
                 || previous.heartbeat().intervalNanos() != heartbeat.intervalNanos()
@@ -65,7 +65,7 @@ public final class NodeDirectory implements LiveNodes {
     }
 
     public void handleHeartbeat(ClusterMessage.CoordinatorHeartbeat heartbeat) {
-        coordinators.put(heartbeat.coordinator().name(), new Heard<>(heartbeat, environment.getNanos()));
+        coordinators.put(heartbeat.coordinator().name(), new Received<>(heartbeat, environment.getNanos()));
         disconnectedAddresses.remove(heartbeat.coordinator().address());
     }
 
@@ -89,7 +89,7 @@ public final class NodeDirectory implements LiveNodes {
         return Optional.ofNullable(workers.get(name)).map(this::createView);
     }
 
-    /** Returns every worker that was ever heard, sorted by name. */
+    /** Returns every worker that has ever sent a heartbeat, sorted by name. */
     public List<WorkerView> getWorkerViews() {
         return workers.values().stream().map(this::createView).toList();
     }
@@ -126,9 +126,9 @@ public final class NodeDirectory implements LiveNodes {
     /** Returns the last heartbeat of each live coordinator. */
     public List<ClusterMessage.CoordinatorHeartbeat> getCoordinatorHeartbeats() {
         return coordinators.values().stream()
-                .filter(heard -> heard.heartbeat().coordinator().equals(self)
-                        || isLive(heard.heartbeat().coordinator(), heard.nanos(), COORDINATOR_TIMEOUT_NANOS))
-                .map(Heard::heartbeat)
+                .filter(received -> received.heartbeat().coordinator().equals(self)
+                        || isLive(received.heartbeat().coordinator(), received.nanos(), COORDINATOR_TIMEOUT_NANOS))
+                .map(Received::heartbeat)
                 .toList();
     }
 
@@ -138,11 +138,11 @@ public final class NodeDirectory implements LiveNodes {
         if (environment.getNanos() - liveWorkersExpiryNanos >= 0) {
             liveWorkersExpiryNanos = environment.getNanos() + SECOND_NANOS;
             var current = new ArrayList<NodeIdentity>();
-            for (var heard : workers.values()) {
-                if (isLive(heard)) {
-                    current.add(heard.heartbeat().worker());
-                    liveWorkersExpiryNanos +=
-                            Math.min(0, heard.nanos() + getTimeoutNanos(heard.heartbeat()) - liveWorkersExpiryNanos);
+            for (var received : workers.values()) {
+                if (isLive(received)) {
+                    current.add(received.heartbeat().worker());
+                    liveWorkersExpiryNanos += Math.min(
+                            0, received.nanos() + getTimeoutNanos(received.heartbeat()) - liveWorkersExpiryNanos);
                 }
             }
             if (!current.equals(liveWorkers)) {
@@ -168,20 +168,20 @@ public final class NodeDirectory implements LiveNodes {
         return drainedWorkerNames.contains(workerName);
     }
 
-    private WorkerView createView(Heard<ClusterMessage.WorkerHeartbeat> heard) {
-        NodeIdentity worker = heard.heartbeat().worker();
-        return new WorkerView(worker, isLive(heard), heard.heartbeat().capacity());
+    private WorkerView createView(Received<ClusterMessage.WorkerHeartbeat> received) {
+        NodeIdentity worker = received.heartbeat().worker();
+        return new WorkerView(worker, isLive(received), received.heartbeat().capacity());
     }
 
     private static long getTimeoutNanos(ClusterMessage.WorkerHeartbeat heartbeat) {
         return TIMEOUT_HEARTBEAT_COUNT * heartbeat.intervalNanos();
     }
 
-    private boolean isLive(Heard<ClusterMessage.WorkerHeartbeat> heard) {
-        return isLive(heard.heartbeat().worker(), heard.nanos(), getTimeoutNanos(heard.heartbeat()));
+    private boolean isLive(Received<ClusterMessage.WorkerHeartbeat> received) {
+        return isLive(received.heartbeat().worker(), received.nanos(), getTimeoutNanos(received.heartbeat()));
     }
 
-    private boolean isLive(NodeIdentity node, long heardNanos, long timeoutNanos) {
-        return environment.getNanos() - heardNanos < timeoutNanos && !disconnectedAddresses.contains(node.address());
+    private boolean isLive(NodeIdentity node, long receivedNanos, long timeoutNanos) {
+        return environment.getNanos() - receivedNanos < timeoutNanos && !disconnectedAddresses.contains(node.address());
     }
 }

@@ -35,6 +35,12 @@ public final class GenerationWorker {
     /** One shard alone may use more of the heap than several, whose large arrays fragment it. */
     private static final double SINGLE_TASK_HEAP_FACTOR = 1.35;
 
+    /** The size of the {@code DISK} lane, unless the worker has more cores. */
+    private static final int MIN_DISK_THREAD_COUNT = 12;
+
+    /** The threads of that lane that stay available to runs. */
+    private static final int RESERVED_DISK_THREAD_COUNT = 4;
+
     private final Environment environment;
     private final LocalBlobs blobs;
     private final NodeIdentity identity;
@@ -72,8 +78,7 @@ public final class GenerationWorker {
         this.blobs = blobs;
         this.identity = identity;
         this.heapBytes = heapBytes;
-        // The DISK lane has max(12, coreCount) threads, of which runs need four.
-        maxTaskCount = Math.min(coreCount, Math.max(12, coreCount) - 4);
+        maxTaskCount = Math.min(coreCount, Math.max(MIN_DISK_THREAD_COUNT, coreCount) - RESERVED_DISK_THREAD_COUNT);
     }
 
     public void handleRequest(String senderAddress, GenerationMessage.Request request) {

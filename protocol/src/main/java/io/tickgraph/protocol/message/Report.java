@@ -89,7 +89,11 @@ public sealed interface Report extends Message {
      */
     record ExecutorStatus(int loadedTick, int tick, long busyNanos, long workUnits) {}
 
-    /** A model exception, or a result that differs from the recorded one. A permanent fault fails the run without a second attempt. */
+    /**
+     * A model exception, or a result that differs from the recorded one.
+     *
+     * @param isPermanent whether the run fails without a second attempt
+     */
     record Fault(int shard, int tick, String cause, boolean isPermanent) {}
 
     /** The worker discarded an executor whose state did not match its digest, or a damaged replica. */

@@ -45,11 +45,11 @@ public record Archive(List<Snapshot> snapshots, List<OutputPart> outputParts, in
     Archive addSnapshot(Snapshot added, RunSpec spec) {
         var kept = new ArrayList<>(removeSnapshot(added.getTick()).snapshots());
         kept.add(added);
-        int originTick = spec.origin().map(RunSpec.Origin::tick).orElse(-1);
+        int forkTick = spec.getForkTick();
         List<Integer> unpinnedTicks = kept.stream()
                 .map(Snapshot::getTick)
                 .filter(tick -> tick != spec.finalTick()
-                        && tick != originTick
+                        && tick != forkTick
                         && !spec.snapshotTicks().contains(tick))
                 .toList();
         var archive = new Archive(kept, outputParts, sealedTick);

@@ -23,7 +23,7 @@ public record ClusterState(
         List<String> drainedWorkerNames) {
     public static final ClusterState INITIAL = new ClusterState(0, 0, 1, List.of(), List.of(), List.of());
 
-    /** Above this size, runs pause. Coordinators hold the whole state on the heap and send it in one frame of at most 1 GiB. */
+    /** Above this size, runs pause. Coordinators hold the state on the heap and send it in a frame of at most 1 GiB. */
     public static final long MAX_SIZE_BYTES = 384L << 20;
 
     /** Leaves room for the runs that are already submitted. */

@@ -1,9 +1,6 @@
 package io.tickgraph.protocol.state;
 
 import io.tickgraph.protocol.StateMachine;
-import io.tickgraph.storage.RecordCodec;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -12,9 +9,9 @@ import java.util.stream.Stream;
 
 /** Applies commands to the {@link ClusterState}, and defines the stored form of both. */
 public final class ClusterStateMachine implements StateMachine<ClusterState, Command> {
-    private static final byte FORMAT_VERSION = 1;
-    private static final RecordCodec<ClusterState> STATE_CODEC = RecordCodec.create(ClusterState.class);
-    private static final RecordCodec<Command> COMMAND_CODEC = RecordCodec.create(Command.class);
+
+    private static final VersionedCodec<ClusterState> STATE_CODEC = new VersionedCodec<>(ClusterState.class);
+    private static final VersionedCodec<Command> COMMAND_CODEC = new VersionedCodec<>(Command.class);
 
     @Override
     public ClusterState createInitialState() {
@@ -144,36 +141,21 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
 
     @Override
     public byte[] encodeState(ClusterState state) {
-        return prependVersion(STATE_CODEC.encode(state));
+        return STATE_CODEC.encodeValue(state);
     }
 
     @Override
     public ClusterState decodeState(byte[] encoded) {
-        return STATE_CODEC.decode(removeVersion(encoded));
+        return STATE_CODEC.decodeValue(encoded);
     }
 
     @Override
     public byte[] encodeCommand(Command command) {
-        return prependVersion(COMMAND_CODEC.encode(command));
+        return COMMAND_CODEC.encodeValue(command);
     }
 
     @Override
     public Command decodeCommand(byte[] encoded) {
-        return COMMAND_CODEC.decode(removeVersion(encoded));
-    }
-
-    static byte[] prependVersion(byte[] body) {
-        return ByteBuffer.allocate(body.length + 1)
-                .put(FORMAT_VERSION)
-                .put(body)
-                .array();
-    }
-
-    static byte[] removeVersion(byte[] encoded) {
-        if (encoded.length == 0 || encoded[0] != FORMAT_VERSION) {
-            throw new IllegalStateException("The commit log does not have format version " + FORMAT_VERSION
-                    + ". Start this coordinator with the release that wrote it, or a later one.");
-        }
-        return Arrays.copyOfRange(encoded, 1, encoded.length);
+        return COMMAND_CODEC.decodeValue(encoded);
     }
 }

@@ -25,12 +25,12 @@ final class Recomputations {
             return state;
         }
         RunSpec spec = target.getSpec().getSpecAt(tick).truncateAfter(tick);
-        int originTick = spec.origin().map(RunSpec.Origin::tick).orElse(-1);
+        int forkTick = spec.getForkTick();
         Optional<Archive.Snapshot> base =
-                target.archive().findLatestSnapshot(originTick, (isForOutputs ? purpose.firstOutputTick() : tick) - 1);
-        if (base.isEmpty() && originTick >= 0) {
+                target.archive().findLatestSnapshot(forkTick, (isForOutputs ? purpose.firstOutputTick() : tick) - 1);
+        if (base.isEmpty() && forkTick >= 0) {
             Submission.Goal goal = isForOutputs ? Submission.Goal.SNAPSHOT : purpose.goal();
-            return start(state, new Submission.Recomputation(target.id(), goal, 0), originTick);
+            return start(state, new Submission.Recomputation(target.id(), goal, 0), forkTick);
         }
         var progress = new Progress(
                 target.progress()

@@ -75,7 +75,7 @@ public record RunRecord(
         return submission.recomputation().isPresent();
     }
 
-    public boolean isRecomputationOf(long runId) {
+    boolean isRecomputationOf(long runId) {
         return submission
                 .recomputation()
                 .filter(purpose -> purpose.targetRunId() == runId)

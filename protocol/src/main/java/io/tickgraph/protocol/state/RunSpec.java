@@ -97,6 +97,18 @@ public record RunSpec(
         return stateBytes[shard] * 5 / 4 + getLogLimitBytes(shard);
     }
 
+    /** Returns the disk that one replica of every shard needs. */
+    public long sumReplicaDiskBytes() {
+        return IntStream.range(0, getShardCount())
+                .mapToLong(this::getReplicaDiskBytes)
+                .sum();
+    }
+
+    /** Returns the last tick that a fork shares with its parent, or -1 for any other run. */
+    public int getForkTick() {
+        return origin.map(Origin::tick).orElse(-1);
+    }
+
     /** Returns this spec and those of its ancestors, latest first. */
     public List<RunSpec> listLineage() {
         var lineage = new ArrayList<RunSpec>();

@@ -3,7 +3,7 @@ package io.tickgraph.protocol.state;
 import java.util.Optional;
 
 /**
- * What was asked for.
+ * The request that created a run.
  *
  * @param requestId chosen by the client, so that a retry starts no second run
  * @param replicaCount 3, or the most machines that the run has had if that is lower

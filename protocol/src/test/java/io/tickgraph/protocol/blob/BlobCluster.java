@@ -149,7 +149,7 @@ final class BlobCluster implements LiveNodes {
     }
 
     Member restartMember(Member member, FaultyDisk disk) {
-        member.crashed = true;
+        member.isCrashed = true;
         var restarted = new Member(member.identity.name(), member.identity.machine(), disk);
         Collections.replaceAll(workers, member, restarted);
         Collections.replaceAll(coordinators, member, restarted);
@@ -168,10 +168,10 @@ final class BlobCluster implements LiveNodes {
         var inputs = List.copyOf(inputGroups);
         var derived = List.copyOf(derivedGroups);
         for (Member leader : coordinators.subList(0, leaderCount)) {
-            if (!leader.reading) {
-                leader.reading = true;
+            if (!leader.isReadingState) {
+                leader.isReadingState = true;
                 leader.schedule(0, () -> {
-                    leader.reading = false;
+                    leader.isReadingState = false;
                     leader.catalog.maintain(stateSequence, inputs, derived);
                 });
             }
@@ -191,8 +191,8 @@ final class BlobCluster implements LiveNodes {
         final BlobCatalog catalog;
         long sentBytes;
         long maxTaskNanos = MILLISECONDS.toNanos(2);
-        boolean crashed;
-        private boolean reading;
+        boolean isCrashed;
+        private boolean isReadingState;
         private long pausedAtNanos = nowNanos;
         private long resumeAtNanos = nowNanos;
         private long egressFreeAtNanos = nowNanos;
@@ -217,7 +217,7 @@ final class BlobCluster implements LiveNodes {
 
         /** A pause is detected after two seconds. */
         boolean isLive() {
-            return !crashed && (nowNanos >= resumeAtNanos || nowNanos - pausedAtNanos < SECONDS.toNanos(2));
+            return !isCrashed && (nowNanos >= resumeAtNanos || nowNanos - pausedAtNanos < SECONDS.toNanos(2));
         }
 
         BlobRef storeBlob(byte[] content) {
@@ -241,7 +241,7 @@ final class BlobCluster implements LiveNodes {
             addEvent(delayNanos, () -> {
                 if (nowNanos < resumeAtNanos) {
                     schedule(resumeAtNanos - nowNanos, callback);
-                } else if (!crashed) {
+                } else if (!isCrashed) {
                     callback.run();
                 }
             });

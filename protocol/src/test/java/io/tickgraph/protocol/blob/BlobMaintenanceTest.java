@@ -33,14 +33,14 @@ class BlobMaintenanceTest {
         cluster.workers.getFirst().pauseFor(Duration.ofSeconds(30));
         cluster.runFor(Duration.ofMinutes(1));
         assertEquals(3, cluster.countFiles());
-        cluster.workers.getFirst().crashed = true;
+        cluster.workers.getFirst().isCrashed = true;
         cluster.runUntil(() -> cluster.countHoldingMachines(blob) == 4, Duration.ofSeconds(45));
     }
 
     @Test
     void repairsAtOnceWhenOneCopyRemains() {
         referenceBlob(cluster.derivedGroups);
-        cluster.findHoldingWorkers(blob).subList(0, 2).forEach(worker -> worker.crashed = true);
+        cluster.findHoldingWorkers(blob).subList(0, 2).forEach(worker -> worker.isCrashed = true);
         cluster.runUntil(() -> cluster.countHoldingMachines(blob) == 5, Duration.ofSeconds(2));
     }
 

@@ -2,9 +2,7 @@ package io.tickgraph.server.api;
 
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunSpec;
-import io.tickgraph.storage.BlobRef;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * The resources that a run needs. Output rows are not included, because their number depends on the simulation.
@@ -20,11 +18,8 @@ public record RunEstimate(
         long largestShardMemoryBytes,
         long diskBytesPerCopy) {
     public static RunEstimate create(GraphRecord graph, RunSpec spec) {
-        long graphBytes = graph.shards().stream().mapToLong(BlobRef::sizeBytes).sum();
+        long graphBytes = graph.getSizeBytes();
         long stateBytes = Arrays.stream(spec.stateBytes()).sum();
-        long replicaBytes = IntStream.range(0, spec.getShardCount())
-                .mapToLong(spec::getReplicaDiskBytes)
-                .sum();
         long snapshotCount = 1
                 + spec.snapshotTicks().stream()
                         .filter(tick -> tick < spec.finalTick())
@@ -35,6 +30,6 @@ public record RunEstimate(
                 stateBytes,
                 spec.getRequiredMemoryBytes(),
                 Arrays.stream(spec.memoryBytes()).max().orElse(0),
-                graphBytes + replicaBytes + snapshotCount * stateBytes);
+                graphBytes + spec.sumReplicaDiskBytes() + snapshotCount * stateBytes);
     }
 }

@@ -85,7 +85,7 @@ final class ArchiveRoutes {
 
     /** Returns the internal run that produces the snapshot at {@code tick}, or the one at the fork's tick that it needs. */
     private static Optional<RunRecord> findRecomputation(ClusterState state, RunRecord target, int tick) {
-        int forkTick = RunViews.getForkTick(target.getSpec().getSpecAt(tick));
+        int forkTick = target.getSpec().getSpecAt(tick).getForkTick();
         Optional<RunRecord> recomputation = state.getRecomputations(target.id()).stream()
                 .filter(run -> run.submission().hasGoal(Submission.Goal.SNAPSHOT))
                 .filter(run ->

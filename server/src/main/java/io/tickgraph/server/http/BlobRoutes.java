@@ -18,7 +18,7 @@ import java.util.List;
 
 /** Upload and download of blobs. */
 final class BlobRoutes {
-    static final long MAX_BLOB_BYTES = 64L << 30;
+    private static final long MAX_BLOB_BYTES = 64L << 30;
 
     private static final int MAX_QUERY_BLOB_COUNT = 65_536;
     private static final int COPY_BUFFER_BYTES = 256 << 10;

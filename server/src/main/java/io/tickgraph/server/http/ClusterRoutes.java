@@ -56,8 +56,8 @@ final class ClusterRoutes {
     }
 
     private void describeDrain(Context context) {
-        String name = context.pathParam("worker");
         ClusterState state = cluster.readState();
+        String name = requireWorkerName(context, state);
         var loads = new WorkerLoads(state);
         List<BlobRef> referenced = Stream.concat(
                         state.getInputBlobGroups().stream(), state.getDerivedBlobGroups().stream())
@@ -71,18 +71,23 @@ final class ClusterRoutes {
     }
 
     private void setDrained(Context context, boolean isDrained) {
-        String name = context.pathParam("worker");
-        boolean isKnown = cluster.readState().drainedWorkerNames().contains(name)
-                || cluster.queryService(ClusterService::getWorkers).stream()
-                        .anyMatch(worker -> worker.identity().name().equals(name));
-        if (!isKnown) {
-            throw new NotFoundResponse("No worker is named '" + name + "'");
-        }
+        String name = requireWorkerName(context, cluster.readState());
         cluster.proposeFenced(
                 Requests.findClientSequence(context),
                 state -> state.drainedWorkerNames().contains(name) == isDrained,
                 _ -> new Command.SetDrained(name, isDrained));
         context.status(HttpStatus.NO_CONTENT);
+    }
+
+    private String requireWorkerName(Context context, ClusterState state) {
+        String name = context.pathParam("worker");
+        boolean isKnown = state.drainedWorkerNames().contains(name)
+                || cluster.queryService(ClusterService::getWorkers).stream()
+                        .anyMatch(worker -> worker.identity().name().equals(name));
+        if (!isKnown) {
+            throw new NotFoundResponse("No worker is named '" + name + "'");
+        }
+        return name;
     }
 
     private ClusterStatus describeCluster(ClusterState state) {

@@ -36,10 +36,6 @@ final class RunViews {
         return state.runs().stream().filter(run -> !run.isInternal()).toList();
     }
 
-    static int getForkTick(RunSpec spec) {
-        return spec.origin().map(RunSpec.Origin::tick).orElse(-1);
-    }
-
     static RunStatus describeRun(RunRecord run) {
         RunSpec spec = run.getSpec();
         Submission submission = run.submission();
@@ -54,7 +50,7 @@ final class RunViews {
                 spec.graphId(),
                 spec.getShardCount(),
                 submission.replicaCount(),
-                getForkTick(spec),
+                spec.getForkTick(),
                 Instant.ofEpochMilli(submission.epochMillis()).toString(),
                 run.lifecycle().firstSuspectTick().orElse(-1));
     }
@@ -132,7 +128,7 @@ final class RunViews {
     private static NavigableMap<Integer, RunSpec> indexSpecsByFirstTick(RunRecord run) {
         NavigableMap<Integer, RunSpec> specs = new TreeMap<>();
         for (RunSpec spec : run.getSpec().listLineage()) {
-            specs.put(getForkTick(spec) + 1, spec);
+            specs.put(spec.getForkTick() + 1, spec);
         }
         return specs;
     }

@@ -153,7 +153,7 @@ final class SubmissionRoutes {
         RunSpec spec = run.getSpec();
         if (!spec.graphId().equals(graphId)
                 || !spec.scenarioJson().equals(scenario.toJson())
-                || RunViews.getForkTick(spec) != forkTick) {
+                || spec.getForkTick() != forkTick) {
             throw new ConflictResponse("request_id '" + run.submission().requestId() + "' belongs to run " + run.id()
                     + ", which has other inputs");
         }

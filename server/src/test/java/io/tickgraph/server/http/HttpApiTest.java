@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HttpApiTest {
     private static final String RUNS = "/api/v1/runs";
     private static final String SCENARIO = "seed = 1\nticks = 10\n[model]\nname = \"signal-audit\"\n";
-    private static final String ENDLESS = "ticks=100000000";
+    private static final String LONG_RUN_OVERRIDE = "ticks=100000000";
 
     @TempDir
     private static Path directory;
@@ -92,6 +92,9 @@ class HttpApiTest {
                 api.assertStatus(200, "GET", run + "/ticks").get(10),
                 "tick digest counters signals_sent signals_applied executed_shard_count");
         assertKeys(api.assertStatus(200, "GET", run + "/timings"), "tick_count compute_nanos");
+        assertKeys(
+                api.assertStatus(200, "GET", "/api/v1/workers/worker/drain"),
+                "drained shard_count replica_count blobs_replicated");
         assertKeys(
                 api.assertStatus(200, "POST", "/api/v1/estimate", createRequest("estimate")),
                 "memory_bytes disk_bytes_per_copy");
@@ -179,7 +182,7 @@ class HttpApiTest {
 
     @Test
     void ignoresDelayedResumptionAfterLaterPause() throws Exception {
-        String run = submitRun("paused", ENDLESS);
+        String run = submitRun("paused", LONG_RUN_OVERRIDE);
         api.assertStatus(200, "POST", run + "/pause");
         String fence = readFence();
         api.assertStatus(200, "POST", run + "/resume" + fence);
@@ -215,6 +218,22 @@ class HttpApiTest {
     }
 
     @Test
+    void namesMissingBlobHash() throws Exception {
+        String error = api.assertStatus(400, "POST", "/api/v1/blobs/missing", "{\"blobs\": [{}]}")
+                .path("error")
+                .asText();
+        assertEquals("Invalid request body: A blob's sha256 has 0 characters, expected 64", error);
+    }
+
+    @Test
+    void servesDashboardWithoutToken() throws Exception {
+        for (String path : List.of("/", "/dashboard/main.js", "/dashboard/uPlot.esm.js")) {
+            assertEquals(
+                    200, api.send("GET", path, BodyPublishers.noBody(), null).statusCode(), path);
+        }
+    }
+
+    @Test
     void refusesBodyAboveLimit() throws Exception {
         var chunkedBody =
                 BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(new byte[HttpApi.MAX_JSON_BODY_BYTES + 1]));
@@ -244,6 +263,7 @@ class HttpApiTest {
         api.assertStatus(404, "DELETE", RUNS + "/999");
         api.assertStatus(404, "GET", "/api/v1/graphs/unknown");
         api.assertStatus(404, "POST", "/api/v1/workers/unknown/drain");
+        api.assertStatus(404, "GET", "/api/v1/workers/unknown/drain");
         api.assertStatus(400, "PUT", "/api/v1/blobs/cluster.json", "content");
     }
 

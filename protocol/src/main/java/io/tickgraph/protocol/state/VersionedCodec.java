@@ -1,0 +1,34 @@
+package io.tickgraph.protocol.state;
+
+import io.tickgraph.storage.RecordCodec;
+import java.nio.ByteBuffer;
+
+/** The stored form of states, commands and histories: one byte with the format version, then the record. */
+final class VersionedCodec<T> {
+    private static final byte FORMAT_VERSION = 1;
+
+    private final String typeName;
+    private final RecordCodec<T> codec;
+
+    VersionedCodec(Class<T> type) {
+        typeName = type.getSimpleName();
+        codec = RecordCodec.create(type);
+    }
+
+    byte[] encodeValue(T value) {
+        byte[] body = codec.encode(value);
+        return ByteBuffer.allocate(body.length + 1)
+                .put(FORMAT_VERSION)
+                .put(body)
+                .array();
+    }
+
+    T decodeValue(byte[] encoded) {
+        if (encoded.length == 0 || encoded[0] != FORMAT_VERSION) {
+            throw new IllegalStateException("A stored " + typeName + " has formatVersion="
+                    + (encoded.length == 0 ? "none" : encoded[0]) + ", expected " + FORMAT_VERSION
+                    + ". Start this coordinator with the release that wrote it, or a later one.");
+        }
+        return codec.decodeSegments(ByteBuffer.wrap(encoded).position(1));
+    }
+}
