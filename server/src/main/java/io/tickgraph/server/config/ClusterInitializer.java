@@ -16,8 +16,8 @@ import java.util.TreeMap;
 
 /** Writes the administration directory of a cluster of real machines. */
 public final class ClusterInitializer {
-    public static final String CA_CERTIFICATE_FILE_NAME = "ca.pem";
-    public static final String CA_KEY_FILE_NAME = "ca-key.json";
+    static final String CA_CERTIFICATE_FILE_NAME = "ca.pem";
+    private static final String CA_KEY_FILE_NAME = "ca-key.json";
 
     private ClusterInitializer() {}
 
@@ -30,41 +30,50 @@ public final class ClusterInitializer {
     public static boolean writeDirectory(Path directory, List<CoordinatorEndpoint> coordinators) throws IOException {
         ClusterConfig.checkCoordinators(coordinators);
         Path configFile = directory.resolve(ClusterConfig.FILE_NAME);
-        Path keyFile = directory.resolve(CA_KEY_FILE_NAME);
-        Path clusterFile = directory.resolve(ClusterFile.FILE_NAME);
-        Path certificateFile = directory.resolve(CA_CERTIFICATE_FILE_NAME);
-        List<String> hosts =
-                coordinators.stream().map(CoordinatorEndpoint::host).toList();
         boolean isNew = !Files.exists(configFile);
-        ClusterCredentials credentials;
-        if (isNew) {
-            for (Path file : List.of(keyFile, clusterFile, certificateFile)) {
-                if (Files.exists(file)) {
-                    throw new InvalidInputException(file + " exists without " + ClusterConfig.FILE_NAME
-                            + " and would be overwritten; choose another directory");
-                }
-            }
-            CertificateAuthority authority = CertificateAuthority.generate();
-            credentials = authority.issueCredentials(hosts);
-            PrivateFiles.createDirectory(directory);
-            JsonFiles.writeRecord(keyFile, authority);
-        } else {
-            ClusterConfig previous = ClusterConfig.read(configFile);
-            checkChange(previous, new ClusterConfig(previous.credentials(), coordinators));
-            var authority = JsonFiles.readRecord(keyFile, CertificateAuthority.class, "certificate_pem", "key_pem");
-            if (authority.clusterId() != previous.credentials().clusterId()) {
-                throw new InvalidInputException(keyFile + " and " + configFile + " belong to different clusters");
-            }
-            credentials = authority.issueCredentials(
-                    previous.credentials().apiToken(), previous.credentials().peerSecret(), hosts);
-        }
+        ClusterCredentials credentials =
+                isNew ? createCredentials(directory, coordinators) : renewCredentials(directory, coordinators);
         var config = new ClusterConfig(credentials, coordinators);
         config.write(configFile);
-        config.toClusterFile(List.of()).write(clusterFile);
+        config.toClusterFile(List.of()).write(directory.resolve(ClusterFile.FILE_NAME));
+        Path certificateFile = directory.resolve(CA_CERTIFICATE_FILE_NAME);
         PrivateFiles.writeAtomically(
                 certificateFile, credentials.caCertificatePem().getBytes(UTF_8));
         Files.setPosixFilePermissions(certificateFile, PosixFilePermissions.fromString("rw-r--r--"));
         return isNew;
+    }
+
+    private static ClusterCredentials createCredentials(Path directory, List<CoordinatorEndpoint> coordinators)
+            throws IOException {
+        for (String name : List.of(CA_KEY_FILE_NAME, ClusterFile.FILE_NAME, CA_CERTIFICATE_FILE_NAME)) {
+            Path file = directory.resolve(name);
+            if (Files.exists(file)) {
+                throw new InvalidInputException(file + " exists without " + ClusterConfig.FILE_NAME
+                        + " and would be overwritten; choose another directory");
+            }
+        }
+        CertificateAuthority authority = CertificateAuthority.generate();
+        ClusterCredentials credentials = authority.issueCredentials(listHosts(coordinators));
+        PrivateFiles.createDirectory(directory);
+        JsonFiles.writeRecord(directory.resolve(CA_KEY_FILE_NAME), authority);
+        return credentials;
+    }
+
+    private static ClusterCredentials renewCredentials(Path directory, List<CoordinatorEndpoint> coordinators) {
+        Path configFile = directory.resolve(ClusterConfig.FILE_NAME);
+        Path keyFile = directory.resolve(CA_KEY_FILE_NAME);
+        ClusterConfig previous = ClusterConfig.read(configFile);
+        checkChange(previous, new ClusterConfig(previous.credentials(), coordinators));
+        var authority = JsonFiles.readRecord(keyFile, CertificateAuthority.class, "certificate_pem", "key_pem");
+        if (authority.clusterId() != previous.credentials().clusterId()) {
+            throw new InvalidInputException(keyFile + " and " + configFile + " belong to different clusters");
+        }
+        return authority.issueCredentials(
+                previous.credentials().apiToken(), previous.credentials().peerSecret(), listHosts(coordinators));
+    }
+
+    private static List<String> listHosts(List<CoordinatorEndpoint> coordinators) {
+        return coordinators.stream().map(CoordinatorEndpoint::host).toList();
     }
 
     private static void checkChange(ClusterConfig previous, ClusterConfig next) {

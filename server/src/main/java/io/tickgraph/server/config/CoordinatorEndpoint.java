@@ -17,13 +17,14 @@ public record CoordinatorEndpoint(String name, String host, int port, boolean vo
     public static final int PORT_COUNT = 3;
 
     private static final int MAX_PORT = 65_536 - PORT_COUNT;
-    private static final Pattern HOST =
+    private static final Pattern HOST_PATTERN =
             Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,240}|[0-9A-Fa-f.]*:[0-9A-Fa-f:.]+");
-    private static final Pattern TEXT = Pattern.compile("(?:([^=]+)=)?(?:\\[([^]]+)]|([^:=]+))(?::(\\d{1,9}))?");
+    private static final Pattern ENDPOINT_PATTERN =
+            Pattern.compile("(?:([^=]+)=)?(?:\\[([^]]+)]|([^:=]+))(?::(\\d{1,9}))?");
 
     public CoordinatorEndpoint {
         ProcessNames.checkName("coordinator name", name);
-        if (host == null || !HOST.matcher(host).matches() || host.equals("0.0.0.0") || host.equals("::")) {
+        if (host == null || !HOST_PATTERN.matcher(host).matches() || host.equals("0.0.0.0") || host.equals("::")) {
             throw new InvalidInputException("Invalid host \"" + host + "\" of " + name
                     + ": expected the DNS name or IP address under which the other machines reach it");
         }
@@ -39,7 +40,7 @@ public record CoordinatorEndpoint(String name, String host, int port, boolean vo
 
     /** Parses {@code [NAME=]HOST[:PORT]}. */
     public static CoordinatorEndpoint parse(String text, String defaultName, boolean voting) {
-        Matcher matcher = TEXT.matcher(text.strip());
+        Matcher matcher = ENDPOINT_PATTERN.matcher(text.strip());
         if (!matcher.matches()) {
             throw new InvalidInputException("Invalid coordinator \"" + text
                     + "\": expected [NAME=]HOST[:PORT], with brackets around an IPv6 address");
@@ -56,7 +57,7 @@ public record CoordinatorEndpoint(String name, String host, int port, boolean vo
     }
 
     /** Returns the address in the transport's notation, which has no brackets. */
-    public String toTransportAddress() {
+    String toTransportAddress() {
         return host + ":" + transportPort();
     }
 
@@ -64,7 +65,7 @@ public record CoordinatorEndpoint(String name, String host, int port, boolean vo
         return port + 1;
     }
 
-    public HostAndPort toRaftAddress() {
+    HostAndPort toRaftAddress() {
         return new HostAndPort(host, port + 2);
     }
 }

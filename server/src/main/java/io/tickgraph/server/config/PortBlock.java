@@ -19,17 +19,17 @@ import java.util.Optional;
  */
 public final class PortBlock implements AutoCloseable {
     /** The number of usable ports in a block. */
-    public static final int MAX_PORT_COUNT = 63;
+    private static final int MAX_PORT_COUNT = 63;
 
     private static final int BLOCK_SIZE = MAX_PORT_COUNT + 1;
     private static final int MIN_PORT = 10_240;
     private static final int DEFAULT_FIRST_EPHEMERAL_PORT = 32_768;
     private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
 
-    private final ServerSocket guard;
+    private final ServerSocket reservationSocket;
 
-    private PortBlock(ServerSocket guard) {
-        this.guard = guard;
+    private PortBlock(ServerSocket reservationSocket) {
+        this.reservationSocket = reservationSocket;
     }
 
     /** Reserves a random free block. */
@@ -69,13 +69,13 @@ public final class PortBlock implements AutoCloseable {
     }
 
     public int getFirstPort() {
-        return guard.getLocalPort() + 1;
+        return reservationSocket.getLocalPort() + 1;
     }
 
     @Override
     public void close() {
         try {
-            guard.close();
+            reservationSocket.close();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -2,9 +2,11 @@ package io.tickgraph.server.process;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import io.tickgraph.engine.memory.CLibrary;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.ValueLayout;
+import java.lang.management.ManagementFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,9 +18,16 @@ final class IdleMemoryReleaser {
     private static final long MIN_DELAY_NANOS = 10 * SECOND_NANOS;
 
     private static final long MAX_DELAY_NANOS = 120 * SECOND_NANOS;
+    private static final String MIN_FREE_OPTION = "MinHeapFreeRatio";
+    private static final String MAX_FREE_OPTION = "MaxHeapFreeRatio";
 
+    private final Runnable stopIdleThreads;
     private long delayNanos = MIN_DELAY_NANOS;
     private long delayStartNanos = System.nanoTime();
+
+    IdleMemoryReleaser(Runnable stopIdleThreads) {
+        this.stopIdleThreads = stopIdleThreads;
+    }
 
     /** Called periodically, outside the event loop. */
     void releaseIfDue(boolean isIdle) {
@@ -28,9 +37,25 @@ final class IdleMemoryReleaser {
         } else if (System.nanoTime() - delayStartNanos >= delayNanos) {
             delayNanos = Math.min(MAX_DELAY_NANOS, 2 * delayNanos);
             delayStartNanos = System.nanoTime();
-            System.gc();
+            shrinkJavaHeap();
             trimNativeHeap();
+        } else if (System.nanoTime() - delayStartNanos >= delayNanos - SECOND_NANOS) {
+            // The threads must have ended before the collection can free their thread-local buffers.
+            stopIdleThreads.run();
         }
+    }
+
+    /** Collects garbage without the free space that {@link JvmOptions} reserves for a busy worker. */
+    private static void shrinkJavaHeap() {
+        var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        String minFreePercent = jvm.getVMOption(MIN_FREE_OPTION).getValue();
+        String maxFreePercent = jvm.getVMOption(MAX_FREE_OPTION).getValue();
+        // In this order, the minimum never exceeds the maximum, which the JVM would reject.
+        jvm.setVMOption(MIN_FREE_OPTION, "0");
+        jvm.setVMOption(MAX_FREE_OPTION, "0");
+        System.gc();
+        jvm.setVMOption(MAX_FREE_OPTION, maxFreePercent);
+        jvm.setVMOption(MIN_FREE_OPTION, minFreePercent);
     }
 
     private static void trimNativeHeap() {

@@ -32,8 +32,10 @@ public final class JvmOptions {
                 "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.*::*,0.05");
     }
 
-    /** Shard state is off the heap. The heap holds messages and uncommitted log records, and grows only on demand.
-     * An {@link OutOfMemoryError} halts a worker only outside a task, so that one model cannot stop every worker. */
+    /**
+     * Shard state is off the heap. The heap holds messages and uncommitted log records, and grows only on demand. An
+     * {@link OutOfMemoryError} halts a worker only outside a task, so that one model cannot stop every worker.
+     */
     public static List<String> listWorkerOptions(WorkerLimits limits) {
         return addCommonOptions(
                 limits.memoryBytes() / 4,
@@ -60,7 +62,8 @@ public final class JvmOptions {
                 "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=10",
-                "-Xms32m",
+                "-XX:InitialHeapSize=32m",
+                "-XX:MinHeapSize=20m",
                 "-Xmx" + (Math.clamp(heapLimitBytes, MIN_HEAP_LIMIT_BYTES, MAX_HEAP_LIMIT_BYTES) >> 20) + "m",
 
                 // A write to the memory-mapped counter file can stall a garbage collection while the disk is busy.

@@ -62,7 +62,7 @@ public final class ServerProcess {
     public static void runWorker(ProcessOptions options, WorkerLimits limits) throws IOException, InterruptedException {
         var process = new ServerProcess(options, ClusterFile.ProcessEntry.WORKER, limits.threadCount());
         Worker worker = process.startWorker(limits);
-        var releaser = new IdleMemoryReleaser();
+        var releaser = new IdleMemoryReleaser(process.runtime::stopIdleComputeThreads);
         process.superviseProcess(() -> releaser.releaseIfDue(!worker.hasRuns()));
     }
 
@@ -128,7 +128,7 @@ public final class ServerProcess {
     }
 
     private void superviseProcess(Runnable periodicTask) throws InterruptedException {
-        String haltReason = "A thread failed"; // The first use of a string literal allocates.
+        String haltReason = "A thread failed"; // Resolved now, because that allocates and the heap may be full later.
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
             try {
                 LOGGER.error("Uncaught exception in thread {}", thread.getName(), failure);

@@ -40,7 +40,7 @@ public final class Tls {
         return createContext(createKeyManagerFactory(credentials).getKeyManagers(), credentials.caCertificatePem());
     }
 
-    public static KeyManagerFactory createKeyManagerFactory(ClusterCredentials credentials) {
+    private static KeyManagerFactory createKeyManagerFactory(ClusterCredentials credentials) {
         try {
             char[] password = new char[0];
             KeyStore store = createEmptyKeyStore();
@@ -54,7 +54,7 @@ public final class Tls {
         }
     }
 
-    public static TrustManagerFactory createTrustManagerFactory(String caCertificatePem) {
+    private static TrustManagerFactory createTrustManagerFactory(String caCertificatePem) {
         try {
             KeyStore store = createEmptyKeyStore();
             store.setCertificateEntry("ca", Pem.decodeCertificate(caCertificatePem));

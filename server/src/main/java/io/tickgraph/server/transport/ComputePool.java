@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,10 +22,14 @@ final class ComputePool implements AutoCloseable {
     /** Counting checks instead of elapsed time keeps a pause of the process from looking like an overdue task. */
     private static final int CHECKS_PER_TIMEOUT = 10;
 
-    private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
     private final int threadCount;
     private final ThreadFactory factory;
     private final Duration taskTimeout;
+    private final AtomicInteger unfinishedTaskCount = new AtomicInteger();
+
+    /** The queue of the current threads. Stopped threads keep their own, so they cannot take a later task. */
+    private BlockingQueue<Runnable> currentTasks = new LinkedBlockingQueue<>();
+
     private @Nullable Thread supervisor;
 
     ComputePool(int threadCount, ThreadFactory factory, Duration taskTimeout) {
@@ -33,26 +38,41 @@ final class ComputePool implements AutoCloseable {
         this.taskTimeout = taskTimeout;
     }
 
-    /** The first call starts the threads. */
+    /** Starts the threads if they are not running. */
     synchronized void executeTask(Runnable task) {
+        BlockingQueue<Runnable> tasks = currentTasks;
+        unfinishedTaskCount.incrementAndGet();
         tasks.add(task);
         if (supervisor == null) {
-            supervisor = Thread.ofPlatform().daemon().name("pool-supervisor").start(this::superviseThreads);
+            supervisor = Thread.ofPlatform().daemon().name("pool-supervisor").start(() -> superviseThreads(tasks));
+        }
+    }
+
+    /** Ends the threads, which frees their thread-local buffers, unless a task is queued or running. */
+    synchronized void stopIdleThreads() {
+        if (unfinishedTaskCount.get() == 0) {
+            stopThreads();
         }
     }
 
     @Override
     public synchronized void close() {
-        tasks.clear();
+        currentTasks.clear();
+        stopThreads();
+    }
+
+    private void stopThreads() {
         if (supervisor != null) {
             supervisor.interrupt();
+            supervisor = null;
+            currentTasks = new LinkedBlockingQueue<>();
         }
     }
 
-    private void superviseThreads() {
+    private void superviseThreads(BlockingQueue<Runnable> tasks) {
         var runners = new Runner[threadCount];
         for (int index = 0; index < threadCount; index++) {
-            runners[index] = startRunner(index);
+            runners[index] = startRunner(index, tasks);
         }
         try {
             while (true) {
@@ -64,7 +84,7 @@ final class ComputePool implements AutoCloseable {
                                         + "cancel its run and restart this worker",
                                 runners[index].thread.getName(),
                                 taskTimeout.toSeconds());
-                        runners[index] = startRunner(index);
+                        runners[index] = startRunner(index, tasks);
                     }
                 }
             }
@@ -76,8 +96,8 @@ final class ComputePool implements AutoCloseable {
         }
     }
 
-    private Runner startRunner(int index) {
-        var runner = new Runner(index);
+    private Runner startRunner(int index, BlockingQueue<Runnable> tasks) {
+        var runner = new Runner(index, tasks);
         runner.thread.start();
         return runner;
     }
@@ -91,12 +111,12 @@ final class ComputePool implements AutoCloseable {
         private long observedState;
         private int unchangedCheckCount;
 
-        Runner(int index) {
+        Runner(int index, BlockingQueue<Runnable> tasks) {
             thread = factory.newThread(() -> {
-                // Two compute threads that the scheduler queues on one CPU hold up the whole cluster's barrier.
+                // Two compute threads that the scheduler queues on one CPU delay the whole cluster's barrier.
                 ThreadScheduling.pinToCpu(index, threadCount);
                 for (long taskNumber = 1; state.get() != REPLACED; taskNumber++) {
-                    runNextTask(taskNumber);
+                    runNextTask(tasks, taskNumber);
                 }
             });
         }
@@ -111,11 +131,12 @@ final class ComputePool implements AutoCloseable {
             return ++unchangedCheckCount >= CHECKS_PER_TIMEOUT && state.compareAndSet(currentState, REPLACED);
         }
 
-        private void runNextTask(long taskNumber) {
+        private void runNextTask(BlockingQueue<Runnable> tasks, long taskNumber) {
             try {
                 Runnable task = tasks.take();
                 if (state.compareAndSet(IDLE, taskNumber)) {
                     task.run();
+                    unfinishedTaskCount.decrementAndGet();
                     state.compareAndSet(taskNumber, IDLE);
                 }
             } catch (InterruptedException _) {

@@ -23,18 +23,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Known from the start on an outbound connection, and after the handshake on an inbound one. */
     private @Nullable Peer peer;
 
-    private final boolean outbound;
+    private final boolean isOutbound;
 
     Connection(Transport transport, Channel channel, @Nullable Peer target) {
         this.transport = transport;
         this.channel = channel;
         peer = target;
-        outbound = target != null;
-        handshake = transport.createHandshake(outbound);
+        isOutbound = target != null;
+        handshake = transport.createHandshake(isOutbound);
     }
 
     boolean isOutbound() {
-        return outbound;
+        return isOutbound;
     }
 
     boolean isAuthenticated() {

@@ -27,14 +27,14 @@ final class Handshake {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final ClusterCredentials credentials;
-    private final boolean initiator;
+    private final boolean isInitiator;
     private final ByteBuffer localHello = ByteBuffer.allocate(HELLO_BYTES);
     private final ByteBuffer remoteHello = ByteBuffer.allocate(HELLO_BYTES);
     private final ByteBuffer remoteProof = ByteBuffer.allocate(PROOF_BYTES);
 
-    Handshake(ClusterCredentials credentials, String localAddress, boolean initiator) {
+    Handshake(ClusterCredentials credentials, String localAddress, boolean isInitiator) {
         this.credentials = credentials;
-        this.initiator = initiator;
+        this.isInitiator = isInitiator;
         byte[] nonce = new byte[NONCE_BYTES];
         RANDOM.nextBytes(nonce);
         localHello.putInt(MAGIC).putInt(PROTOCOL_VERSION).put(nonce).put(localAddress.getBytes(UTF_8));
@@ -60,13 +60,13 @@ final class Handshake {
                         "The peer does not use version " + PROTOCOL_VERSION + " of the tickgraph transport protocol");
             }
             output.accept(
-                    credentials.computeProof(createChallenge(initiator, localHello.array(), remoteHello.array())));
+                    credentials.computeProof(createChallenge(isInitiator, localHello.array(), remoteHello.array())));
         }
         if (!fillBuffer(remoteProof, input)) {
             return Optional.empty();
         }
         if (!credentials.verifyProof(
-                createChallenge(!initiator, remoteHello.array(), localHello.array()), remoteProof.array())) {
+                createChallenge(!isInitiator, remoteHello.array(), localHello.array()), remoteProof.array())) {
             throw new MalformedDataException("The peer does not have the credentials of this cluster");
         }
         return Optional.of(new String(remoteHello.array(), ADDRESS_OFFSET, MAX_ADDRESS_BYTES, UTF_8).trim());

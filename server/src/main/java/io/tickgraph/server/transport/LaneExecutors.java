@@ -60,6 +60,11 @@ final class LaneExecutors implements AutoCloseable {
         }
     }
 
+    void stopIdleComputeThreads() {
+        computePool.stopIdleThreads();
+        backgroundComputePool.stopIdleThreads();
+    }
+
     /** Discards the queued tasks and waits briefly for the running ones, which may still write to the disk. */
     @Override
     public void close() {

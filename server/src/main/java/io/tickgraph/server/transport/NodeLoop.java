@@ -27,7 +27,7 @@ final class NodeLoop implements Executor, AutoCloseable {
                     Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
             .next();
     private final Consumer<String> terminator;
-    private volatile boolean stopped;
+    private volatile boolean isStopped;
 
     NodeLoop(Consumer<String> terminator) {
         this.terminator = terminator;
@@ -48,7 +48,7 @@ final class NodeLoop implements Executor, AutoCloseable {
     }
 
     void schedule(long delayNanos, Runnable callback) {
-        if (!stopped) {
+        if (!isStopped) {
             var _ = eventLoop.schedule(() -> runGuarded(callback), delayNanos, NANOSECONDS);
         }
     }
@@ -56,7 +56,7 @@ final class NodeLoop implements Executor, AutoCloseable {
     /** Runs {@code callback} now; the caller is on the loop. */
     void runGuarded(Runnable callback) {
         try {
-            if (!stopped) {
+            if (!isStopped) {
                 callback.run();
             }
         } catch (RuntimeException | Error failure) {
@@ -65,10 +65,10 @@ final class NodeLoop implements Executor, AutoCloseable {
     }
 
     void halt(String reason, @Nullable Throwable cause) {
-        if (stopped) {
+        if (isStopped) {
             return;
         }
-        stopped = true;
+        isStopped = true;
         try {
             LOGGER.error("Halting the process: {}", reason, cause);
         } finally {
@@ -78,7 +78,7 @@ final class NodeLoop implements Executor, AutoCloseable {
 
     @Override
     public void close() {
-        stopped = true;
+        isStopped = true;
         var terminated = eventLoop.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, SECONDS);
         if (!eventLoop.inEventLoop()) {
             terminated.awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, SECONDS);

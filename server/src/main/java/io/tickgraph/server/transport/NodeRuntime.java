@@ -79,6 +79,11 @@ public final class NodeRuntime implements Environment, Executor, AutoCloseable {
         });
     }
 
+    /** Ends the threads of idle compute lanes until their next task, to free their buffers. Callable from any thread. */
+    public void stopIdleComputeThreads() {
+        lanes.stopIdleComputeThreads();
+    }
+
     /** Runs {@code callback} on the event loop. Callable from any thread; ignored after {@link #close}. */
     @Override
     public void execute(Runnable callback) {

@@ -38,7 +38,7 @@ final class Peer {
 
     private @Nullable Peer redirection;
     private @Nullable Connection selected;
-    private boolean connectPending;
+    private boolean isConnectPending;
     private long connectAtNanos = System.nanoTime();
     private long progressNanos;
 
@@ -75,15 +75,15 @@ final class Peer {
         queue.addMessage(priority, segments);
         if (selected != null) {
             transport.requestFlush(this);
-        } else if (connections.isEmpty() && !connectPending) {
-            connectPending = true;
+        } else if (connections.isEmpty() && !isConnectPending) {
+            isConnectPending = true;
             transport.getLoop().schedule(connectAtNanos - System.nanoTime(), () -> transport.connectPeer(this));
         }
     }
 
     /** Ends a pending connect after name resolution, and returns whether a connection is still needed. */
     boolean finishPendingConnect() {
-        connectPending = false;
+        isConnectPending = false;
         connectAtNanos = System.nanoTime() + MIN_CONNECT_INTERVAL_NANOS;
         return connections.isEmpty();
     }

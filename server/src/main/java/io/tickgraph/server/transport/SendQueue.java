@@ -83,13 +83,13 @@ final class SendQueue {
                 message.transferBytes(target.writeLong(0), payloadBytes);
                 checksum.reset();
                 checksum.update(target.nioBuffer(headerIndex + Frames.HEADER_BYTES, payloadBytes));
-                boolean last = message.remainingBytes == 0;
+                boolean isLastFrame = message.remainingBytes == 0;
                 target.setLong(
                         headerIndex,
                         Frames.encodeHeader(
-                                last ? index | Frames.LAST_FLAG : index, payloadBytes, checksum.getValue()));
+                                isLastFrame ? index | Frames.LAST_FLAG : index, payloadBytes, checksum.getValue()));
                 queuedBytes[index] -= Frames.HEADER_BYTES + payloadBytes;
-                if (last) {
+                if (isLastFrame) {
                     queue.remove();
                 }
             }

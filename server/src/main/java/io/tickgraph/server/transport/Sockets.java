@@ -50,7 +50,7 @@ final class Sockets implements AutoCloseable {
     private @Nullable TlsHandlers tlsHandlers;
 
     /** A resolved address, and whether its host requires TLS. */
-    record Endpoint(InetSocketAddress socketAddress, boolean tls) {}
+    record Endpoint(InetSocketAddress socketAddress, boolean usesTls) {}
 
     Sockets(EventLoop eventLoop, ClusterCredentials credentials, Predicate<String> requiresTls) {
         this.eventLoop = eventLoop;
@@ -61,9 +61,9 @@ final class Sockets implements AutoCloseable {
     /** Binds a listener that accepts nothing until auto-read is enabled. Blocks; not for the event loop. */
     Channel bindListener(NodeRuntime.Options options, Function<Channel, Connection> connectionFactory)
             throws IOException {
-        boolean tls = requiresTls.test(options.host());
+        boolean usesTls = requiresTls.test(options.host());
         InetAddress bindAddress = InetAddress.getByName(options.bindHost());
-        if (tls) {
+        if (usesTls) {
             tlsHandlers = new TlsHandlers(credentials);
         } else if (!bindAddress.isLoopbackAddress()) {
             throw new InvalidInputException("host=" + options.host() + " is a loopback address, but bindHost="
@@ -75,7 +75,7 @@ final class Sockets implements AutoCloseable {
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.SO_BACKLOG, LISTEN_BACKLOG)
                 .option(ChannelOption.AUTO_READ, false)
-                .childHandler(createInitializer(tls, false, connectionFactory))
+                .childHandler(createInitializer(usesTls, false, connectionFactory))
                 .bind(bindAddress, options.port())
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -112,7 +112,7 @@ final class Sockets implements AutoCloseable {
                 .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                 .disableResolver()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                .handler(createInitializer(endpoint.tls(), true, connectionFactory))
+                .handler(createInitializer(endpoint.usesTls(), true, connectionFactory))
                 .connect(endpoint.socketAddress())
                 .channel()
                 .isRegistered();
@@ -124,17 +124,17 @@ final class Sockets implements AutoCloseable {
     }
 
     private ChannelInitializer<Channel> createInitializer(
-            boolean tls, boolean initiator, Function<Channel, Connection> connectionFactory) {
+            boolean usesTls, boolean isInitiator, Function<Channel, Connection> connectionFactory) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
                 channel.pipeline().addLast(connectionFactory.apply(channel));
                 configureChannel(channel);
-                if (tls) {
+                if (usesTls) {
                     if (tlsHandlers == null) {
                         tlsHandlers = new TlsHandlers(credentials);
                     }
-                    channel.pipeline().addFirst(tlsHandlers.createHandler(channel.alloc(), initiator));
+                    channel.pipeline().addFirst(tlsHandlers.createHandler(channel.alloc(), isInitiator));
                 }
             }
         };

@@ -25,8 +25,8 @@ final class TlsHandlers {
                 credentials);
     }
 
-    SslHandler createHandler(ByteBufAllocator allocator, boolean initiator) {
-        SslHandler handler = initiator
+    SslHandler createHandler(ByteBufAllocator allocator, boolean isInitiator) {
+        SslHandler handler = isInitiator
                 ? clientContext.newHandler(allocator, ClusterCredentials.PEER_HOST_NAME, -1)
                 : serverContext.newHandler(allocator);
         handler.setHandshakeTimeoutMillis(0); // The connection's own timeout covers both handshakes.

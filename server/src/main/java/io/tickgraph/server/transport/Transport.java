@@ -1,10 +1,9 @@
 package io.tickgraph.server.transport;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.netty.channel.Channel;
 import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.Node;
+import io.tickgraph.protocol.ThrottledLogger;
 import io.tickgraph.server.security.ClusterCredentials;
 import io.tickgraph.storage.RecordCodec;
 import java.io.IOException;
@@ -19,15 +18,15 @@ import java.util.SequencedSet;
 import java.util.Set;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Routes a node's messages over connections that are opened on demand. Runs on the node's event loop. */
 final class Transport {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Transport.class);
-    private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 4096;
-    private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(5);
 
+    private static final int MAX_UNAUTHENTICATED_CONNECTIONS = 4096;
+
+    private final ThrottledLogger logger =
+            new ThrottledLogger(LoggerFactory.getLogger(Transport.class), System::nanoTime);
     private final NodeLoop loop;
     private final RecordCodec<Message> codec;
     private final ClusterCredentials credentials;
@@ -38,9 +37,8 @@ final class Transport {
     private final Set<Peer> unflushedPeers = new LinkedHashSet<>();
     private final SequencedSet<Connection> unauthenticated = new LinkedHashSet<>();
     private @Nullable Node node;
-    private boolean flushScheduled;
-    private boolean continuationScheduled;
-    private long warnAtNanos = System.nanoTime();
+    private boolean isFlushScheduled;
+    private boolean isContinuationScheduled;
 
     /** Binds the listening socket, which accepts connections after {@link #start}. */
     Transport(NodeLoop loop, NodeRuntime.Options options, RecordCodec<Message> codec, Sockets sockets)
@@ -70,8 +68,8 @@ final class Transport {
         return peers.computeIfAbsent(peerAddress, key -> new Peer(this, key));
     }
 
-    Handshake createHandshake(boolean initiator) {
-        return new Handshake(credentials, address, initiator);
+    Handshake createHandshake(boolean isInitiator) {
+        return new Handshake(credentials, address, isInitiator);
     }
 
     void sendMessage(String peerAddress, Message message) {
@@ -120,8 +118,8 @@ final class Transport {
     /** Flushes after the events that are already pending, so that their messages share system calls. */
     void requestFlush(Peer peer) {
         unflushedPeers.add(peer);
-        if (!flushScheduled) {
-            flushScheduled = true;
+        if (!isFlushScheduled) {
+            isFlushScheduled = true;
             loop.execute(this::flushPeers);
         }
     }
@@ -140,24 +138,21 @@ final class Transport {
     }
 
     private void logWarning(String remoteAddress, String reason) {
-        if (System.nanoTime() - warnAtNanos >= 0) {
-            warnAtNanos = System.nanoTime() + WARNING_INTERVAL_NANOS;
-            LOGGER.warn("Connection with address={}: {}", remoteAddress, reason);
-        }
+        logger.logWarning("Connection with address={}: {}", remoteAddress, reason);
     }
 
     private void flushPeers() {
-        flushScheduled = true;
+        isFlushScheduled = true;
         List<Peer> flushed = List.copyOf(unflushedPeers);
         flushed.forEach(Peer::writeUrgentFrames);
         flushed.forEach(peer -> peer.writeFrames(peer.getQueuedBytes()));
         unflushedPeers.removeIf(peer -> !peer.canWrite());
-        flushScheduled = false;
-        if (!unflushedPeers.isEmpty() && !continuationScheduled) {
+        isFlushScheduled = false;
+        if (!unflushedPeers.isEmpty() && !isContinuationScheduled) {
             // Unlike a task, a timer runs only after the loop has polled its sockets, so writes cannot starve reads.
-            continuationScheduled = true;
+            isContinuationScheduled = true;
             loop.schedule(0, () -> {
-                continuationScheduled = false;
+                isContinuationScheduled = false;
                 flushPeers();
             });
         }
