@@ -30,6 +30,10 @@ public final class CheckpointBudget {
         }
     }
 
+    public synchronized int getSharingWorkerCount() {
+        return sharingWorkerCount;
+    }
+
     /** Returns how long writing {@code sizeBytes} takes with this worker's whole share. */
     public synchronized long computeDurationNanos(long sizeBytes) {
         return (long) (sizeBytes * sharingWorkerCount / (UTILIZATION * machineBytesPerSecond) * SECOND_NANOS);

@@ -7,12 +7,14 @@ import java.util.List;
  *
  * @param machineMemoryBytes the memory for executors that all workers of the machine share
  * @param memoryLimitBytes the most of it that this worker may use
+ * @param heapBytes the limit of the worker's heap, which holds the signals between shards
  * @param runs the runs of which this worker holds files or executors
  */
 public record WorkerCapacity(
         int coreCount,
         long machineMemoryBytes,
         long memoryLimitBytes,
+        long heapBytes,
         long freeDiskBytes,
         long checkpointBytesPerSecond,
         long checkpointBytesWritten,

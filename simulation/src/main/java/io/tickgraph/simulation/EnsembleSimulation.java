@@ -32,8 +32,8 @@ final class EnsembleSimulation implements AutoCloseable {
 
     /** Takes the number of machines and of runs, and prints the CPU time that all processes together need. */
     public static void main(String[] arguments) {
-        try (var ensemble =
-                new EnsembleSimulation(1, Workload.getVariant(6), Integer.parseInt(arguments[0]), 1L << 40)) {
+        try (var ensemble = new EnsembleSimulation(
+                1, Workload.getVariant(6), Integer.parseInt(arguments[0]), SimulatedCluster.AMPLE_MEMORY_BYTES)) {
             long startNanos = System.nanoTime();
             long simulatedStartNanos = ensemble.world.queue.getNanos();
             ensemble.submitRuns(Integer.parseInt(arguments[1]) - 1);

@@ -53,7 +53,8 @@ final class FaultInjector {
         CONGESTED_NETWORK,
         STATE_BIT_FLIP,
         USER_PAUSE,
-        DRAIN
+        DRAIN,
+        SMALL_HEAP
     }
 
     FaultInjector(SimulatedCluster cluster, SimulatedClient client) {
@@ -158,6 +159,12 @@ final class FaultInjector {
             case SLOW_CPU -> toggle(isOn -> host.computeSlowness = isOn ? 8 : 1);
             case CONGESTED_NETWORK -> toggle(isOn -> network.nanosPerBatchByte = isOn ? world.drawNanos(0.1, 10) : 0);
             case STATE_BIT_FLIP -> toggle(_ -> flipStateBit());
+            case SMALL_HEAP ->
+                toggle(isOn -> {
+                    host.heapBytes = isOn ? world.random.nextLong(10_000) : SimulatedCluster.AMPLE_MEMORY_BYTES;
+                    host.kill();
+                    host.start();
+                });
             case USER_PAUSE -> toggle(isOn -> client.pausesRun = isOn);
             case DRAIN -> toggle(isOn -> cluster.commitLog.applyDirectly(new Command.SetDrained(host.name, isOn)));
         };

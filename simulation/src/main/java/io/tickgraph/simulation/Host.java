@@ -14,6 +14,8 @@ final class Host {
 
     double diskSlowness = 1;
     long wallClockOffsetMillis;
+    /** Applies from the next start of a worker. */
+    long heapBytes = SimulatedCluster.AMPLE_MEMORY_BYTES;
 
     /** Whether files changed behind the running process, so that its claims may be wrong through no fault of its own. */
     boolean hasDamagedFiles;

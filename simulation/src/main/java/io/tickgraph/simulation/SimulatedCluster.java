@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 /** The production workers and coordinators, on a simulated clock, network, disk and commit log. */
 final class SimulatedCluster implements AutoCloseable {
     static final long CLUSTER_ID = 7;
+    static final long AMPLE_MEMORY_BYTES = 1L << 40;
 
     final World world;
     final Workload workload;
@@ -30,6 +31,7 @@ final class SimulatedCluster implements AutoCloseable {
     final SimulatedCommitLog commitLog;
     final PromiseChecker checker;
     int minRelayWorkerCount;
+
     long checkpointBytesPerSecond = WorkerSettings.DEFAULT_CHECKPOINT_BYTES_PER_SECOND;
 
     private final Map<String, Host> hosts = new TreeMap<>();
@@ -67,6 +69,13 @@ final class SimulatedCluster implements AutoCloseable {
         }
     }
 
+    /** Adds machines with one worker and ample memory each, which are not started. */
+    void addMachines(int machineCount) {
+        for (int machine = 0; machine < machineCount; machine++) {
+            addWorker("machine-" + machine, AMPLE_MEMORY_BYTES);
+        }
+    }
+
     /** Adds a worker, which is not started. */
     Host addWorker(String machine, long memoryBytes) {
         return addHost(
@@ -84,6 +93,7 @@ final class SimulatedCluster implements AutoCloseable {
                                 2,
                                 memoryBytes,
                                 memoryBytes,
+                                host.heapBytes,
                                 checkpointBytesPerSecond,
                                 world.drawChance(0.7) ? 0 : WorkerSettings.DEFAULT_MIN_DELTA_STATE_BYTES,
                                 minRelayWorkerCount,

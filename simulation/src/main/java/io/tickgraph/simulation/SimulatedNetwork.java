@@ -78,11 +78,9 @@ final class SimulatedNetwork {
         int priority = List.of(Message.Priority.values()).indexOf(message.getPriority());
         arrivals[priority] =
                 Math.max(arrivals[priority], world.queue.getNanos() + world.random.nextLong(100_000, 3_000_000));
-        if (message instanceof PeerMessage.Batches batches) {
-            int sizeBytes = batches.data().toArray().length;
-            sentBatchBytes += sizeBytes;
-            arrivals[priority] += sizeBytes * nanosPerBatchByte;
-        }
+        int batchBytes = countBatchBytes(message);
+        sentBatchBytes += batchBytes;
+        arrivals[priority] += batchBytes * nanosPerBatchByte;
         world.queue.schedule(
                 world.drawChance(delayProbability)
                         ? world.drawNanos(5, 5000)
@@ -91,6 +89,17 @@ final class SimulatedNetwork {
         if (world.drawChance(duplicateProbability)) {
             world.queue.schedule(world.drawNanos(1, 10_000), delivery);
         }
+    }
+
+    private static int countBatchBytes(Message message) {
+        return switch (message) {
+            case PeerMessage.Batches batches -> batches.data().toArray().length;
+            case PeerMessage.Bundle bundle ->
+                bundle.frames().stream()
+                        .mapToInt(frame -> countBatchBytes(frame.batches()))
+                        .sum();
+            default -> 0;
+        };
     }
 
     private void reportDisconnect(Host observerHost, String address) {

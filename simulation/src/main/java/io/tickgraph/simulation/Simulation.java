@@ -36,7 +36,8 @@ public final class Simulation {
                     () -> "The submission was not accepted");
             if (world.drawChance(0.3)) {
                 world.queue.schedule(
-                        world.drawNanos(100, 10_000), cluster.addWorker("joining-machine", 1L << 40)::start);
+                        world.drawNanos(100, 10_000),
+                        cluster.addWorker("joining-machine", SimulatedCluster.AMPLE_MEMORY_BYTES)::start);
             }
             var faults = new FaultInjector(cluster, client);
             faults.start();
@@ -58,7 +59,7 @@ public final class Simulation {
         // With scarce memory the run fits only while every machine is up, and only one run fits at a time.
         long memoryBytes = world.drawChance(0.2) && !spec.verifiesAll()
                 ? Math.ceilDiv(spec.getShardCount(), machineCount) * shardBytes
-                : 1L << 40;
+                : SimulatedCluster.AMPLE_MEMORY_BYTES;
         for (int machine = 0; machine < machineCount; machine++) {
             do {
                 cluster.addWorker("machine-" + machine, memoryBytes);

@@ -1,6 +1,7 @@
 package io.tickgraph.simulation;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+import static io.tickgraph.simulation.SimulatedCluster.AMPLE_MEMORY_BYTES;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -20,8 +21,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class EnsembleTest {
     /** Has seven shards, so a run uses seven machines. */
     private static final Workload WORKLOAD = Workload.getVariant(6);
-
-    private static final long AMPLE_MEMORY_BYTES = 1L << 40;
 
     @Test
     void spreadsSimultaneousRunsOverMachinesAndCoordinators() {

@@ -43,13 +43,33 @@ class OverloadTest {
         });
     }
 
+    @Test
+    void pausesWhileSignalsExceedTheHeapsAndResumesWhenAWorkerJoins() {
+        try (var script = new ScriptedRun(1, DENSE_VARIANT, 3)) {
+            for (Host worker : script.cluster.workers) {
+                worker.heapBytes = 4000;
+                worker.kill();
+                worker.start();
+            }
+            script.runUntil(
+                    "a pause", () -> script.getRun(1).lifecycle().getReason().contains("of heap for signals"));
+            int pausedTick = script.getRun(1).getCommittedTick();
+            script.runFor(20 * SECOND_NANOS);
+            assertEquals(pausedTick, script.getRun(1).getCommittedTick());
+
+            script.cluster
+                    .addWorker("joining-machine", SimulatedCluster.AMPLE_MEMORY_BYTES)
+                    .start();
+
+            script.finishRuns();
+        }
+    }
+
     /** Checks that the run commits {@code tick} without a takeover or pause, and returns the batch bytes that were sent. */
     private static long runUntilTick(int tick, Consumer<SimulatedCluster> configuration) {
         var world = new World(1);
         try (var cluster = new SimulatedCluster(world, Workload.getVariant(DENSE_VARIANT))) {
-            for (int machine = 0; machine < 4; machine++) {
-                cluster.addWorker("machine-" + machine, 1L << 40);
-            }
+            cluster.addMachines(4);
             // Real dense frames are too large to be relayed.
             cluster.minRelayWorkerCount = Integer.MAX_VALUE;
             configuration.accept(cluster);

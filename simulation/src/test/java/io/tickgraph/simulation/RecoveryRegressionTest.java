@@ -8,15 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.state.Archive;
-import io.tickgraph.protocol.state.Command;
-import io.tickgraph.protocol.state.RunRecord;
-import io.tickgraph.storage.BlobFiles;
-import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.RunFiles;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,7 +33,7 @@ class RecoveryRegressionTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void recomputesSnapshotThatForkAwaits(long seed) {
-        try (var script = new Script(seed, EPIDEMIC_VARIANT, 3)) {
+        try (var script = new ScriptedRun(seed, EPIDEMIC_VARIANT, 3)) {
             script.runUntilTick(20);
             assertTrue(script.getRun(script.forkRun(20)).isAwaitingSnapshot());
             script.finishRuns();
@@ -49,7 +43,7 @@ class RecoveryRegressionTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void endsOutputPartAtForkTick(long seed) {
-        try (var script = new Script(seed, EPIDEMIC_VARIANT, 3)) {
+        try (var script = new ScriptedRun(seed, EPIDEMIC_VARIANT, 3)) {
             script.runUntil(
                     "unsealed rows",
                     () -> script.getRun(1).getOutputTick() < script.getRun(1).getCommittedTick());
@@ -65,7 +59,7 @@ class RecoveryRegressionTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void detectsGraphFileDamagedAfterVerification(long seed) {
-        try (var script = new Script(seed, EPIDEMIC_VARIANT, 3)) {
+        try (var script = new ScriptedRun(seed, EPIDEMIC_VARIANT, 3)) {
             script.runUntilTick(10);
             script.damageBlobsOnTwoWorkers(script.cluster.workload.graph.shards());
             script.cluster.workers.getLast().kill();
@@ -78,7 +72,7 @@ class RecoveryRegressionTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void refetchesSnapshotDamagedAfterVerification(long seed) {
-        try (var script = new Script(seed, EPIDEMIC_VARIANT, 3)) {
+        try (var script = new ScriptedRun(seed, EPIDEMIC_VARIANT, 3)) {
             script.runUntilTick(SNAPSHOT_TICK + 10);
             script.damageBlobsOnTwoWorkers(script.getRun(1)
                     .archive()
@@ -94,7 +88,7 @@ class RecoveryRegressionTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void rewritesLogAfterKillThatFollowsFailedFsync(long seed) {
-        try (var script = new Script(seed, AUDIT_VARIANT, 3)) {
+        try (var script = new ScriptedRun(seed, AUDIT_VARIANT, 3)) {
             script.runUntilTick(2);
             Host worker = script.cluster.workers.getFirst();
             worker.disk.syncFailureProbability = 0.5;
@@ -114,10 +108,10 @@ class RecoveryRegressionTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void commitsWithNewReplicaCountWhenSecondMachineJoins(long seed) {
-        try (var script = new Script(seed, EPIDEMIC_VARIANT, 1)) {
+        try (var script = new ScriptedRun(seed, EPIDEMIC_VARIANT, 1)) {
             script.runUntilTick(10);
             script.cluster
-                    .addWorker("joining-machine", Script.WORKER_MEMORY_BYTES)
+                    .addWorker("joining-machine", SimulatedCluster.AMPLE_MEMORY_BYTES)
                     .start();
             script.finishRuns();
             assertEquals(2, script.getRun(1).submission().replicaCount());
@@ -133,7 +127,7 @@ class RecoveryRegressionTest {
 
     /** Returns whether the flip preceded the primary's last tick and changed its result. */
     private static boolean isolatePrimaryAfterBitFlip(long seed) {
-        try (var script = new Script(seed, AUDIT_VARIANT, 4)) {
+        try (var script = new ScriptedRun(seed, AUDIT_VARIANT, 4)) {
             script.runUntilTick(20);
             String primary = script.getRun(1).activity().shards().getFirst().worker();
             for (Host coordinator : script.cluster.coordinators) {
@@ -151,77 +145,6 @@ class RecoveryRegressionTest {
             script.finishRuns();
             return script.getRun(1).activity().events().stream()
                     .anyMatch(event -> event.detail().contains("could not be reproduced"));
-        }
-    }
-
-    /** A cluster without random faults, on which run 1 has been submitted. */
-    private static final class Script implements AutoCloseable {
-        static final long WORKER_MEMORY_BYTES = 1L << 40;
-
-        final World world;
-        final SimulatedCluster cluster;
-        private final SimulatedClient client;
-
-        Script(long seed, int variant, int machineCount) {
-            world = new World(seed);
-            cluster = new SimulatedCluster(world, Workload.getVariant(variant));
-            for (int machine = 0; machine < machineCount; machine++) {
-                cluster.addWorker("machine-" + machine, WORKER_MEMORY_BYTES);
-            }
-            client = new SimulatedClient(cluster, -1, -1);
-            cluster.getHosts().forEach(Host::start);
-            client.start();
-            runUntil("the submission", () -> client.findRun().isPresent());
-        }
-
-        RunRecord getRun(long runId) {
-            return cluster.commitLog.getState().findRun(runId).orElseThrow();
-        }
-
-        long forkRun(int tick) {
-            long forkId = cluster.commitLog.getState().nextRunId();
-            cluster.commitLog.applyDirectly(new Command.SubmitRun(
-                    "fork",
-                    0,
-                    cluster.workload.spec,
-                    cluster.workers.size(),
-                    Optional.of(new Command.ForkPoint(1, tick))));
-            return forkId;
-        }
-
-        void damageBlobsOnTwoWorkers(List<BlobRef> blobs) {
-            for (Host worker : cluster.workers.subList(0, 2)) {
-                for (BlobRef blob : blobs) {
-                    Inode inode = Objects.requireNonNull(
-                            worker.disk.getDurableFiles("blobs").get(BlobFiles.getPath(blob)));
-                    inode.content[inode.sizeBytes / 2] ^= 1;
-                }
-            }
-        }
-
-        void runUntilTick(int tick) {
-            runUntil("tick " + tick, () -> getRun(1).getCommittedTick() >= tick);
-        }
-
-        void runFor(long durationNanos) {
-            world.queue.runUntil(() -> false, durationNanos);
-        }
-
-        void finishRuns() {
-            runUntil(
-                    "the end of all runs",
-                    () -> cluster.commitLog.getState().runs().stream()
-                            .allMatch(run -> run.lifecycle().isRetired()));
-            client.checkOutputs();
-        }
-
-        void runUntil(String description, BooleanSupplier condition) {
-            assertTrue(world.queue.runUntil(condition, 400 * SECOND_NANOS), "Timeout while waiting for " + description);
-        }
-
-        @Override
-        public void close() {
-            cluster.close();
         }
     }
 }

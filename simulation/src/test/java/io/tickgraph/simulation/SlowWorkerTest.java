@@ -14,9 +14,7 @@ class SlowWorkerTest {
     void shardsLeaveWorkerThatBecomesSlow() {
         var world = new World(1);
         try (var cluster = new SimulatedCluster(world, Workload.getVariant(DENSE_VARIANT))) {
-            for (int machine = 0; machine < 4; machine++) {
-                cluster.addWorker("machine-" + machine, 1L << 40);
-            }
+            cluster.addMachines(4);
             var client = new SimulatedClient(cluster, -1, -1);
             cluster.getHosts().forEach(Host::start);
             client.start();

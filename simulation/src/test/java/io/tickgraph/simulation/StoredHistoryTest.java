@@ -13,9 +13,7 @@ class StoredHistoryTest {
     void everyCoordinatorHoldsHistoryBeforeItLeavesCommitLog() throws IOException {
         var world = new World(1);
         try (var cluster = new SimulatedCluster(world, Workload.getVariant(0))) {
-            for (int machine = 0; machine < 3; machine++) {
-                cluster.addWorker("machine-" + machine, 1L << 40);
-            }
+            cluster.addMachines(3);
             var client = new SimulatedClient(cluster, -1, -1);
             cluster.getHosts().forEach(Host::start);
             client.start();

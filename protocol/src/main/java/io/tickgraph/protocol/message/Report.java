@@ -37,6 +37,7 @@ public sealed interface Report extends Message {
             Flow sent,
             Flow consumed,
             int logBytes,
+            int outboxBytes,
             int outputBytes,
             long workUnits) {}
 

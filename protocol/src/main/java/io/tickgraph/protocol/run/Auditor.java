@@ -6,10 +6,15 @@ import io.tickgraph.protocol.message.Role;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Has idle replicas replay sampled intervals, which exposes a nondeterministic model or a faulty machine. */
+/**
+ * Has idle replicas replay sampled intervals, which exposes a nondeterministic model or a faulty machine. Up to every
+ * second audit goes to a worker without executors, so that its JVM has compiled the model before a takeover.
+ */
 final class Auditor {
+    static final long WARM_UP_INTERVAL_NANOS = 20 * SECOND_NANOS;
     private static final long MIN_IDLE_NANOS = 3 * SECOND_NANOS;
 
     /** The idle time after an audit is this many times its duration. */
@@ -24,6 +29,7 @@ final class Auditor {
     private long nextAuditNanos;
     private long lastDurationNanos;
     private boolean hasStartedFinalAudit;
+    private boolean wasWarmUp;
 
     Auditor(Planning planning) {
         this.planning = planning;
@@ -64,8 +70,18 @@ final class Auditor {
             }
             hasStartedFinalAudit = true;
         } else if (nowNanos - nextAuditNanos >= 0) {
-            auditNextShard();
+            Optional<Member> cold = wasWarmUp ? Optional.empty() : findColdCandidate(nowNanos);
+            wasWarmUp = cold.isPresent();
+            cold.ifPresentOrElse(this::startAudit, this::auditNextShard);
         }
+    }
+
+    private Optional<Member> findColdCandidate(long nowNanos) {
+        return planning.links().getAll().stream()
+                .filter(link -> nowNanos - link.lastExecutorNanos >= WARM_UP_INTERVAL_NANOS)
+                .flatMap(link -> link.members.stream())
+                .filter(this::canAudit)
+                .max(Comparator.comparingLong(member -> nowNanos - member.link.lastExecutorNanos));
     }
 
     private void auditNextShard() {
@@ -80,17 +96,23 @@ final class Auditor {
     }
 
     private @Nullable Member findCandidate(Assignments.Shard shard) {
-        return shard.findMember(member -> member.role == Role.STORAGE
+        return shard.findMember(this::canAudit);
+    }
+
+    private boolean canAudit(Member member) {
+        Assignments.Shard shard = planning.assignments().shards.get(member.shard);
+        return member.role == Role.STORAGE
                 && member.getCheckpointTick() < planning.getRequiredTick(shard.index)
                 && !member.hasLoadedExecutor()
                 && member.link.isHealthy()
                 && member.isInSync(planning.window())
                 && shard.findMember(other -> other.role == Role.STANDBY && other.link.isAvailable) == null
-                && planning.capacity().hasSpareMemory(member.link, shard.index));
+                && planning.capacity().hasSpareMemory(member.link, shard.index);
     }
 
     private void startAudit(Member member) {
         auditor = member;
+        member.link.lastExecutorNanos = planning.ledger().getNanos();
         targetTick = planning.getRequiredTick(member.shard);
         planning.assignments().setRole(member, Role.AUDITOR);
     }

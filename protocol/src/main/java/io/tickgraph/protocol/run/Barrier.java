@@ -28,7 +28,9 @@ final class Barrier {
     private final RunLedger ledger;
     private final TickWindow window;
     private final Jobs jobs;
-    private final BooleanSupplier mayRelease;
+    /** Returns whether the next tick may be released now, and if so counts it as released. */
+    private final BooleanSupplier tryRelease;
+
     private final GlobalPlan plan;
 
     /** The completed frontier, with the globals that the next tick receives. */
@@ -39,11 +41,11 @@ final class Barrier {
     private long lastReleaseNanos;
     private long lastReportNanos;
 
-    Barrier(Planning planning, Jobs jobs, GlobalPlan plan, BooleanSupplier mayRelease) {
+    Barrier(Planning planning, Jobs jobs, GlobalPlan plan, BooleanSupplier tryRelease) {
         this.planning = planning;
         this.jobs = jobs;
         this.plan = plan;
-        this.mayRelease = mayRelease;
+        this.tryRelease = tryRelease;
         ledger = planning.ledger();
         window = planning.window();
         tickTimes = new TickTimes(ledger.services.environment());
@@ -67,7 +69,7 @@ final class Barrier {
                         && open == null
                         && !isInSetup
                         && next.tick() < ledger.spec.finalTick()
-                        && mayRelease.getAsBoolean();
+                        && tryRelease.getAsBoolean();
                 count++) {
             if (plan.needsSetup(next.globals())) {
                 startSetupRound();
@@ -75,6 +77,7 @@ final class Barrier {
             }
             var tick = new OpenTick(next, plan.wakesAllShards(next.tick() + 1, next.globals()), ledger.getNanos());
             open = tick;
+            planning.capacity().forgetSleepingTraffic(tick.pendingShards);
             if (tick.pendingShards.isEmpty()) {
                 completeTick(tick);
             } else {
@@ -92,6 +95,7 @@ final class Barrier {
             link.recordExecutedTick(shard.shard(), report.tick());
             if (tick != null && isForOpenTick) {
                 planning.costs().addWork(shard.shard(), shard.workUnits());
+                planning.capacity().recordTraffic(shard);
                 if (!tick.addReport(shard)) {
                     reportMismatch(link, shard.shard(), report.tick());
                 }
@@ -99,6 +103,7 @@ final class Barrier {
                 checkPosition(link, shard.shard(), shard.result().position());
             }
         }
+        planning.capacity().checkHeap(link);
         long waitNanos = ledger.getNanos() - lastReportNanos;
         lastReportNanos += waitNanos;
         if (tick != null && isForOpenTick && tick.pendingShards.isEmpty() && !ledger.hasFault()) {

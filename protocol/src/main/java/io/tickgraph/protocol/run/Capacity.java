@@ -3,20 +3,67 @@ package io.tickgraph.protocol.run;
 import io.tickgraph.protocol.WorkerCapacity;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.Role;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Decides whether a worker has the memory for an executor and the disk for a replica. */
 final class Capacity {
+    /** A heap holds several ticks of outboxes, inboxes and followers' records; see journal/dense-traffic.md. */
+    private static final int HEAP_BYTES_PER_TRAFFIC_BYTE = 12;
+
     private final RunLedger ledger;
     private final WorkerLinks links;
+    private final Runnable onHeapShortage;
     private final Map<Integer, List<String>> topologyHolders = new HashMap<>();
+    /** The heap that each shard's executor needs if it keeps sending and receiving as much as in its last tick. */
+    private final long[] heapBytes;
 
-    Capacity(RunLedger ledger, WorkerLinks links) {
+    private final Set<WorkerLink> linksWithHeapShortage = new HashSet<>();
+
+    Capacity(RunLedger ledger, WorkerLinks links, Runnable onHeapShortage) {
         this.ledger = ledger;
         this.links = links;
+        this.onHeapShortage = onHeapShortage;
+        heapBytes = new long[ledger.spec.getShardCount()];
+    }
+
+    void recordTraffic(Report.ShardReport report) {
+        heapBytes[report.shard()] =
+                (long) HEAP_BYTES_PER_TRAFFIC_BYTE * Math.max(report.logBytes(), report.outboxBytes());
+    }
+
+    void forgetSleepingTraffic(BitSet awakeShards) {
+        for (int shard = awakeShards.nextClearBit(0);
+                shard < heapBytes.length;
+                shard = awakeShards.nextClearBit(shard + 1)) {
+            heapBytes[shard] = 0;
+        }
+    }
+
+    long getHeapBytes(int shard) {
+        return heapBytes[shard];
+    }
+
+    /** Requests a planning round, which precedes the next release, if the primaries have outgrown the worker's heap. */
+    void checkHeap(WorkerLink link) {
+        if (exceedsHeap(link)) {
+            onHeapShortage.run();
+        }
+    }
+
+    /** Returns whether the worker must give up a further primary in this round. */
+    boolean lacksHeap(WorkerLink link) {
+        return linksWithHeapShortage.contains(link) && exceedsHeap(link);
+    }
+
+    private boolean exceedsHeap(WorkerLink link) {
+        return sumPlannedBytes(heapBytes, link, -1, member -> member.role == Role.PRIMARY)
+                > link.view.capacity().heapBytes();
     }
 
     /** Returns whether an executor of {@code shard} fits beside all the executors that are planned. */
@@ -45,9 +92,10 @@ final class Capacity {
         return replica != null ? replica.hasInputs() : getTopologyHolders(shard).contains(link.name);
     }
 
-    /** Forgets the blob locations that the previous planning round looked up. */
     void startRound() {
         topologyHolders.clear();
+        linksWithHeapShortage.clear();
+        links.getAll().stream().filter(this::exceedsHeap).forEach(linksWithHeapShortage::add);
     }
 
     List<String> getTopologyHolders(int shard) {
@@ -77,19 +125,23 @@ final class Capacity {
                 neededBytes + ledger.services.directory().getMemoryBytesOfOtherRuns(link.getMachine(), runId);
         for (WorkerLink sibling : links.getAll()) {
             if (sibling.isAvailable && sibling.getMachine().equals(link.getMachine())) {
-                machineBytes += getPlannedMemoryBytes(sibling, shard, isCounted);
+                machineBytes += sumPlannedBytes(ledger.spec.memoryBytes(), sibling, shard, isCounted);
             }
         }
-        long workerBytes =
-                neededBytes + capacity.getMemoryBytesOfOtherRuns(runId) + getPlannedMemoryBytes(link, shard, isCounted);
-        return workerBytes <= capacity.memoryLimitBytes() && machineBytes <= capacity.machineMemoryBytes();
+        long workerBytes = neededBytes
+                + capacity.getMemoryBytesOfOtherRuns(runId)
+                + sumPlannedBytes(ledger.spec.memoryBytes(), link, shard, isCounted);
+        return workerBytes <= capacity.memoryLimitBytes()
+                && machineBytes <= capacity.machineMemoryBytes()
+                && heapBytes[shard] + sumPlannedBytes(heapBytes, link, shard, isCounted) <= capacity.heapBytes();
     }
 
-    private long getPlannedMemoryBytes(WorkerLink link, int excludedShard, Predicate<Member> isCounted) {
+    private static long sumPlannedBytes(
+            long[] bytesByShard, WorkerLink link, int excludedShard, Predicate<Member> isCounted) {
         long plannedBytes = 0;
         for (Member member : link.members) {
             if (member.shard != excludedShard && isCounted.test(member)) {
-                plannedBytes += ledger.spec.memoryBytes()[member.shard];
+                plannedBytes += bytesByShard[member.shard];
             }
         }
         return plannedBytes;

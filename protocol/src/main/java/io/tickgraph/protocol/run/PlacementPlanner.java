@@ -46,7 +46,7 @@ final class PlacementPlanner {
         ledger = planning.ledger();
         assignments = planning.assignments();
         auditor = new Auditor(planning);
-        stalls = new StallMonitor(ledger);
+        stalls = new StallMonitor(ledger, planning.capacity()::getHeapBytes);
         pool = new PoolPlanner(planning);
         grayFailures = new GrayFailureDetector(ledger, planning.links());
         replicas = new ReplicaPlanner(planning);
@@ -156,7 +156,12 @@ final class PlacementPlanner {
                 .reduce(ledger.getNanos() - startNanos, Math::min);
         if (silentCount > 0
                 && ledger.getNanos() - startNanos < MAX_DISCOVERY_NANOS
-                && waitedNanos < (isFailover ? FAILOVER_DISCOVERY_NANOS : NEW_RUN_DISCOVERY_NANOS)) {
+                && waitedNanos
+                        < (isFailover
+                                ? Math.min(
+                                        FAILOVER_DISCOVERY_NANOS,
+                                        planning.links().getTimeoutNanos())
+                                : NEW_RUN_DISCOVERY_NANOS)) {
             return false;
         }
         hasStarted = true;

@@ -11,16 +11,16 @@ record Planning(
         Capacity capacity,
         CostModel costs) {
 
-    static Planning create(RunLedger ledger, Frontier committed, Runnable onAvailabilityChange) {
+    static Planning create(RunLedger ledger, Frontier committed, Runnable requestRound) {
         var window = new TickWindow(committed);
-        var links = new WorkerLinks(ledger, window, onAvailabilityChange);
+        var links = new WorkerLinks(ledger, window, requestRound);
         var assignments = new Assignments(ledger, window, links);
         return new Planning(
                 ledger,
                 window,
                 links,
                 assignments,
-                new Capacity(ledger, links),
+                new Capacity(ledger, links, requestRound),
                 new CostModel(ledger.graph, assignments, links));
     }
 

@@ -50,18 +50,11 @@ final class PrimaryPlanner {
         } else {
             assignments.setSnapshot(shard, Optional.empty());
         }
-        if (primary != null && canRebuild(primary.link, shard) && !hasRefused(primary)) {
-            boolean lacksInputs = primary.findStatus() != null
-                    && !primary.hasInputs()
-                    && (planning.capacity().getTopologyHolders(shard.index).isEmpty()
-                            || ledger.spec
-                                    .modelJar()
-                                    .filter(jar -> ledger.services
-                                            .blobs()
-                                            .getHolderNames(jar)
-                                            .isEmpty())
-                                    .isPresent());
-            return lacksInputs ? Optional.of(Stall.Resource.INPUT) : Optional.empty();
+        if (primary != null
+                && canRebuild(primary.link, shard)
+                && !hasRefused(primary)
+                && !planning.capacity().lacksHeap(primary.link)) {
+            return hasLostInputs(primary) ? Optional.of(Stall.Resource.INPUT) : Optional.empty();
         }
         List<WorkerLink> holders = planning.links().getAll().stream()
                 .filter(link -> canRebuild(link, shard))
@@ -82,6 +75,14 @@ final class PrimaryPlanner {
             return Optional.empty();
         }
         return copyToWorkerWithMemory(shard, holders);
+    }
+
+    /** Returns whether {@code primary} lacks a graph file or model jar that no reachable process has. */
+    private boolean hasLostInputs(Member primary) {
+        return primary.findStatus() != null
+                && !primary.hasInputs()
+                && (planning.capacity().getTopologyHolders(primary.shard).isEmpty()
+                        || ledger.spec.modelJar().filter(ledger::isBlobLost).isPresent());
     }
 
     /** Keeps the primaries that an earlier coordinator of the run had started. */
@@ -256,9 +257,7 @@ final class PrimaryPlanner {
         }
         for (Archive.Snapshot snapshot : ledger.run.archive().snapshots()) {
             if (snapshot.frontier().getPosition(shard).equals(committed)) {
-                return Optional.of(snapshot.shards().get(shard))
-                        .filter(blob ->
-                                !ledger.services.blobs().getHolderNames(blob).isEmpty());
+                return Optional.of(snapshot.shards().get(shard)).filter(blob -> !ledger.isBlobLost(blob));
             }
             if (snapshot.getTick() == ledger.run.getCommittedTick()) {
                 ledger.reportFault(

@@ -43,7 +43,7 @@ public final class RunCoordinator {
         planning = Planning.create(ledger, committed, this::schedulePlan);
         planner = new PlacementPlanner(planning);
         jobs = new Jobs(planning);
-        barrier = new Barrier(planning, jobs, plan, this::mayRelease);
+        barrier = new Barrier(planning, jobs, plan, this::tryRelease);
         commits = new CommitTracker(planning);
         logThrottle = new LogThrottle(planning);
         archiver = new Archiver(planning, jobs, planner);
@@ -134,7 +134,7 @@ public final class RunCoordinator {
                 && ledger.run.lifecycle().acceptsCommits();
     }
 
-    private boolean mayRelease() {
+    private boolean tryRelease() {
         if (!mayCommit() || archiver.blocksRelease()) {
             return false;
         }

@@ -12,6 +12,7 @@ import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.storage.BlobRef;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -53,6 +54,11 @@ final class RunLedger {
 
     long getNanos() {
         return scope.getNanos();
+    }
+
+    /** Returns whether no reachable process holds {@code blob}. */
+    boolean isBlobLost(BlobRef blob) {
+        return services.blobs().getHolderNames(blob).isEmpty();
     }
 
     /** Returns the sequence of the update that will carry {@code change}. */

@@ -3,6 +3,7 @@ package io.tickgraph.protocol.run;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.protocol.directory.WorkerView;
+import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunChange;
@@ -34,6 +35,7 @@ final class StallMonitor {
     private static final int MAX_NAMED_SHARDS = 32;
 
     private final RunLedger ledger;
+    private final ToLongFunction<Integer> heapBytesOfShard;
     private Optional<Stall> reported;
     private long lastHealthyNanos;
     private long lastReplicatedNanos;
@@ -41,7 +43,8 @@ final class StallMonitor {
     private long nextSizeCheckNanos;
     private boolean exceedsSizeLimit;
 
-    StallMonitor(RunLedger ledger) {
+    StallMonitor(RunLedger ledger, ToLongFunction<Integer> heapBytesOfShard) {
+        this.heapBytesOfShard = heapBytesOfShard;
         this.ledger = ledger;
         reported = ledger.run.lifecycle().stall();
         lastHealthyNanos = ledger.getNanos();
@@ -133,25 +136,26 @@ final class StallMonitor {
         if (nowNanos - nextCommandNanos >= 0 && ledger.isIdle()) {
             nextCommandNanos = nowNanos + SECOND_NANOS;
             if (nowNanos - lastReplicatedNanos > RECOMPUTE_DELAY_NANOS) {
-                // The recomputation must not start from a snapshot that was lost together with the replicas.
-                ledger.run.archive().snapshots().stream()
-                        .filter(snapshot -> snapshot.shards().stream()
-                                .anyMatch(blob -> ledger.services
-                                        .blobs()
-                                        .getHolderNames(blob)
-                                        .isEmpty()))
-                        .findFirst()
-                        .ifPresentOrElse(
-                                snapshot -> propose(new Command.DropSnapshot(ledger.run.id(), snapshot.getTick())),
-                                () -> propose(new Command.Recompute(
-                                        new Submission.Recomputation(ledger.run.id(), Submission.Goal.RECOVERY, 0),
-                                        ledger.run.getCommittedTick())));
+                requestRecomputation();
             } else if (shortages.isEmpty()) {
                 ledger.cluster.getRecomputations(ledger.run.id()).stream()
                         .filter(run -> run.submission().hasGoal(Submission.Goal.RECOVERY))
                         .forEach(run -> propose(new Command.DeleteRun(run.id())));
             }
         }
+    }
+
+    /** First drops the snapshots that were lost with the replicas, since a recomputation would start from them. */
+    private void requestRecomputation() {
+        long runId = ledger.run.id();
+        for (Archive.Snapshot snapshot : ledger.run.archive().snapshots()) {
+            if (snapshot.shards().stream().anyMatch(ledger::isBlobLost)) {
+                propose(new Command.DropSnapshot(runId, snapshot.getTick()));
+                return;
+            }
+        }
+        propose(new Command.Recompute(
+                new Submission.Recomputation(runId, Submission.Goal.RECOVERY, 0), ledger.run.getCommittedTick()));
     }
 
     private void propose(Command command) {
@@ -187,6 +191,9 @@ final class StallMonitor {
             case MEMORY ->
                 "No worker has the memory to execute " + names + " ("
                         + formatSize(shards, shard -> spec.memoryBytes()[shard])
+                        + (shards.stream().mapToLong(heapBytesOfShard).sum() == 0
+                                ? ""
+                                : ", and " + formatSize(shards, heapBytesOfShard) + " of heap for signals")
                         + "). Add a worker or end another run.";
             case DISK ->
                 "Too few workers have a working disk with space for a replica of " + names + " ("

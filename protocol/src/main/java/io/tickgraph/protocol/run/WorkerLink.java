@@ -32,6 +32,8 @@ final class WorkerLink {
     long lastPollNanos;
     long lastDescriptorNanos;
     long lastPlacementNanos;
+    /** When the worker's process last had an executor of the run, or was asked for an audit. */
+    long lastExecutorNanos;
 
     /** Whether the worker's disk has failed or is far slower than the others. */
     boolean hasBadDisk;
@@ -151,6 +153,7 @@ final class WorkerLink {
         lastPollNanos = nowNanos - SECOND_NANOS;
         lastDescriptorNanos = lastPollNanos;
         lastPlacementNanos = lastPollNanos;
+        lastExecutorNanos = nowNanos - Auditor.WARM_UP_INTERVAL_NANOS;
     }
 
     private void clearReplicas() {

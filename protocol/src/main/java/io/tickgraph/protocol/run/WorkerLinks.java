@@ -28,6 +28,11 @@ final class WorkerLinks {
     /** A longer silence is a fault, and says nothing about the delays of healthy workers. */
     private static final long MAX_BENIGN_SILENCE_NANOS = 1500 * MILLISECOND_NANOS;
 
+    /** The silence that is assumed of workers that are loading the run, and of those that were executing it already. */
+    private static final long LOADING_SILENCE_NANOS = 500 * MILLISECOND_NANOS;
+
+    private static final long FAILOVER_SILENCE_NANOS = 125 * MILLISECOND_NANOS;
+
     private static final long TRANSFER_NANOS_PER_BYTE = 12;
     private static final double SILENCE_HALF_LIFE_NANOS = 5.0 * SECOND_NANOS;
 
@@ -38,7 +43,8 @@ final class WorkerLinks {
     private final TickWindow window;
     private final Runnable onChange;
     private final Map<String, WorkerLink> links = new TreeMap<>();
-    private double longestSilenceNanos = 500.0 * MILLISECOND_NANOS;
+    private double longestSilenceNanos = LOADING_SILENCE_NANOS;
+    private boolean hasSeenExecutor;
     private long lastCheckNanos;
     private long pollCount;
 
@@ -101,7 +107,16 @@ final class WorkerLinks {
         }
         long nowNanos = ledger.getNanos();
         long silenceNanos = nowNanos - link.lastHeardNanos;
-        if (link.status != null && silenceNanos < MAX_BENIGN_SILENCE_NANOS) {
+        boolean hasExecutor = status.replicas().stream()
+                .anyMatch(replica -> replica.executor().isPresent());
+        if (hasExecutor && !hasSeenExecutor && link.status == null) {
+            longestSilenceNanos = FAILOVER_SILENCE_NANOS;
+        }
+        hasSeenExecutor |= hasExecutor;
+        if (hasExecutor) {
+            link.lastExecutorNanos = nowNanos;
+        }
+        if ((link.status != null || hasExecutor) && silenceNanos < MAX_BENIGN_SILENCE_NANOS) {
             longestSilenceNanos = Math.max(longestSilenceNanos, (double) silenceNanos);
         }
         link.lastHeardNanos = nowNanos;

@@ -53,9 +53,7 @@ final class BatchSender {
         for (List<BatchFrames.Source> outboxes :
                 collectOutboxes(tick, tick, sources).values()) {
             context.placement.shardsByPrimary.forEach((address, destinations) -> {
-                if (address.equals(context.worker.settings.identity().address())) {
-                    localReceiver.receiveOutboxes(tick, outboxes, destinations);
-                } else if (BatchFrames.countBatchBytes(outboxes, destinations) > 0) {
+                if (!deliverWithoutFrame(address, tick, outboxes, destinations)) {
                     frames.add(new PeerMessage.RoutedFrame(
                             address, BatchFrames.encode(context.generation, 0, tick, outboxes, destinations)));
                 }
@@ -80,10 +78,18 @@ final class BatchSender {
         });
     }
 
-    private void sendFrame(String address, int tick, List<BatchFrames.Source> outboxes, int[] destinations) {
+    /** Returns false if {@code address} is another worker's and a batch must be sent to it. */
+    private boolean deliverWithoutFrame(
+            String address, int tick, List<BatchFrames.Source> outboxes, int[] destinations) {
         if (address.equals(context.worker.settings.identity().address())) {
             localReceiver.receiveOutboxes(tick, outboxes, destinations);
-        } else if (BatchFrames.countBatchBytes(outboxes, destinations) > 0) {
+            return true;
+        }
+        return BatchFrames.countBatchBytes(outboxes, destinations) == 0;
+    }
+
+    private void sendFrame(String address, int tick, List<BatchFrames.Source> outboxes, int[] destinations) {
+        if (!deliverWithoutFrame(address, tick, outboxes, destinations)) {
             long frameNumber = frameCounts.merge(address, 1L, Long::sum);
             context.scope.send(
                     address, BatchFrames.encode(context.generation, frameNumber, tick, outboxes, destinations));

@@ -54,6 +54,7 @@ record ExecutedTick(Report.ShardReport report, BatchSet outbox, byte[] output, L
                 sent,
                 consumed,
                 record.bytes().length,
+                outbox.data().length,
                 result.output().length,
                 1
                         + result.signalsApplied()

@@ -96,7 +96,7 @@ public final class Worker implements Node {
         } else if (message instanceof ClusterMessage.HeartbeatReply reply && isStarted) {
             witness.observe(reply.sequence());
             heartbeatIntervalNanos = reply.intervalNanos();
-            resources.busyWorkerCount = reply.busyWorkerCount();
+
             resources.checkpointBudget.setSharingWorkerCount(reply.busyWorkerCount(), environment.getNanos());
             reply.obsoleteRunIds().stream()
                     .filter(runs::containsKey)
@@ -126,6 +126,7 @@ public final class Worker implements Node {
                 settings.coreCount(),
                 settings.machineMemoryBytes(),
                 settings.memoryLimitBytes(),
+                settings.heapBytes(),
                 resources.freeDiskBytes,
                 settings.checkpointBytesPerSecond(),
                 resources.checkpointBudget.getWrittenBytes(),

@@ -26,9 +26,6 @@ final class WorkerResources {
     final CheckpointBudget checkpointBudget;
     long freeDiskBytes;
 
-    /** The workers of this machine that have runs. */
-    int busyWorkerCount = 1;
-
     /** The size of the copies that {@link WarmTopologies} holds, some of which executors share. */
     long warmBytes;
 
@@ -73,8 +70,8 @@ final class WorkerResources {
 
     /** Warm copies get a quarter of this worker's share of memory, and less once executors use over a quarter. */
     long getFreeWarmBytes() {
-        long shareBytes =
-                Math.min(settings.memoryLimitBytes(), settings.machineMemoryBytes() / Math.max(1, busyWorkerCount));
+        long shareBytes = Math.min(
+                settings.memoryLimitBytes(), settings.machineMemoryBytes() / checkpointBudget.getSharingWorkerCount());
         return Math.min(shareBytes / 4, shareBytes / 2 - usedMemoryBytes) - warmBytes;
     }
 

@@ -11,6 +11,7 @@ public record WorkerSettings(
         int coreCount,
         long machineMemoryBytes,
         long memoryLimitBytes,
+        long heapBytes,
         long checkpointBytesPerSecond,
         long minDeltaStateBytes,
         int minRelayWorkerCount,

@@ -52,7 +52,7 @@ class PlanningRegressionTest {
     }
 
     private boolean shouldYieldMemory(long runId) {
-        var monitor = new StallMonitor(services.createLedger(fixture, runId));
+        var monitor = new StallMonitor(services.createLedger(fixture, runId), _ -> 0);
         services.nowNanos += 60 * SECOND_NANOS;
         monitor.recordShortages(Map.of(Stall.Resource.REPLICA, List.of(0)));
         return monitor.shouldYieldMemory();

@@ -122,7 +122,7 @@ class PlanningTest {
         standbys.adjustStandbys(shard, primary);
         assertEquals(List.of(primary), shard.members);
 
-        reportStatus(primary.link, COMMITTED, Optional.of(new Report.ExecutorStatus(-1, COMMITTED.tick(), 0, 0)));
+        reportExecutor(primary.link);
         standbys.adjustStandbys(shard, primary);
         assertEquals(spare.link, shard.members.getLast().link);
         assertEquals(Role.STANDBY, shard.members.getLast().role);
@@ -278,7 +278,7 @@ class PlanningTest {
         planner.planRound();
         assertTrue(primary.link.isAvailable && follower.isAvailable);
 
-        reportStatus(primary.link, COMMITTED, Optional.of(new Report.ExecutorStatus(-1, COMMITTED.tick(), 0, 0)));
+        reportExecutor(primary.link);
         services.nowNanos += 10 * SECOND_NANOS;
         planner.planRound();
         assertFalse(primary.link.isAvailable && follower.isAvailable);
@@ -341,6 +341,38 @@ class PlanningTest {
         links.getLast().diskPenalty.start(services.nowNanos);
         detector.checkWorkers(false, false);
         assertTrue(links.stream().noneMatch(link -> link.hasBadDisk));
+    }
+
+    @Test
+    void shortensTimeoutOnlyIfWorkersWereExecutingTheRun() {
+        addMember("a", COMMITTED);
+        assertEquals(SECOND_NANOS, planning.links().getTimeoutNanos());
+
+        services.sendHeartbeat(new NodeIdentity("executing", "b", "executing", 1));
+        WorkerLink executing = Objects.requireNonNull(planning.links().connect("executing"));
+        reportExecutor(executing);
+
+        assertEquals(SECOND_NANOS / 4, planning.links().getTimeoutNanos());
+    }
+
+    @Test
+    void auditsOnWorkerWithoutExecutorsFirst() {
+        Member primary = addMember("a", COMMITTED);
+        Member warm = addMember("b", COMMITTED);
+        Member cold = addMember("c", COMMITTED);
+        planning.assignments().setRole(primary, Role.PRIMARY);
+        var auditor = new Auditor(planning);
+        reportExecutor(warm.link);
+        reportPosition(warm.link, COMMITTED);
+        services.nowNanos += 2 * SECOND_NANOS;
+
+        auditor.advance();
+
+        assertEquals(List.of(Role.STORAGE, Role.AUDITOR), List.of(warm.role, cold.role));
+    }
+
+    private void reportExecutor(WorkerLink link) {
+        reportStatus(link, COMMITTED, Optional.of(new Report.ExecutorStatus(-1, COMMITTED.tick(), 0, 0)));
     }
 
     private Member addMember(String machine, LogPosition durable) {

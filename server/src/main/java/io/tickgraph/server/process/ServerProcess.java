@@ -81,6 +81,7 @@ public final class ServerProcess {
                 limits.threadCount(),
                 getExecutorBytes(limits.machineMemoryBytes()),
                 getExecutorBytes(limits.memoryBytes()),
+                Runtime.getRuntime().maxMemory(),
                 limits.checkpointBytesPerSecond(),
                 WorkerSettings.DEFAULT_MIN_DELTA_STATE_BYTES,
                 WorkerSettings.DEFAULT_MIN_RELAY_WORKER_COUNT,

@@ -1,0 +1,77 @@
+package io.tickgraph.simulation;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.storage.BlobFiles;
+import io.tickgraph.storage.BlobRef;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/** A cluster without random faults, on which run 1 has been submitted. */
+final class ScriptedRun implements AutoCloseable {
+
+    final World world;
+    final SimulatedCluster cluster;
+    private final SimulatedClient client;
+
+    ScriptedRun(long seed, int variant, int machineCount) {
+        world = new World(seed);
+        cluster = new SimulatedCluster(world, Workload.getVariant(variant));
+        cluster.addMachines(machineCount);
+        client = new SimulatedClient(cluster, -1, -1);
+        cluster.getHosts().forEach(Host::start);
+        client.start();
+        runUntil("the submission", () -> client.findRun().isPresent());
+    }
+
+    RunRecord getRun(long runId) {
+        return cluster.commitLog.getState().findRun(runId).orElseThrow();
+    }
+
+    long forkRun(int tick) {
+        long forkId = cluster.commitLog.getState().nextRunId();
+        cluster.commitLog.applyDirectly(new Command.SubmitRun(
+                "fork", 0, cluster.workload.spec, cluster.workers.size(), Optional.of(new Command.ForkPoint(1, tick))));
+        return forkId;
+    }
+
+    void damageBlobsOnTwoWorkers(List<BlobRef> blobs) {
+        for (Host worker : cluster.workers.subList(0, 2)) {
+            for (BlobRef blob : blobs) {
+                Inode inode = Objects.requireNonNull(
+                        worker.disk.getDurableFiles("blobs").get(BlobFiles.getPath(blob)));
+                inode.content[inode.sizeBytes / 2] ^= 1;
+            }
+        }
+    }
+
+    void runUntilTick(int tick) {
+        runUntil("tick " + tick, () -> getRun(1).getCommittedTick() >= tick);
+    }
+
+    void runFor(long durationNanos) {
+        world.queue.runUntil(() -> false, durationNanos);
+    }
+
+    void finishRuns() {
+        runUntil(
+                "the end of all runs",
+                () -> cluster.commitLog.getState().runs().stream()
+                        .allMatch(run -> run.lifecycle().isRetired()));
+        client.checkOutputs();
+    }
+
+    void runUntil(String description, BooleanSupplier condition) {
+        assertTrue(world.queue.runUntil(condition, 400 * SECOND_NANOS), "Timeout while waiting for " + description);
+    }
+
+    @Override
+    public void close() {
+        cluster.close();
+    }
+}
