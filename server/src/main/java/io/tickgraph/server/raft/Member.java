@@ -16,10 +16,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -38,7 +36,7 @@ final class Member implements AutoCloseable {
     private static final Duration LEADER_CONTACT_TIMEOUT = Duration.ofMillis(600);
     private static final Duration RECENT_LEADER_TIMEOUT = Duration.ofMillis(1200);
     private static final Duration LOG_STALL_TIMEOUT = Duration.ofSeconds(3);
-    private static final Duration SNAPSHOT_LOAD_TIMEOUT = Duration.ofSeconds(30);
+
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(60);
     private static final Logger LOGGER = LoggerFactory.getLogger(Member.class);
 
@@ -47,6 +45,10 @@ final class Member implements AutoCloseable {
     private final ElectionBackoff electionBackoff;
     private final RatisStateMachine stateMachine;
     private final VoteFile voteFile;
+    private final VoteHandler votes = new VoteHandler(this);
+    /** A candidate sends requests at least this often, unless a failed write has ended its election thread. */
+    private final Duration candidacyTimeout;
+
     private final QuorumTracker quorumTracker = new QuorumTracker();
     /** Serializes appends and snapshot chunks: a retry must not overtake a request that still waits for the disk. */
     private final ReentrantLock replicationLock = new ReentrantLock();
@@ -55,6 +57,7 @@ final class Member implements AutoCloseable {
     private final RaftServer.Division division;
 
     private volatile boolean isStarted;
+    private volatile Deadline candidacyDeadline;
     private volatile @Nullable Throwable failure;
     private volatile @Nullable LeaderContact leaderContact;
     /** The term and call id of the latest append. Guarded by {@link #replicationLock}, like {@link #syncedTerm}. */
@@ -100,6 +103,8 @@ final class Member implements AutoCloseable {
         this.context = context;
         this.id = id;
         this.electionBackoff = new ElectionBackoff(maxElectionTimeout);
+        candidacyTimeout = maxElectionTimeout.plus(LOG_STALL_TIMEOUT);
+        candidacyDeadline = Deadline.after(candidacyTimeout);
         RaftSettings settings = context.settings();
         long clusterId = settings.credentials().clusterId();
         Path directory = settings.directory().resolve(id);
@@ -136,6 +141,7 @@ final class Member implements AutoCloseable {
             close();
             throw new IOException("Cannot start Raft member " + id + ": " + exception, exception);
         }
+        votes.closeCurrentTerm();
         isStarted = true;
     }
 
@@ -174,8 +180,18 @@ final class Member implements AutoCloseable {
         return isLeader() || (contact != null && contact.isWithin(LEADER_CONTACT_TIMEOUT));
     }
 
-    void recordCandidacy(long term) {
-        electionBackoff.recordCandidacy(term);
+    boolean isReplicating() {
+        return replicationLock.isLocked();
+    }
+
+    /** Must succeed before this member sends {@code request}. */
+    void prepareVoteRequest(RequestVoteRequestProto request) throws IOException {
+        candidacyDeadline = Deadline.after(candidacyTimeout);
+        if (!request.getPreVote()) {
+            votes.checkCandidacy(request.getCandidateTerm());
+            electionBackoff.recordCandidacy(request.getCandidateTerm());
+            syncVote();
+        }
     }
 
     /** Returns the maximum election timeout with which this member should restart, if any. Called periodically. */
@@ -212,6 +228,11 @@ final class Member implements AutoCloseable {
     Optional<String> findFailure() {
         if (failure == null && !division.getInfo().isAlive()) {
             return Optional.of("Ratis closed the server");
+        }
+        if (!division.getInfo().isCandidate()) {
+            candidacyDeadline = Deadline.after(candidacyTimeout);
+        } else if (failure == null && candidacyDeadline.isExpired()) {
+            return Optional.of("Its election has made no progress for " + candidacyTimeout.toMillis() + " ms");
         }
         return Optional.ofNullable(failure).map(Throwable::toString);
     }
@@ -250,11 +271,13 @@ final class Member implements AutoCloseable {
         checkUsable();
         if (call.method() == RatisCall.Method.REQUEST_VOTE) {
             var request = RequestVoteRequestProto.parseFrom(call.message());
-            RequestVoteReplyProto reply = server.requestVote(request);
-            if (!request.getPreVote()) {
-                syncVote();
+            try {
+                return votes.handleRequest(request).toByteArray();
+            } catch (IOException | RuntimeException exception) {
+                // The term in memory may now be ahead of the disk.
+                recordFailure(exception);
+                throw exception;
             }
-            return reply.toByteArray();
         }
         if (!replicationLock.tryLock(1, TimeUnit.SECONDS)) {
             throw new IOException("Raft member " + id + " is still writing an earlier request");
@@ -262,7 +285,8 @@ final class Member implements AutoCloseable {
         try {
             checkUsable();
             if (call.method() == RatisCall.Method.INSTALL_SNAPSHOT) {
-                return installSnapshot(InstallSnapshotRequestProto.parseFrom(call.message()));
+                return SnapshotReceiver.installChunk(this, InstallSnapshotRequestProto.parseFrom(call.message()))
+                        .toByteArray();
             }
             var request = AppendEntriesRequestProto.parseFrom(call.message());
             TermIndex requestOrder = TermIndex.valueOf(
@@ -314,6 +338,11 @@ final class Member implements AutoCloseable {
                     .build());
         }
         AppendEntriesReplyProto reply = submitAppend(request);
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER
+                && reply.getTerm() == request.getLeaderTerm()) {
+            // Ratis takes the candidate for which VoteHandler has raised the term as that term's only leader.
+            throw new IOException("Another candidate has won term=" + reply.getTerm());
+        }
         if (reply.getTerm() != syncedTerm) {
             syncVote();
             syncedTerm = reply.getTerm();
@@ -343,29 +372,6 @@ final class Member implements AutoCloseable {
                 throw new IOException("Cannot append to the log: " + exception.getCause(), exception);
             }
         }
-    }
-
-    private byte[] installSnapshot(InstallSnapshotRequestProto request) throws IOException, InterruptedException {
-        long index = request.getSnapshotChunk().getTermIndex().getIndex();
-        boolean replacesLog = request.getSnapshotChunk().getDone()
-                && request.getLeaderTerm() >= getTerm()
-                && index > division.getRaftLog().getLastCommittedIndex();
-        // Ratis 3.2.2 adopts the configuration of any request, even of one that it rejects, and forgets later ones.
-        InstallSnapshotReplyProto reply = server.installSnapshot(
-                replacesLog
-                        ? request
-                        : request.toBuilder()
-                                .clearLastRaftConfigurationLogEntryProto()
-                                .build());
-        if (replacesLog) {
-            if (!reply.getServerReply().getSuccess()) {
-                throw new IOException("The snapshot at index=" + index + " was not installed: " + reply.getResult());
-            }
-            syncVote();
-            // Loading syncs and verifies the snapshot.
-            waitUntilApplied(index, Deadline.after(SNAPSHOT_LOAD_TIMEOUT));
-        }
-        return reply.toByteArray();
     }
 
     private static void checkLogIsComplete(RaftLog log, @Nullable SnapshotInfo snapshot) throws IOException {

@@ -158,7 +158,8 @@ final class Membership {
             }
         }
         for (String memberId : members.getStoppedIds()) {
-            if (!voterIds.contains(memberId)) {
+            // The leader may be about to make a joining member a voter, although it has just failed.
+            if (!voterIds.contains(memberId) && !memberId.equals(joiningId)) {
                 members.deleteMember(memberId);
             }
         }

@@ -41,10 +41,7 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         String voterId = request.getServerRequest().getReplyId().toStringUtf8();
-        if (!request.getPreVote()) {
-            member.recordCandidacy(request.getCandidateTerm());
-            member.syncVote();
-        }
+        member.prepareVoteRequest(request);
         // An undecided candidate blocks other elections until every voter has answered or the round times out. The
         // leader whose silence caused the election is unlikely to answer.
         Duration timeout = member.wasRecentLeader(voterId) ? SILENT_LEADER_VOTE_TIMEOUT : PeerCaller.IDLE_TIMEOUT;

@@ -1,10 +1,13 @@
 package io.tickgraph.server.raft;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.server.security.ClusterCredentials;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +18,8 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -28,6 +33,8 @@ class MemberTest {
 
     @TempDir
     Path directory;
+
+    private final ClusterCredentials credentials = ClusterCredentials.generate(List.of());
 
     @Test
     void keepsTheConfigurationOfARequestThatTruncatesTheLog() throws Exception {
@@ -58,16 +65,91 @@ class MemberTest {
         }
     }
 
+    @Test
+    void votesOncePerTermWithoutKnowingThatItIsAVoter() throws Exception {
+        try (Member member = createPassiveMember()) {
+            assertFalse(requestVote(member, "first", 1, 0), "an empty log voted");
+            appendConfiguration(member, 1, 1, 0, "first");
+            appendConfiguration(member, 1, 2, 1, "first");
+
+            assertFalse(requestVote(member, "outdated", 2, 0));
+            assertTrue(requestVote(member, "unknown", 2, 1));
+            assertFalse(requestVote(member, "first", 2, 1));
+        }
+        try (Member member = Member.recover(createContext(), FOLLOWER_ID)) {
+            assertEquals(2, member.getTerm());
+            assertFalse(requestVote(member, "first", 2, 1));
+            assertTrue(requestVote(member, "first", 3, 1));
+        }
+    }
+
+    @Test
+    void rejectsThePreviousLeaderAfterAVote() throws Exception {
+        try (Member member = createPassiveMember()) {
+            appendConfiguration(member, 1, 1, 0, "first");
+            assertTrue(requestVote(member, "unknown", 2, 0));
+
+            appendConfiguration(member, 1, 2, 1, "second");
+
+            assertEquals(List.of("first"), getVoterIds(member));
+        }
+    }
+
+    @Test
+    void failsIfItCannotStoreItsCandidacy() throws Exception {
+        try (Member member = createPassiveMember()) {
+            appendConfiguration(member, 1, 1, 0, "first");
+            appendConfiguration(member, 1, 2, 1, FOLLOWER_ID);
+            // The monitor delays the election that the outdated candidate's request enables.
+            synchronized (member.getDivision()) {
+                assertFalse(requestVote(member, "outdated", 2, 0));
+                Path logDirectory = member.getDivision()
+                        .getRaftStorage()
+                        .getStorageDir()
+                        .getCurrentDir()
+                        .toPath();
+                Files.createDirectory(logDirectory.resolve("raft-meta.tmp"));
+            }
+
+            TestCluster.waitUntil("the member fails", () -> member.findFailure().isPresent());
+
+            assertTrue(member.findFailure().orElseThrow().contains("election"));
+        }
+    }
+
+    private static boolean requestVote(Member member, String candidateId, long term, long lastIndex) throws Exception {
+        TestCluster.waitUntil("the leader is silent", () -> !member.hasLeaderContact());
+        RequestVoteRequestProto request = RequestVoteRequestProto.newBuilder()
+                .setServerRequest(createHeader(member, candidateId))
+                .setCandidateTerm(term)
+                .setCandidateLastEntry(TermIndex.valueOf(1, lastIndex).toProto())
+                .build();
+        byte[] reply = member.handleCall(new PeerRequest.RatisCall(
+                FOLLOWER_ID, PeerRequest.RatisCall.Method.REQUEST_VOTE, request.toByteArray()));
+        return RequestVoteReplyProto.parseFrom(reply).getServerReply().getSuccess();
+    }
+
+    private static RaftRpcRequestProto.Builder createHeader(Member member, String senderId) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(ByteString.copyFromUtf8(senderId))
+                .setReplyId(ByteString.copyFromUtf8(FOLLOWER_ID))
+                .setRaftGroupId(RaftGroupIdProto.newBuilder()
+                        .setId(member.getDivision().getMemberId().getGroupId().toByteString()));
+    }
+
     private Member createPassiveMember() throws IOException {
-        var settings =
-                new RaftSettings("A", "127.0.0.1", Map.of(), directory, ClusterCredentials.generate(List.of()), 32);
+        return Member.create(createContext(), FOLLOWER_ID, List.of());
+    }
+
+    private RaftContext createContext() {
+        var settings = new RaftSettings("A", "127.0.0.1", Map.of(), directory, credentials, 32);
         PeerCaller caller = (_, _, _, _) -> {
             throw new IOException("This test has no peers");
         };
         Consumer<String> halt = Assertions::fail;
         var state = new AppliedState<>(new ValueListMachine(), () -> {}, halt);
         var peers = new PeerDirectory(settings, caller, Runnable::run);
-        return Member.create(new RaftContext(settings, state, caller, peers, halt), FOLLOWER_ID, List.of());
+        return new RaftContext(settings, state, caller, peers, halt);
     }
 
     private static List<String> getVoterIds(Member member) {
@@ -77,14 +159,9 @@ class MemberTest {
     /** Sends one configuration entry, whose predecessor has term 1. */
     private static void appendConfiguration(Member member, long term, long callId, long index, String voterId)
             throws Exception {
-        ByteString groupId = member.getDivision().getMemberId().getGroupId().toByteString();
         RaftPeer voter = RaftPeer.newBuilder().setId(voterId).build();
         var request = AppendEntriesRequestProto.newBuilder()
-                .setServerRequest(RaftRpcRequestProto.newBuilder()
-                        .setRequestorId(ByteString.copyFromUtf8("leader-" + term))
-                        .setReplyId(ByteString.copyFromUtf8(FOLLOWER_ID))
-                        .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(groupId))
-                        .setCallId(callId))
+                .setServerRequest(createHeader(member, "leader-" + term).setCallId(callId))
                 .setLeaderTerm(term)
                 .setLeaderCommit(-1)
                 .setInitializing(true)

@@ -1,0 +1,61 @@
+package io.tickgraph.server.raft;
+
+import io.tickgraph.server.security.PrivateFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.FileChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.server.RaftServer;
+
+/** Installs the chunks of a leader's snapshot in one member. The caller serializes them with the member's appends. */
+final class SnapshotReceiver {
+    private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(30);
+
+    private SnapshotReceiver() {}
+
+    static InstallSnapshotReplyProto installChunk(Member member, InstallSnapshotRequestProto request)
+            throws IOException, InterruptedException {
+        RaftServer.Division division = member.getDivision();
+        long index = request.getSnapshotChunk().getTermIndex().getIndex();
+        // Ratis 3.2.2 adopts the configuration of any chunk, even of one that it rejects. It also purges the log
+        // without syncing the snapshot. An empty last chunk therefore follows the data and its sync.
+        InstallSnapshotRequestProto.Builder data = request.toBuilder().clearLastRaftConfigurationLogEntryProto();
+        data.getSnapshotChunkBuilder().setDone(false).getFileChunksBuilder(0).setDone(false);
+        InstallSnapshotReplyProto reply = division.getRaftServer().installSnapshot(data.build());
+        if (!request.getSnapshotChunk().getDone() || reply.getResult() != InstallSnapshotResult.SUCCESS) {
+            return reply;
+        }
+        syncTree(division.getRaftStorage().getStorageDir().getTmpDir().toPath());
+        reply = division.getRaftServer().installSnapshot(createEmptySuccessor(request));
+        if (reply.getResult() != InstallSnapshotResult.SUCCESS) {
+            throw new IOException("The snapshot at index=" + index + " was not installed: " + reply.getResult());
+        }
+        member.syncVote();
+        // Loading syncs the renamed directory and verifies the snapshot.
+        member.waitUntilApplied(index, Deadline.after(LOAD_TIMEOUT));
+        return reply;
+    }
+
+    private static InstallSnapshotRequestProto createEmptySuccessor(InstallSnapshotRequestProto request) {
+        InstallSnapshotRequestProto.Builder successor = request.toBuilder();
+        FileChunkProto.Builder file = successor
+                .getSnapshotChunkBuilder()
+                .setRequestIndex(request.getSnapshotChunk().getRequestIndex() + 1)
+                .getFileChunksBuilder(0);
+        file.setOffset(file.getOffset() + file.getData().size()).clearData();
+        return successor.build();
+    }
+
+    private static void syncTree(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path path : paths.toList()) {
+                PrivateFiles.syncPath(path);
+            }
+        }
+    }
+}
