@@ -155,7 +155,12 @@ final class Barrier {
         }
         OpenTick tick = open;
         if (tick != null) {
-            sendReleases(() -> tick.manifests, member -> tick.pendingShards.get(member.shard), Order.Release.NO_RELAY);
+            // A new primary must also execute an open tick that its predecessor has reported.
+            sendReleases(
+                    () -> tick.manifests,
+                    member -> tick.pendingShards.get(member.shard)
+                            || (tick.hasReport(member.shard) && member.link.getLastTick(member.shard) < tick.tick),
+                    Order.Release.NO_RELAY);
         }
     }
 

@@ -44,6 +44,10 @@ final class OpenTick {
                 && earlier.result().position().equals(report.result().position());
     }
 
+    boolean hasReport(int shard) {
+        return reports[shard] != null;
+    }
+
     void recordLastReport(Report.TickReport report, long nowNanos) {
         long workerNanos = report.exchangeNanos() + report.computeNanos() + report.encodeNanos();
         timings = new TickTimings(

@@ -3,6 +3,7 @@ package io.tickgraph.protocol.worker;
 import io.tickgraph.engine.BatchSet;
 import io.tickgraph.protocol.message.PeerMessage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,9 @@ final class BatchSender {
     private final IntFunction<@Nullable LoadedShard> primaries;
     private final LocalReceiver localReceiver;
     private final Map<String, Long> frameCounts = new HashMap<>();
+
+    /** The requests of new primaries that arrived before the placement that promotes them, by address. */
+    private final Map<String, PeerMessage.FetchBatches> deferredFetches = new TreeMap<>();
 
     /** Receives the batches for this worker's own shards, which need no frame. */
     interface LocalReceiver {
@@ -62,7 +66,32 @@ final class BatchSender {
         return frames;
     }
 
+    /** Answers the deferred requests that the new placement confirms. */
+    void handlePlacement() {
+        deferredFetches.forEach((address, fetch) -> {
+            if (isFromPrimary(address, fetch)) {
+                answerFetch(address, fetch);
+            }
+        });
+        deferredFetches.clear();
+    }
+
+    /** Defers a new primary's first request, because until the placement arrives, further batches go to its predecessor. */
     void handleFetch(String address, PeerMessage.FetchBatches fetch) {
+        if (fetch.lastFrameNumber().isEmpty() && !isFromPrimary(address, fetch)) {
+            deferredFetches.put(address, fetch);
+        } else {
+            answerFetch(address, fetch);
+        }
+    }
+
+    private boolean isFromPrimary(String address, PeerMessage.FetchBatches fetch) {
+        int[] shards = context.placement.shardsByPrimary.get(address);
+        return shards != null
+                && Arrays.stream(fetch.destinations()).anyMatch(shard -> Arrays.binarySearch(shards, shard) >= 0);
+    }
+
+    private void answerFetch(String address, PeerMessage.FetchBatches fetch) {
         long frameCount = frameCounts.getOrDefault(address, 0L);
         if (fetch.lastFrameNumber().orElse(frameCount) != frameCount) {
             // The empty frame arrives after all that are in transit, so the peer's next fetch names only lost batches.

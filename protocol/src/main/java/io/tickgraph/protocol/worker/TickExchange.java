@@ -179,6 +179,7 @@ final class TickExchange {
             context.placement.shardsByPrimary.keySet().forEach(address -> peers.sendRequest(address, fetch));
         }
         fetchDelayNanos = FETCH_INTERVAL_NANOS;
+        sender.handlePlacement();
         relay.handlePlacement();
         releases.values().forEach(this::finishIfExecuted);
     }
