@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,6 +43,29 @@ class MembershipTest {
                 return !Files.exists(cluster.getDirectory(follower).resolve(oldId));
             });
             assertNotEquals(oldId, cluster.waitUntilVoting(follower));
+        }
+    }
+
+    @Test
+    void newMemberThatMissedItsAdmissionIsPartOfTheQuorum() throws Exception {
+        try (var cluster = TestCluster.createRunning(directory, 4)) {
+            cluster.commitValues("B", 100);
+            String oldId = cluster.waitUntilVoting("A");
+            cluster.dropsAdmissions = true;
+            cluster.stop("A");
+            cluster.commitValues("B", 1);
+            cluster.start("A");
+            TestCluster.waitUntil("the others replace " + oldId, () -> {
+                List<String> voterIds = cluster.fetchVoterIds(cluster.waitForLeader());
+                return !voterIds.isEmpty() && !voterIds.contains(oldId);
+            });
+
+            cluster.stop(cluster.getVoterNames());
+            cluster.dropsAdmissions = false;
+            cluster.start("A", "C", "D");
+
+            cluster.commitValues("A", 1);
+            cluster.assertAllValuesPresent("A", "C", "D");
         }
     }
 

@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.util.FileUtils;
 
@@ -41,6 +42,8 @@ final class TestCluster implements AutoCloseable {
     final Set<String> isolatedNames = ConcurrentHashMap.newKeySet();
     final List<String> haltReasons = new CopyOnWriteArrayList<>();
     volatile Duration voteDelay = Duration.ZERO;
+    /** Whether the append that makes its receiver a voter is lost. */
+    volatile boolean dropsAdmissions;
 
     private final Path directory;
     private final PortBlock ports = PortBlock.reserve();
@@ -234,7 +237,7 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    private List<String> fetchVoterIds(String name) {
+    List<String> fetchVoterIds(String name) {
         try {
             return callVoter(name, new PeerRequest.GetVoters(), PeerReply.Voters.class)
                     .memberIds();
@@ -256,6 +259,9 @@ final class TestCluster implements AutoCloseable {
                 delayCall(idleTimeout);
                 throw new SocketTimeoutException("Injected partition");
             }
+            if (dropsAdmissions && request instanceof PeerRequest.RatisCall call && admitsReceiver(call)) {
+                throw new IOException("Injected loss of a configuration");
+            }
             PeerReply reply = caller.sendRequest(address, request, idleTimeout, onKeepalive);
             if (request instanceof PeerRequest.RatisCall call
                     && call.method() == PeerRequest.RatisCall.Method.REQUEST_VOTE
@@ -264,6 +270,16 @@ final class TestCluster implements AutoCloseable {
             }
             return reply;
         };
+    }
+
+    private static boolean admitsReceiver(PeerRequest.RatisCall call) throws IOException {
+        return call.method() == PeerRequest.RatisCall.Method.APPEND_ENTRIES
+                && AppendEntriesRequestProto.parseFrom(call.message()).getEntriesList().stream()
+                        .map(entry -> entry.getConfigurationEntry())
+                        .filter(configuration -> configuration.getOldPeersCount() > 0)
+                        .flatMap(configuration -> configuration.getPeersList().stream()
+                                .filter(peer -> !configuration.getOldPeersList().contains(peer)))
+                        .anyMatch(peer -> peer.getId().toStringUtf8().equals(call.memberId()));
     }
 
     private static void delayCall(Duration delay) throws IOException {
