@@ -40,9 +40,9 @@ latency; neither was tried. Leases would remove a round trip but make a promise 
 ## Idle workers
 
 A worker that had generated two shards kept 160 MiB. A full collection brought it to 131 MiB and `malloc_trim` to 118, so
-a worker without runs now does both. After runs it stays at 194 to 232 MiB. In the larger sample, 62 MiB were heap (21 in
+a worker without runs now does both. After runs it stayed at 194 to 232 MiB. In the larger sample, 62 MiB were heap (21 in
 use), 32 shared files and 20 compiled code, and most of the rest was allocated by the C library. A smaller heap alone would
-not reach 150 MB.
+not reach 150 MB; [process-footprint.md](process-footprint.md#a-worker-after-a-run) has the later work.
 
 The JVM option `ActiveProcessorCount=2` made a one-core machine report two cores and start two compute threads. It no
 longer exceeds the machine's count.

@@ -38,6 +38,34 @@ coordinator's SHA-256 and TLS, whose intrinsics exist only in C2:
 | Worker | 123 to 142 MB, of which 25 MB are shared files | 1% of a core |
 | Coordinator | 183 to 190 MB | 8% of a core, with default thresholds and still compiling |
 
+## A worker after a run
+
+A full collection and `malloc_trim` left a worker at over 200 MB. Native memory tracking showed 66 MB of resident heap for
+20 MB of objects, because `MinHeapFreeRatio=60` also applies to that collection. The compute threads' thread-local
+buffers held about 6 MB of those objects and two huge pages.
+
+Three workers with two compute threads each, on four cores of a busy machine; `endemic` on 5 million people in 24
+shards. Each row is one run. Rows marked * had native memory tracking on, which itself takes at least 2 MB.
+
+| Variant | Ticks | Seconds idle | Resident MB of each worker | Verdict |
+|---|--:|--:|---|---|
+| Collection and `malloc_trim` * | 1,500 | 43 | 203, 211, 221 | |
+| Also end the compute threads, set both free ratios to 0 during the collection, minimum heap 20 MiB | 1,500 | 15 | 153, 155, 160 | Chosen |
+| The same processes | | 105 | 147, 152, 154 | |
+| Chosen variant, after seven runs | 300 | 35 | 154, 155, 162 | |
+| Chosen variant * | 300 | 15 | 141, 152, 154 | Control for the last two rows |
+| Also trim Netty's thread cache * | 1,500 | 75 | 153, 160, 169 | No gain |
+| That, with Netty chunks of 1 MiB * | 300 | 15 | 141, 147, 156 | 2 MB less allocated; not worth a change to the transport |
+| Chosen variant with `jdk.nio.maxCachedBufferSize=0` * | 300 | 15 | 150, 154, 156 | 8 MB less allocated, but no less resident, and every read or write would allocate |
+
+The parts of the chosen variant were not run separately. By the memory map, the heap fell from 66 to 20 MB and the two
+huge pages went. The guess that Netty held most of the 12 MB of direct memory was wrong: 8 MB are the JDK's per-thread I/O
+buffers. What remains is about 40 MB from `malloc`, 26 of shared files, 26 of class metadata, 20 of heap, 14 of the JDK's
+class archive and 13 of compiled code, so most samples still miss 150 MB by up to 8%.
+
+A run of 300 ticks took 19.3, 15.0 and 12.9 s directly after another, and, alternating with those, 18.5, 15.5 and 13.0 s
+after the memory had been released.
+
 ## One definition of the options
 
 A worker's heap limit depends on `--memory`, so a static options file is not enough. `bin/tickgraph` runs the command
