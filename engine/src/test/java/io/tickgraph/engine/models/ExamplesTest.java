@@ -1,5 +1,6 @@
 package io.tickgraph.engine.models;
 
+import static io.tickgraph.engine.testing.JdkTools.runTool;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -11,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,9 +87,5 @@ class ExamplesTest extends ModelTestBase {
         assertBinomial(10_000, 0.02, adopters[0]);
         assertEquals(adopters[0], adopters[1]);
         assertTrue(adopters[100] > 9000 && adopters[100] <= 10_000, "adopters=" + adopters[100]);
-    }
-
-    private static void runTool(String name, String... arguments) {
-        assertEquals(0, ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments));
     }
 }

@@ -1,7 +1,10 @@
 package io.tickgraph.engine.models;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.local.LocalRun;
 import io.tickgraph.engine.scenario.ModelLoader;
@@ -65,6 +68,22 @@ class ModelForkTest extends ModelTestBase {
                 ModelRun.runModel(graph, LAST_TICK, AUDIT, "period=" + forkPeriod)
                         .listDigests(),
                 computeForkDigests(graph, AUDIT, "period=" + parentPeriod, "period=" + forkPeriod));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            states.5='D'                    | found Field[index=0, name=state, type=UINT8, labels=[S, E, I, R, V, D]]
+            outputs.counts.0.counters='E'   | must keep the columns of the output table 'counts_by_sex'
+            outputs.counts.1={by='age'}     | cannot add the gauge S by [age]
+            """)
+    void refusesIncompatibleDeclarations(String forkOverride, String expectedMessage) throws IOException {
+        Graph graph = createGraph(100, List.of());
+        String parentOverride = "outputs.counts=[{by='sex', counters='I'}]";
+
+        var error = assertThrows(
+                InvalidInputException.class,
+                () -> computeForkDigests(graph, InterventionTest.SEIRS, parentOverride, forkOverride));
+        assertTrue(error.toString().contains(expectedMessage), error.toString());
     }
 
     private List<Long> computeForkDigests(Graph graph, String model, String parentOverride, String forkOverride)

@@ -2,11 +2,10 @@ package io.tickgraph.engine.models;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tickgraph.engine.testing.GraphRows;
 import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphSchema;
-import io.tickgraph.graph.GraphWriter;
-import io.tickgraph.graph.ShardWriter;
 import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.graph.generate.Profile;
@@ -21,7 +20,10 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Creates graphs and closes them after each test. A vertex has {@code age = id % 100} and {@code sex} f if its id is even. */
+/**
+ * Creates graphs and closes them after each test. A vertex has {@code age = id % 100} and {@code sex} f if its id is
+ * even.
+ */
 abstract class ModelTestBase {
     static final int HOME = 0;
     static final int SCHOOL = 1;
@@ -52,7 +54,9 @@ abstract class ModelTestBase {
                 .toList();
     }
 
-    /** Asserts that {@code count} is within 4 standard deviations of the binomial mean; exact for probability 0 or 1. */
+    /**
+     * Asserts that {@code count} is within 4 standard deviations of the binomial mean; exact for probability 0 or 1.
+     */
     static void assertBinomial(int trialCount, double probability, long count) {
         assertEquals(
                 trialCount * probability, (double) count, 4 * Math.sqrt(trialCount * probability * (1 - probability)));
@@ -70,31 +74,15 @@ abstract class ModelTestBase {
                 List.of(Attribute.ofInteger("age"), Attribute.ofCategories("sex", List.of("f", "m"))),
                 List.of(Attribute.ofCategories("layer", List.of("home", "school")), Attribute.ofFloat("weight"))
                         .subList(0, attributeCount));
-        GraphWriter.writeGraph(getGraphPath(graphs.size()), schema, SHARD_COUNT, 1, (shard, output) -> {
-            long[] ids = Arrays.stream(vertexIds)
-                    .filter(id -> id % SHARD_COUNT == shard)
-                    .sorted()
-                    .toArray();
-            var writer = new ShardWriter(schema, shard, SHARD_COUNT, ids);
-            for (int vertex = 0; vertex < ids.length; vertex++) {
-                writer.setVertexAttribute(0, vertex, ids[vertex] % 100);
-                writer.setVertexAttribute(1, vertex, ids[vertex] % 2);
-            }
-            for (TestEdge edge : edges) {
-                int sourceShard = (int) (edge.source() % SHARD_COUNT);
-                int targetShard = (int) (edge.target() % SHARD_COUNT);
-                if (sourceShard == shard || targetShard == shard) {
-                    long[] values = {edge.layer(), Double.doubleToLongBits(edge.weight())};
-                    writer.addEdge(
-                            edge.source(),
-                            sourceShard,
-                            edge.target(),
-                            targetShard,
-                            Arrays.copyOf(values, attributeCount));
-                }
-            }
-            return writer.writeTo(output);
-        });
+        var rows = new GraphRows();
+        for (long id : vertexIds) {
+            rows.addVertex(id, (int) (id % SHARD_COUNT), id % 100, id % 2);
+        }
+        for (TestEdge edge : edges) {
+            long[] values = {edge.layer(), Double.doubleToLongBits(edge.weight())};
+            rows.addEdge(edge.source(), edge.target(), Arrays.copyOf(values, attributeCount));
+        }
+        rows.writeGraph(getGraphPath(graphs.size()), schema, SHARD_COUNT);
         return openNextGraph();
     }
 

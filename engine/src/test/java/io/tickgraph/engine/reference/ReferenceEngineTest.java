@@ -1,5 +1,6 @@
 package io.tickgraph.engine.reference;
 
+import static io.tickgraph.engine.testing.ScriptedModel.defineModel;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -7,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.Combiner;
 import io.tickgraph.api.FieldType;
-import io.tickgraph.api.Model;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.RandomStream;
@@ -17,9 +17,6 @@ import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Threshold;
 import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.Vertex;
-import io.tickgraph.api.VertexProgram;
-import io.tickgraph.engine.scenario.ModelLoader;
-import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.Graph;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,40 +39,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Checks the rules of the model API against traces derived from its Javadoc. */
 class ReferenceEngineTest {
     private static final long[][] EDGES = {{30, 10}, {21, 10}, {21, 10}, {10, 10}, {10, 21}, {21, 30}};
-    private static final ScopedValue<Function<ModelBuilder, Consumer<Vertex>>> CONFIGURATION =
-            ScopedValue.newInstance();
 
     private final List<String> trace = new ArrayList<>();
     private Graph graph;
-
-    /** Runs the same code as {@code initialize}, {@code update} and {@code adaptToFork}. */
-    public static final class InlineModel implements Model {
-        @Override
-        public String getName() {
-            return "inline";
-        }
-
-        @Override
-        public VertexProgram configure(ModelBuilder builder) {
-            Consumer<Vertex> step = CONFIGURATION.get().apply(builder);
-            return new VertexProgram() {
-                @Override
-                public void initialize(Vertex vertex) {
-                    step.accept(vertex);
-                }
-
-                @Override
-                public void update(Vertex vertex) {
-                    step.accept(vertex);
-                }
-
-                @Override
-                public void adaptToFork(Vertex vertex) {
-                    step.accept(vertex);
-                }
-            };
-        }
-    }
 
     @BeforeEach
     void createGraph(@TempDir Path directory) throws IOException {
@@ -236,7 +202,7 @@ class ReferenceEngineTest {
 
     @Test
     void forkAppliesItsEdgeFunctionToThePayloadsOfItsParent() {
-        Function<Integer, ModelDefinition> modelFactory = factor -> defineModel(builder -> {
+        Function<Integer, ModelDefinition> modelFactory = factor -> defineModel(graph, builder -> {
             var type = builder.addSignalType("x", 8)
                     .withEdgeFunction(signal -> {
                         signal.setWord(0, signal.getPayload(0) * factor);
@@ -307,15 +273,9 @@ class ReferenceEngineTest {
     }
 
     private List<TickSummary> runTicks(int lastTick, Function<ModelBuilder, Consumer<Vertex>> configuration) {
-        try (var engine = new ReferenceEngine(graph, defineModel(configuration))) {
+        try (var engine = new ReferenceEngine(graph, defineModel(graph, configuration))) {
             return Stream.generate(engine::executeTick).limit(lastTick + 1L).toList();
         }
-    }
-
-    private ModelDefinition defineModel(Function<ModelBuilder, Consumer<Vertex>> configuration) {
-        var scenario = Scenario.parseToml("ticks = 0\nmodel.name = '" + InlineModel.class.getName() + "'");
-        return ScopedValue.where(CONFIGURATION, configuration)
-                .call(() -> ModelLoader.loadModel(scenario, graph.getManifest(), new byte[0]));
     }
 
     /** Traces vertex 10, which has four incoming edges. */

@@ -1,12 +1,11 @@
 package io.tickgraph.engine.scenario;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
+import static io.tickgraph.engine.testing.JdkTools.runTool;
 
 import io.tickgraph.api.Model;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.spi.ToolProvider;
 
 final class ModelJars {
     private ModelJars() {}
@@ -19,9 +18,5 @@ final class ModelJars {
         Files.writeString(services.resolve(Model.class.getName()), "lab.Custom");
         runTool("javac", "-cp", System.getProperty("java.class.path"), "-d", classes.toString(), sourceFile.toString());
         runTool("jar", "-cf", directory.resolve("model.jar").toString(), "-C", classes.toString(), ".");
-    }
-
-    private static void runTool(String name, String... arguments) {
-        assertEquals(0, ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments));
     }
 }

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.shard;
 
+import static io.tickgraph.engine.testing.ScriptedModel.defineModel;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -62,7 +63,7 @@ final class CaptureTest {
     @Test
     void readerReturnsRowsOfReferenceEngine() throws IOException {
         try (TestGraph graph = TestGraph.createRandom(directory, 3, 1500, 1)) {
-            ModelDefinition model = loadEveryFeatureModel(graph);
+            ModelDefinition model = graph.loadEveryFeatureModel();
             try (LocalRun run = graph.startRun(model);
                     var reference = new ReferenceEngine(graph.graph(), model, 1)) {
                 assertEquals(
@@ -85,7 +86,7 @@ final class CaptureTest {
     @Test
     void flippedBitChangesRecomputedDigests() throws IOException {
         try (TestGraph graph = TestGraph.createStar(directory, 10, 1);
-                LocalRun run = graph.startRun(loadEveryFeatureModel(graph))) {
+                LocalRun run = graph.startRun(graph.loadEveryFeatureModel())) {
             long digest = run.executeNextTick().digest();
             ShardExecutor executor = run.getExecutor(0);
             executor.flipStateBit(-123_456_789);
@@ -99,10 +100,10 @@ final class CaptureTest {
     @Test
     void refusesTruncatedOrForeignCapture() throws IOException {
         try (TestGraph graph = TestGraph.createStar(directory, 10, 2);
-                LocalRun run = graph.startRun(loadEveryFeatureModel(graph))) {
+                LocalRun run = graph.startRun(graph.loadEveryFeatureModel())) {
             run.executeNextTick();
             byte[] capture = writeCapture(run, false);
-            ModelDefinition model = loadEveryFeatureModel(graph);
+            ModelDefinition model = graph.loadEveryFeatureModel();
             for (int sizeBytes = 0; sizeBytes < capture.length; sizeBytes += 7) {
                 assertRestoreFails(graph, model, 0, Arrays.copyOf(capture, sizeBytes));
             }
@@ -114,7 +115,7 @@ final class CaptureTest {
     @Test
     void closingExecutorAbortsOpenCapture() throws IOException {
         try (TestGraph graph = TestGraph.createStar(directory, 10, 1);
-                LocalRun run = graph.startRun(loadEveryFeatureModel(graph))) {
+                LocalRun run = graph.startRun(graph.loadEveryFeatureModel())) {
             run.executeNextTick();
             try (StateCapture capture = run.getExecutor(0).captureState(false);
                     OutputStream output = OutputStream.nullOutputStream()) {
@@ -134,7 +135,7 @@ final class CaptureTest {
 
     /** After tick 0, a tenth of the vertices rewrite 100 fields in every tick, one of which was still all zero. */
     private static ModelDefinition defineScatteredWrites(TestGraph graph) {
-        return ScriptedModels.defineModel(graph, builder -> {
+        return defineModel(graph.graph(), builder -> {
             List<Field> fields = IntStream.range(0, 100)
                     .mapToObj(index -> builder.addField("field" + index, FieldType.INT64))
                     .toList();
@@ -147,10 +148,6 @@ final class CaptureTest {
                 }
             };
         });
-    }
-
-    private static ModelDefinition loadEveryFeatureModel(TestGraph graph) {
-        return graph.loadModel(1, "name = '" + EveryFeatureModel.class.getName() + "'\nrarity = 1");
     }
 
     private static byte[] writeCapture(LocalRun run, boolean includeVertexIds) throws IOException {

@@ -35,7 +35,8 @@ import java.util.stream.Stream;
 
 /**
  * Hashes everything that a vertex can observe into a field, and derives pseudo-random calls of the whole API from that
- * hash, so any difference between two engines changes the digest. A vertex acts in one of {@code rarity} updates.
+ * hash, so any difference between two engines changes the digest. A vertex acts in one of {@code
+ * mean_action_interval} updates.
  */
 public final class EveryFeatureModel implements Model {
     private static final List<String> LABELS = List.of("a", "b", "c");
@@ -51,7 +52,7 @@ public final class EveryFeatureModel implements Model {
     }
 
     private static final class Program implements VertexProgram {
-        private final int rarity;
+        private final int meanActionInterval;
         private final boolean extended;
         private final GraphSchema graph;
         private final Field hashField;
@@ -66,7 +67,8 @@ public final class EveryFeatureModel implements Model {
         private final List<Sample> samples;
 
         Program(ModelBuilder builder) {
-            rarity = builder.getParameters().get("rarity").asIntIn(1, 1000);
+            meanActionInterval =
+                    builder.getParameters().get("mean_action_interval").asIntIn(1, 1000);
             extended = builder.getParameters().get("extended").asBooleanOr(false);
             graph = builder.getGraph();
             VertexAttribute age = graph.vertexAttributes().getFirst();
@@ -180,7 +182,7 @@ public final class EveryFeatureModel implements Model {
         public void update(Vertex vertex) {
             SplittableRandom random = observeInputs(vertex);
             vertex.addToCounter(counters.getFirst(), 1);
-            if (random.nextInt(rarity) == 0) {
+            if (random.nextInt(meanActionInterval) == 0) {
                 modifyState(vertex, random);
                 for (SignalType type : types) {
                     if (type.perEdge()) {

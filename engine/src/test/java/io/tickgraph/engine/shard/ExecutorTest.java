@@ -1,6 +1,6 @@
 package io.tickgraph.engine.shard;
 
-import static io.tickgraph.engine.shard.ScriptedModels.defineModel;
+import static io.tickgraph.engine.testing.ScriptedModel.defineModel;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -42,7 +42,7 @@ final class ExecutorTest {
     @Test
     void shardsSleepUntilTimerOrSignal() throws IOException {
         try (TestGraph graph = TestGraph.createStar(directory, 20_000, 4)) {
-            ModelDefinition model = defineModel(graph, builder -> {
+            ModelDefinition model = defineModel(graph.graph(), builder -> {
                 Timer timer = builder.addTimer("due");
                 SignalType type = builder.addSignalType("signal", 0).buildCombined();
                 return vertex -> {
@@ -65,7 +65,7 @@ final class ExecutorTest {
     @Test
     void repeatingBroadcastsAreCountedExactlyOnHubAndSentOnce() throws IOException {
         try (TestGraph graph = TestGraph.createStar(directory, 20_000, 2)) {
-            ModelDefinition model = defineModel(graph, builder -> {
+            ModelDefinition model = defineModel(graph.graph(), builder -> {
                 SignalType type = builder.addSignalType("signal", 0).buildCombined();
                 Counter received = builder.addCounter("received");
                 return vertex -> {
@@ -109,7 +109,7 @@ final class ExecutorTest {
     })
     void violatedPreconditionNamesCauseShardAndTick(int violation, String expectedCause) throws IOException {
         try (TestGraph graph = TestGraph.createStar(directory, 2, 1)) {
-            ModelDefinition model = defineModel(graph, builder -> {
+            ModelDefinition model = defineModel(graph.graph(), builder -> {
                 Field field = builder.addField("small", FieldType.UINT8);
                 Timer timer = builder.addTimer("due");
                 SignalType type =
@@ -133,7 +133,7 @@ final class ExecutorTest {
     @Test
     void edgeFunctionFailsInTickOfDeliveryEvenIfPreparedEarlier() throws IOException {
         try (TestGraph graph = TestGraph.createStar(directory, 2, 1)) {
-            ModelDefinition model = defineModel(graph, builder -> {
+            ModelDefinition model = defineModel(graph.graph(), builder -> {
                 SignalType type = builder.addSignalType("signal", 0)
                         .withEdgeFunction(signal -> signal.getPayload(0) > 0)
                         .buildCombined();
@@ -150,7 +150,7 @@ final class ExecutorTest {
     @Test
     void cachedWakeFunctionFailsOnlyWhenItsSignalIsDelivered() throws IOException {
         try (TestGraph graph = TestGraph.createStar(directory, 20, 1)) {
-            ModelDefinition model = defineModel(graph, builder -> {
+            ModelDefinition model = defineModel(graph.graph(), builder -> {
                 Timer timer = builder.addTimer("due");
                 SignalType type = builder.addSignalType("signal", 0)
                         .withEdgeFunction(_ -> true, (edge, _) -> (double) Math.floorDiv(0, edge.getTargetId() - 7))
@@ -193,8 +193,7 @@ final class ExecutorTest {
         var random = new SplittableRandom(1);
         int failureCount = 0;
         try (TestGraph graph = TestGraph.createRandom(directory, 1, 30, 2)) {
-            ModelDefinition model =
-                    graph.loadModel(1, "name = '" + EveryFeatureModel.class.getName() + "'\nrarity = 1");
+            ModelDefinition model = graph.loadEveryFeatureModel();
             for (int trial = 0; trial < 300; trial++) {
                 byte[] file = graph.shardFiles().getFirst().toArray(ValueLayout.JAVA_BYTE);
                 file[random.nextInt(file.length)] = (byte) random.nextInt();

@@ -29,7 +29,7 @@ final class ReferenceEquivalenceTest {
     private static final int TICK_COUNT = 40;
     private static final int[] VERTEX_COUNTS = {3, 40, 300, 70, 1200};
     private static final int[] SHARD_COUNTS = {2, 1, 7, 19};
-    private static final int[] RARITIES = {4, 60, 1};
+    private static final int[] MEAN_ACTION_INTERVALS = {4, 60, 1};
 
     /** Large enough for several stripes, blocks of chunks, bulk draws and pooled memory in each of two shards. */
     private static final int LARGE_VERTEX_COUNT = 50_001;
@@ -214,7 +214,8 @@ final class ReferenceEquivalenceTest {
     }
 
     private static String formatModelTable(int seed) {
-        return "name = '" + EveryFeatureModel.class.getName() + "'\nrarity = " + RARITIES[seed % RARITIES.length];
+        return "name = '" + EveryFeatureModel.class.getName() + "'\nmean_action_interval = "
+                + MEAN_ACTION_INTERVALS[seed % MEAN_ACTION_INTERVALS.length];
     }
 
     /** Lets every signal wake its recipient, which exposes a wake probability that is not an upper bound. */

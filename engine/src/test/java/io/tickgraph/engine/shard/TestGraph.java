@@ -5,26 +5,27 @@ import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.local.LocalRun;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.engine.testing.GraphRows;
 import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.GraphSchema;
-import io.tickgraph.graph.GraphWriter;
-import io.tickgraph.graph.ShardWriter;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** A graph on disk that is open for both engines. Vertices have {@code age} and {@code score}; edges have {@code layer} and {@code weight}. */
+/**
+ * A graph on disk that is open for both engines. Vertices have {@code age} and {@code score}; edges have {@code layer}
+ * and {@code weight}.
+ */
 record TestGraph(Graph graph, List<MemorySegment> shardFiles, Arena arena) implements AutoCloseable {
     /** An edge between two indexes into the array of vertex ids. */
     record Row(int source, int target, int layer, double weight) {}
@@ -79,34 +80,15 @@ record TestGraph(Graph graph, List<MemorySegment> shardFiles, Arena arena) imple
                 directed,
                 List.of(Attribute.ofInteger("age"), Attribute.ofFloat("score")),
                 List.of(Attribute.ofCategories("layer", List.of("home", "work")), Attribute.ofFloat("weight")));
-        GraphManifest manifest = GraphWriter.writeGraph(directory, schema, shardCount, 2, (shard, output) -> {
-            int[] members = IntStream.range(0, ids.length)
-                    .filter(vertex -> shardOf.applyAsInt(vertex) == shard)
-                    .toArray();
-            var writer = new ShardWriter(
-                    schema,
-                    shard,
-                    shardCount,
-                    Arrays.stream(members).mapToLong(vertex -> ids[vertex]).toArray());
-            for (int vertex = 0; vertex < members.length; vertex++) {
-                writer.setVertexAttribute(0, vertex, members[vertex] % 7 - 1L);
-                writer.setVertexAttribute(1, vertex, Double.doubleToLongBits(members[vertex] / 3.0));
-            }
-            for (Row row : rows) {
-                int sourceShard = shardOf.applyAsInt(row.source);
-                int targetShard = shardOf.applyAsInt(row.target);
-                if (sourceShard == shard || targetShard == shard) {
-                    writer.addEdge(
-                            ids[row.source],
-                            sourceShard,
-                            ids[row.target],
-                            targetShard,
-                            row.layer,
-                            Double.doubleToLongBits(row.weight));
-                }
-            }
-            return writer.writeTo(output);
-        });
+        var graphRows = new GraphRows();
+        for (int vertex = 0; vertex < ids.length; vertex++) {
+            graphRows.addVertex(
+                    ids[vertex], shardOf.applyAsInt(vertex), vertex % 7 - 1L, Double.doubleToLongBits(vertex / 3.0));
+        }
+        for (Row row : rows) {
+            graphRows.addEdge(ids[row.source], ids[row.target], row.layer, Double.doubleToLongBits(row.weight));
+        }
+        GraphManifest manifest = graphRows.writeGraph(directory, schema, shardCount);
         Arena arena = Arena.ofShared();
         return new TestGraph(Graph.open(directory), LocalRun.mapShardFiles(directory, manifest, arena), arena);
     }
@@ -117,6 +99,10 @@ record TestGraph(Graph graph, List<MemorySegment> shardFiles, Arena arena) imple
                 Scenario.parseToml("seed = " + seed + "\nticks = 1000\n[model]\n" + modelTable),
                 graph.getManifest(),
                 new byte[0]);
+    }
+
+    ModelDefinition loadEveryFeatureModel() {
+        return loadModel(1, "name = '" + EveryFeatureModel.class.getName() + "'\nmean_action_interval = 1");
     }
 
     ShardProgram createProgram(ModelDefinition model) {

@@ -1,0 +1,51 @@
+package io.tickgraph.engine.testing;
+
+import io.tickgraph.api.Model;
+import io.tickgraph.api.ModelBuilder;
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexProgram;
+import io.tickgraph.engine.scenario.ModelLoader;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.graph.Graph;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A model defined by a lambda. It runs the same code as {@code initialize}, {@code update} and {@code adaptToFork}. */
+public final class ScriptedModel implements Model {
+    private static final ScopedValue<Function<ModelBuilder, Consumer<Vertex>>> CONFIGURATION =
+            ScopedValue.newInstance();
+
+    public static ModelDefinition defineModel(Graph graph, Function<ModelBuilder, Consumer<Vertex>> configuration) {
+        var scenario = Scenario.parseToml("seed = 1\nticks = 0\nmodel.name = '" + ScriptedModel.class.getName() + "'");
+        return ScopedValue.where(CONFIGURATION, configuration)
+                .call(() -> ModelLoader.loadModel(scenario, graph.getManifest(), new byte[0]));
+    }
+
+    @Override
+    public String getName() {
+        return "scripted";
+    }
+
+    @Override
+    public VertexProgram configure(ModelBuilder builder) {
+        return new Program(CONFIGURATION.get().apply(builder));
+    }
+
+    private record Program(Consumer<Vertex> code) implements VertexProgram {
+        @Override
+        public void initialize(Vertex vertex) {
+            code.accept(vertex);
+        }
+
+        @Override
+        public void update(Vertex vertex) {
+            code.accept(vertex);
+        }
+
+        @Override
+        public void adaptToFork(Vertex vertex) {
+            code.accept(vertex);
+        }
+    }
+}
