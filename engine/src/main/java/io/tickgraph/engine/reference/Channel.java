@@ -6,6 +6,7 @@ import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
 import io.tickgraph.engine.reference.Outbox.SentSignals;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.Objects;
@@ -105,11 +106,11 @@ final class Channel {
         }
     }
 
-    private void deliverEdgeSignals(int rangeIndex, LongList signals) {
+    private void deliverEdgeSignals(int rangeIndex, LongArrayList signals) {
         for (int offset = 0; offset < signals.size(); offset += 2 + type.wordCount()) {
-            int target = (int) signals.get(offset + 1);
+            int target = (int) signals.getLong(offset + 1);
             if (acceptsSignals(target)) {
-                getInbox().addSignal(rangeIndex, signals.get(offset), target, signals.getBuffer(), offset + 2);
+                getInbox().addSignal(rangeIndex, signals.getLong(offset), target, signals.elements(), offset + 2);
             }
         }
     }
@@ -124,7 +125,7 @@ final class Channel {
                 edges.retainTargets(wakeFlags);
             }
             Inbox destination = getInbox();
-            long[] payloads = sent.payloads().getBuffer();
+            long[] payloads = sent.payloads().elements();
             edges.prefetchCounts(destination);
             for (int index = 0; index < edges.size(); index++) {
                 int offset = (first + edges.getSourceIndex(index)) * type.wordCount();
@@ -139,7 +140,7 @@ final class Channel {
         var edge = new EdgeSignalCursor(source, sendingTick, type, payload);
         for (int index = 0; index < sent.broadcasters().length; index++) {
             source.selectVertex(sent.broadcasters()[index]);
-            sent.payloads().copyTo(index * payload.length, payload);
+            sent.payloads().getElements(index * payload.length, payload, 0, payload.length);
             for (int edgeIndex = 0, degree = source.getOutDegree(); edgeIndex < degree; edgeIndex++) {
                 edge.selectEdge(edgeIndex);
                 if (acceptsSignals(edge.getTarget()) && edge.applyFunction(function)) {

@@ -3,6 +3,7 @@ package io.tickgraph.engine.reference;
 import io.tickgraph.api.Combiner;
 import io.tickgraph.api.Reduction;
 import io.tickgraph.api.SignalType;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -20,7 +21,7 @@ final class Inbox {
     /** Per vertex, the address of its latest uncombined signal: the index of a list and an offset in it. */
     private final long[] latestSignals;
     /** Per sending task, its uncombined signals: address of the recipient's previous signal, source id, words. */
-    private final LongList[] signalLists;
+    private final LongArrayList[] signalLists;
 
     /** Per vertex, the sum of the wake probabilities that an edge function gave its signals. */
     private final long[] wakeUnits;
@@ -31,7 +32,7 @@ final class Inbox {
         reductions = type.combiners().stream().map(Combiner::reduction).toArray(Reduction[]::new);
         combinedWords = new long[reductions.length][vertexCount];
         latestSignals = new long[type.combined() ? 0 : vertexCount];
-        signalLists = new LongList[rangeCount];
+        signalLists = new LongArrayList[rangeCount];
         wakeUnits = new long[type.randomWake() != null && type.edgeFunction() != null ? vertexCount : 0];
     }
 
@@ -44,7 +45,7 @@ final class Inbox {
         if (wakeUnits.length > 0) {
             Arrays.fill(wakeUnits, start, end, 0);
         }
-        signalLists[rangeIndex] = new LongList();
+        signalLists[rangeIndex] = new LongArrayList();
     }
 
     /** Adds the signal whose words start at {@code words[offset]}. */
@@ -55,7 +56,7 @@ final class Inbox {
                 combineWord(combinedWords[word], target, reductions[word], words[offset + word]);
             }
         } else {
-            LongList signals = signalLists[rangeIndex];
+            LongArrayList signals = signalLists[rangeIndex];
             long address = ((long) rangeIndex << Integer.SIZE) | signals.size();
             signals.add((long) LONGS.getAndSet(latestSignals, target, address));
             signals.add(sourceId);
@@ -86,9 +87,9 @@ final class Inbox {
         long[][] signals = new long[counts[vertex]][1 + type.wordCount()];
         long address = latestSignals[vertex];
         for (long[] signal : signals) {
-            LongList list = signalLists[(int) (address >>> Integer.SIZE)];
-            list.copyTo((int) address + 1, signal);
-            address = list.get((int) address);
+            LongArrayList list = signalLists[(int) (address >>> Integer.SIZE)];
+            list.getElements((int) address + 1, signal, 0, signal.length);
+            address = list.getLong((int) address);
         }
         Arrays.sort(signals, Arrays::compare);
         return signals;

@@ -17,7 +17,7 @@ final class NeighborList {
     private int size;
 
     @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
-    private int prefetchSink;
+    private int prefetchChecksum;
 
     NeighborList(FlatGraph graph) {
         cursor = new GraphCursor(graph);
@@ -34,7 +34,7 @@ final class NeighborList {
             targets = new int[edgeCount];
             sourceIndexes = new byte[edgeCount];
         }
-        prefetchSink = prefetchRows(sources);
+        prefetchChecksum = prefetchRows(sources);
         size = 0;
         for (int index = 0; index < sources.length; index++) {
             cursor.selectVertex(sources[index]);
@@ -59,7 +59,7 @@ final class NeighborList {
         for (int index = 0; index < size; index++) {
             sum += inbox.getCount(targets[index]);
         }
-        prefetchSink = sum;
+        prefetchChecksum = sum;
     }
 
     int size() {

@@ -1,6 +1,7 @@
 package io.tickgraph.engine.reference;
 
 import io.tickgraph.api.SignalType;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
 
@@ -16,14 +17,14 @@ final class Outbox {
      * @param payloads the payload words of each element of {@code broadcasters}
      * @param edgeSignals the source id, target and words of each per-edge signal
      */
-    record SentSignals(int[] broadcasters, LongList payloads, LongList edgeSignals) {}
+    record SentSignals(int[] broadcasters, LongArrayList payloads, LongArrayList edgeSignals) {}
 
     private final SignalType type;
     private final FlatGraph graph;
     private final VertexRanges ranges;
     private final byte[] broadcastModes;
     private final BitsColumn[] payloads;
-    private final LongList[] edgeSignalsByRange;
+    private final LongArrayList[] edgeSignalsByRange;
     private final SentSignals[] sentByRange;
     private long sentCount;
     /** Whether any vertex has ever sent this type. Tasks only set it; it is read after they have been joined. */
@@ -37,8 +38,8 @@ final class Outbox {
         payloads = new BitsColumn[type.perEdge() ? 0 : type.getPayloadWordCount()];
         int wordBytes = type.payloadBytes() <= Integer.BYTES ? Integer.BYTES : Long.BYTES;
         Arrays.setAll(payloads, _ -> new BitsColumn(arena, graph.getVertexCount(), wordBytes));
-        edgeSignalsByRange = new LongList[ranges.getRangeCount()];
-        Arrays.setAll(edgeSignalsByRange, _ -> new LongList());
+        edgeSignalsByRange = new LongArrayList[ranges.getRangeCount()];
+        Arrays.setAll(edgeSignalsByRange, _ -> new LongArrayList());
         sentByRange = new SentSignals[ranges.getRangeCount()];
     }
 
@@ -57,7 +58,7 @@ final class Outbox {
 
     void sendOnEdge(int rangeIndex, long sourceId, int target, long[] payload) {
         prepareSend(true, payload);
-        LongList signals = edgeSignalsByRange[rangeIndex];
+        LongArrayList signals = edgeSignalsByRange[rangeIndex];
         signals.add(sourceId);
         signals.add(target);
         for (long word : payload) {
@@ -81,9 +82,9 @@ final class Outbox {
 
     private long collectSignals(int rangeIndex, int start, int end) {
         int[] broadcasters = Flags.listSetFlags(Arrays.copyOfRange(broadcastModes, start, end), start);
-        var sent = new SentSignals(broadcasters, new LongList(), edgeSignalsByRange[rangeIndex]);
+        var sent = new SentSignals(broadcasters, new LongArrayList(), edgeSignalsByRange[rangeIndex]);
         sentByRange[rangeIndex] = sent;
-        edgeSignalsByRange[rangeIndex] = new LongList();
+        edgeSignalsByRange[rangeIndex] = new LongArrayList();
         long signalCount = sent.edgeSignals().size() / (2 + type.wordCount());
         var source = new GraphCursor(graph);
         for (int vertex : broadcasters) {

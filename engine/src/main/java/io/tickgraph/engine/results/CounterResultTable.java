@@ -38,10 +38,6 @@ final class CounterResultTable implements ResultTable {
         appender = database.createAppender(sqlName);
     }
 
-    CounterTable getDeclaration() {
-        return table;
-    }
-
     void addDeltas(int tick, long[] groupValues, long[] deltas) throws SQLException {
         appender.beginRow().append((long) tick);
         for (long value : groupValues) {

@@ -1,6 +1,5 @@
 package io.tickgraph.engine.results;
 
-import io.tickgraph.api.Counter;
 import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;
@@ -20,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a model's output tables. The files depend on neither the order in which output arrives nor its sharding.
- * Tables are matched by name, so that a fork's files can include its parent's output. Not thread-safe.
+ * Tables are matched by name, so that a fork's files can include the output of each ancestor that
+ * {@link ModelDefinition#checkTablesOf} accepts. Not thread-safe.
  */
 public final class OutputTables implements OutputSink, AutoCloseable {
     private final Path outputDirectory;
@@ -86,7 +86,7 @@ public final class OutputTables implements OutputSink, AutoCloseable {
         if (target == null) {
             return;
         }
-        checkColumns(table.name(), table.columns(), target.getDeclaration().columns());
+
         try {
             target.addRow(tick, vertexId, values);
         } catch (SQLException exception) {
@@ -100,13 +100,9 @@ public final class OutputTables implements OutputSink, AutoCloseable {
         if (target == null) {
             return;
         }
-        checkColumns(table.name(), table.groupBy(), target.getDeclaration().groupBy());
+
         try {
-            target.addDeltas(
-                    tick,
-                    groupValues,
-                    alignDeltas(
-                            deltas, table.counters(), target.getDeclaration().counters()));
+            target.addDeltas(tick, groupValues, deltas);
         } catch (SQLException exception) {
             throw new UncheckedIOException(ScratchDatabase.convertException(exception));
         }
@@ -167,23 +163,5 @@ public final class OutputTables implements OutputSink, AutoCloseable {
             database = new ScratchDatabase(outputDirectory);
         }
         return database;
-    }
-
-    private static long[] alignDeltas(long[] deltas, List<Counter> source, List<Counter> target) {
-        if (source.equals(target)) {
-            return deltas;
-        }
-        List<String> sourceNames = source.stream().map(Counter::name).toList();
-        return target.stream()
-                .mapToInt(counter -> sourceNames.indexOf(counter.name()))
-                .mapToLong(index -> index < 0 ? 0 : deltas[index])
-                .toArray();
-    }
-
-    private static <T> void checkColumns(String tableName, List<T> inParent, List<T> inFork) {
-        if (!inParent.equals(inFork)) {
-            throw new InvalidInputException("Table '" + tableName + "' has the columns " + inFork + ", but " + inParent
-                    + " in the parent run. Give the fork's table another name.");
-        }
     }
 }

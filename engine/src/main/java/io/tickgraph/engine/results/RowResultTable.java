@@ -35,10 +35,6 @@ final class RowResultTable implements ResultTable {
         appender = database.createAppender(sqlName);
     }
 
-    RowTable getDeclaration() {
-        return table;
-    }
-
     void addRow(int tick, long vertexId, long[] values) throws SQLException {
         appender.beginRow().append(tick).append(vertexId);
         for (int index = 0; index < escapedLabels.size(); index++) {
