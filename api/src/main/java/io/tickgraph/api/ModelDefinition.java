@@ -104,10 +104,11 @@ public record ModelDefinition(
     }
 
     private static <T> void checkPrefix(String kind, List<T> inParent, List<T> inFork) {
-        if (inFork.size() < inParent.size()
-                || !inFork.subList(0, inParent.size()).equals(inParent)) {
-            throw new InvalidInputException(
-                    "A fork must keep the " + kind + " of its parent: expected " + inParent + ", found " + inFork);
+        for (int index = 0; index < inParent.size(); index++) {
+            if (index == inFork.size() || !inFork.get(index).equals(inParent.get(index))) {
+                throw new InvalidInputException("A fork must keep the " + kind + " of its parent: expected "
+                        + inParent.get(index) + ", found " + (index == inFork.size() ? "none" : inFork.get(index)));
+            }
         }
     }
 }

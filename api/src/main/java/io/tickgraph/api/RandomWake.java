@@ -3,9 +3,9 @@ package io.tickgraph.api;
 /**
  * Makes signals wake a vertex only by chance, which saves the updates in which a random trial would fail anyway.
  *
- * <p>Each delivered signal has a wake probability, rounded up to a multiple of 1/{@link #UNIT_COUNT}. The signals of the
- * type wake a vertex only if {@code vertex.drawDouble(stream)} in the tick of delivery is less than the sum of these.
- * Otherwise they remain visible if something else wakes it. A model that decides its trial by the same draw, and
+ * <p>Each delivered signal has a wake probability, rounded up to a multiple of 1/{@link #UNIT_COUNT}. The signals of
+ * the type wake a vertex only if {@code vertex.drawDouble(stream)} in the tick of delivery is less than the sum of
+ * these. Otherwise they remain visible if something else wakes it. A model that decides its trial by the same draw, and
  * declares upper bounds here, gets the same results as without them.
  *
  * @param probability the wake probability of a signal, unless {@link EdgeSignal#setWakeProbability} replaces it

@@ -60,8 +60,8 @@ public record SignalType(
 
         /**
          * Like {@link #withEdgeFunction(EdgeFunction)}, with wake probabilities that do not depend on the tick. They
-         * replace any that {@code function} sets. With {@link #wakeWithProbability} and repeating broadcasts, this saves
-         * most evaluations of {@code function}.
+         * replace any that {@code function} sets. With {@link #wakeWithProbability} and repeating broadcasts, this
+         * saves most evaluations of {@code function}.
          */
         public Builder withEdgeFunction(EdgeFunction function, WakeFunction wakeFunction) {
             return withEdgeFunction(new StaticWakeEdgeFunction(function, wakeFunction, payloadBytes > 0));

@@ -1,8 +1,8 @@
 package io.tickgraph.api;
 
 /**
- * Computes the wake probability (see {@link RandomWake}) of a broadcast on one edge, for all ticks. It must be pure, and
- * must not call {@link Edge#drawLong}, which depends on the tick.
+ * Computes the wake probability (see {@link RandomWake}) of a broadcast on one edge, for all ticks. It must be pure,
+ * and must not call {@link Edge#drawLong}, which depends on the tick.
  */
 @FunctionalInterface
 public interface WakeFunction {

@@ -13,7 +13,9 @@ public interface GlobalPlan {
     /** Converts the globals that {@code parent} had after {@code tick} for a fork that continues under this plan. */
     long[] inheritGlobals(GlobalPlan parent, long[] parentGlobals, int tick);
 
-    /** Returns whether a setup round, such as a step in the selection of an exact sample, must precede the next tick. */
+    /**
+     * Returns whether a setup round, such as a step in the selection of an exact sample, must precede the next tick.
+     */
     boolean needsSetup(long[] globals);
 
     /** Applies the element-wise sum of {@link ShardExecutor#computeSetup} over all shards. */
@@ -22,7 +24,9 @@ public interface GlobalPlan {
     /** Returns whether every shard must execute {@code tick}, given the globals after {@code tick - 1}. */
     boolean wakesAllShards(int tick, long[] globals);
 
-    /** Returns the globals after {@code tick}. {@code contributions} has an element per executed shard, in any order. */
+    /**
+     * Returns the globals after {@code tick}. {@code contributions} has an element per executed shard, in any order.
+     */
     long[] advance(int tick, long[] globals, List<long[]> contributions);
 
     List<String> getCounterNames();

@@ -66,12 +66,7 @@ public final class DeclaredPlan implements GlobalPlan {
     public GlobalsView createView(int tick, long[] globals) {
         checkLength(globals);
         long[] visible = globals.clone();
-        System.arraycopy(
-                globals,
-                aggregatesOffset,
-                visible,
-                visibleAggregatesOffset,
-                declarations.aggregates().size());
+        publishAggregates(visible);
         boolean wakesAllVertices = false;
         for (Trigger trigger : declarations.triggers()) {
             wakesAllVertices |= TriggerState.advanceTrigger(trigger.rule(), tick, visible, getTriggerOffset(trigger));
@@ -110,38 +105,37 @@ public final class DeclaredPlan implements GlobalPlan {
     @Override
     public long[] createInitialGlobals() {
         long[] globals = Arrays.copyOf(emptyContributions, forkFlagOffset + 1);
-        System.arraycopy(
-                globals,
-                aggregatesOffset,
-                globals,
-                visibleAggregatesOffset,
-                declarations.aggregates().size());
+        publishAggregates(globals);
         return globals;
     }
 
     @Override
     public long[] inheritGlobals(GlobalPlan parent, long[] parentGlobals, int tick) {
-        DeclaredPlan source = decode(parent.encode());
-        source.checkLength(parentGlobals);
+        DeclaredPlan parentPlan = decode(parent.encode());
+        parentPlan.checkLength(parentGlobals);
         long[] globals = createInitialGlobals();
         joinByName(
                 declarations.counters(),
-                source.declarations.counters(),
+                parentPlan.declarations.counters(),
                 Counter::name,
-                (own, inherited) -> globals[own.index()] = parentGlobals[inherited.index()]);
-        joinByName(declarations.aggregates(), source.declarations.aggregates(), Aggregate::name, (own, inherited) -> {
-            globals[getContributionIndex(own)] = parentGlobals[source.getContributionIndex(inherited)];
-            globals[getVisibleOffset(own)] = parentGlobals[source.getVisibleOffset(inherited)];
-        });
+                (inFork, inParent) -> globals[inFork.index()] = parentGlobals[inParent.index()]);
+        joinByName(
+                declarations.aggregates(),
+                parentPlan.declarations.aggregates(),
+                Aggregate::name,
+                (inFork, inParent) -> {
+                    globals[getContributionIndex(inFork)] = parentGlobals[parentPlan.getContributionIndex(inParent)];
+                    globals[getVisibleOffset(inFork)] = parentGlobals[parentPlan.getVisibleOffset(inParent)];
+                });
         joinByName(
                 declarations.triggers(),
-                source.declarations.triggers(),
+                parentPlan.declarations.triggers(),
                 Trigger::name,
-                (own, inherited) -> System.arraycopy(
+                (inFork, inParent) -> System.arraycopy(
                         parentGlobals,
-                        source.getTriggerOffset(inherited),
+                        parentPlan.getTriggerOffset(inParent),
                         globals,
-                        getTriggerOffset(own),
+                        getTriggerOffset(inFork),
                         TriggerState.WORD_COUNT));
         globals[forkFlagOffset] = 1;
         return globals;
@@ -225,6 +219,12 @@ public final class DeclaredPlan implements GlobalPlan {
 
     int getSampleOffset(int sampleIndex) {
         return samplesOffset + sampleIndex * SampleSelection.WORD_COUNT;
+    }
+
+    /** Copies the aggregates of the last tick to the elements that model code reads. */
+    private void publishAggregates(long[] globals) {
+        int aggregateCount = declarations.aggregates().size();
+        System.arraycopy(globals, aggregatesOffset, globals, visibleAggregatesOffset, aggregateCount);
     }
 
     private int[] findIncompleteSamples(long[] globals) {

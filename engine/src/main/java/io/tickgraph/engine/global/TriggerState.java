@@ -29,9 +29,9 @@ final class TriggerState {
      */
     static boolean advanceTrigger(TriggerRule rule, int tick, long[] globals, int offset) {
         Threshold threshold = rule.threshold();
-        boolean holds = threshold == null
+        boolean thresholdHolds = threshold == null
                 || (tick >= Math.max(1, rule.firstTick()) && advanceLatch(threshold, tick, globals, offset));
-        boolean active = holds
+        boolean active = thresholdHolds
                 && tick >= rule.firstTick()
                 && tick <= rule.lastTick()
                 && rule.phases().contains(tick % rule.periodTicks());

@@ -1,6 +1,6 @@
 package io.tickgraph.engine.guard;
 
-/** The model has filled the heap. Executing its tick again would fill another process's. */
+/** The model has filled the heap. Executing its tick again would fill the heap of another process. */
 public final class HeapExhaustionError extends ModelAbortError {
     private static final long serialVersionUID = 1L;
 

@@ -47,7 +47,7 @@ final class HeapGuard {
                 || (System.nanoTime() - nextInspectionNanos >= 0 && tryRestoreReserve())) {
             return;
         }
-        if (meter.inspection != inspectionCount || (isMethodEntry && frameLoaders.size() == 1)) {
+        if (meter.inspectionIndex != inspectionCount || (isMethodEntry && frameLoaders.size() == 1)) {
             callBytes = 0;
         }
         checkModel(retained, callBytes);
@@ -106,11 +106,11 @@ final class HeapGuard {
 
     /** Counts the bytes that a thread allocates in one call from the engine, without those of the guard itself. */
     private static final class CallMeter {
-        int inspection;
+        int inspectionIndex;
         private long originBytes;
 
         void setCallBytes(int currentInspection, long callBytes) {
-            inspection = currentInspection;
+            inspectionIndex = currentInspection;
             originBytes = readAllocatedBytes() - callBytes;
         }
 

@@ -54,7 +54,9 @@ public final class ModelClassLoader extends ClassLoader {
         }
     }
 
-    /** Records how much heap the configured model retains. If the heap fills up, growth beyond that is its fault. */
+    /**
+     * Records how much heap the configured model retains. If the heap fills up, growth beyond that is attributed to it.
+     */
     public void recordDefinition(ModelDefinition definition) {
         retainedMemory = new RetainedMemory(definition, classes);
     }

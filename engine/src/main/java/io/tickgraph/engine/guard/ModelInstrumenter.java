@@ -25,7 +25,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Map;
 
-/** Rewrites a jar's class to call {@link ModelHooks}: instead of exiting, and in each method and loop that may allocate. */
+/**
+ * Rewrites a jar's class to call {@link ModelHooks}: instead of exiting, and in each method and loop that may allocate.
+ */
 final class ModelInstrumenter {
     private static final ClassDesc HOOKS = ClassDesc.of(ModelHooks.class.getName());
     private static final String EXIT_HOOK = "refuseExit";
@@ -38,7 +40,9 @@ final class ModelInstrumenter {
     /** Checks at most double a method. In a longer one, they could push a branch target beyond the 16-bit offset. */
     private static final int MAX_CHECKED_CODE_BYTES = 16_000;
 
-    /** Generating stack maps would load the jar's optional dependencies. No hook changes a frame, so they are copied. */
+    /**
+     * Generating stack maps would load the jar's optional dependencies. No hook changes a frame, so they are copied.
+     */
     private static final ClassFile CLASS_FILE =
             ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS, ClassFile.DeadCodeOption.KEEP_DEAD_CODE);
 

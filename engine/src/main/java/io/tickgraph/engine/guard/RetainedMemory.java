@@ -60,7 +60,10 @@ final class RetainedMemory {
         return traversal;
     }
 
-    /** Breadth-first, so that a collection's array is counted before its elements. Reflection cannot read the JDK's fields. */
+    /**
+     * Breadth-first, so that a collection's array is counted before its elements. Reflection cannot read the JDK's
+     * fields.
+     */
     private static final class Traversal {
         final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
         final ArrayDeque<Object> queue = new ArrayDeque<>();

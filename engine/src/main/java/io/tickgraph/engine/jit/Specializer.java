@@ -9,8 +9,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Clones a class as a hidden class in which one object is a static constant. The JIT compiler then inlines that object's
- * methods and folds the components of records that are reachable from it. A clone is unloaded with its last instance.
+ * Clones a class as a hidden class in which one object is a static constant. The JIT compiler then inlines that
+ * object's methods and folds the components of records that are reachable from it. A clone is unloaded with its last
+ * instance.
  */
 public final class Specializer {
     private Specializer() {}
@@ -24,7 +25,10 @@ public final class Specializer {
         }
     }
 
-    /** Instantiates a clone of {@code template}, a class in the package of {@code lookup} whose only constructor takes {@code constant}. */
+    /**
+     * Instantiates a clone of {@code template}, a class in the package of {@code lookup} whose only constructor takes
+     * {@code constant}.
+     */
     public static Object createClone(MethodHandles.Lookup lookup, Class<?> template, Object constant) {
         try (InputStream classFile = template.getResourceAsStream(template.getSimpleName() + ".class")) {
             Class<?> clone = lookup.defineHiddenClassWithClassData(

@@ -89,7 +89,9 @@ public final class LocalRun implements AutoCloseable {
         return totals;
     }
 
-    /** Replaces the executor of {@code shard} with one of {@code program} that is restored from a capture on the heap. */
+    /**
+     * Replaces the executor of {@code shard} with one of {@code program} that is restored from a capture on the heap.
+     */
     public void reloadShard(int shard, ShardProgram program) {
         var bytes = new ByteArrayOutputStream();
         try (ShardExecutor previous = executors[shard];

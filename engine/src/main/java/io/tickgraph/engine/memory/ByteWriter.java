@@ -11,7 +11,8 @@ import java.util.function.Consumer;
 /** A growable buffer of little-endian integers and LEB128 varints. {@link ByteReader} reads them. */
 public final class ByteWriter {
     static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    static final VarHandle CHAR_VIEW = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle CHAR_VIEW =
+            MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
     private static final int MAX_VARINT_BYTES = 10;
     private static final int MAX_SIZE_BYTES = Integer.MAX_VALUE - 64;
@@ -116,7 +117,8 @@ public final class ByteWriter {
 
     private void growArray(long requiredBytes) {
         if (requiredBytes > MAX_SIZE_BYTES) {
-            throw new IllegalStateException("One shard's signals or output in one tick exceed 2 GiB. Use more shards.");
+            throw new IllegalStateException("One shard's signals or output in one tick exceed 2 GiB: requiredBytes="
+                    + requiredBytes + ". Use more shards.");
         }
         data = Arrays.copyOf(data, (int) Math.min(MAX_SIZE_BYTES, requiredBytes + requiredBytes / 2));
     }

@@ -24,7 +24,10 @@ public final class HugePageMemory {
 
     private HugePageMemory() {}
 
-    /** Returns memory that is freed with {@code arena}. The arena's own allocator touches pages before they can be advised. */
+    /**
+     * Returns memory that is freed with {@code arena}. The arena's own allocator touches pages before they can be
+     * advised.
+     */
     public static MemorySegment allocate(Arena arena, long sizeBytes) {
         if (!CLibrary.IS_LINUX || sizeBytes < HUGE_PAGE_BYTES) {
             return arena.allocate(sizeBytes, NativeMemory.CACHE_LINE_BYTES);

@@ -5,8 +5,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * A first-fit allocator of blocks in slabs of huge pages, so that blocks smaller than a huge page share one. Unused huge
- * pages return to the operating system at once. Thread-safe; requires Linux.
+ * A first-fit allocator of blocks in slabs of huge pages, so that blocks smaller than a huge page share one. Unused
+ * huge pages return to the operating system at once. Thread-safe; requires Linux.
  */
 final class HugePagePool {
     static final long SLAB_BYTES = 64L << 20;

@@ -43,7 +43,10 @@ public final class IndexList {
         writeBits(base, bits, resize(position + Long.bitCount(bits)), position);
     }
 
-    /** Like {@link #appendBits}, at {@code position} of a backing array that has enough capacity. Returns the end position. */
+    /**
+     * Like {@link #appendBits}, at {@code position} of a backing array that has enough capacity. Returns the end
+     * position.
+     */
     static int writeBits(int base, long bits, int[] output, int position) {
         long offset = NativeMemory.INT_ARRAY_OFFSET + (long) position * Integer.BYTES;
         long remaining = bits;

@@ -17,8 +17,8 @@ public final class IndexSet {
     /** Bit {@code i} is set if {@code words[i] != 0}. */
     private final long[] summary;
 
-    /** The sum of the touched words. Storing it keeps the compiler from removing the loads. */
-    long touchChecksum;
+    /** The sum of the prefetched words. Storing it keeps the compiler from removing the loads. */
+    long prefetchChecksum;
 
     public IndexSet(int capacity) {
         words = new long[countWords(capacity)];
@@ -79,7 +79,7 @@ public final class IndexSet {
             for (int wordIndex = 0; wordIndex < words.length; wordIndex += stride) {
                 checksum += words[wordIndex];
             }
-            touchChecksum = checksum;
+            prefetchChecksum = checksum;
         }
     }
 
@@ -226,8 +226,8 @@ public final class IndexSet {
         return memberCount;
     }
 
-    /** Replaces the content of {@code output} with the members in a range of words, each minus {@code origin}. */
-    public void listWords(int firstWord, int endWord, int origin, IndexList output) {
+    /** Replaces the content of {@code output} with the members in a range of words. */
+    public void listWords(int firstWord, int endWord, IndexList output) {
         output.resize(0);
         for (int wordIndex = findNextWord(firstWord); wordIndex < endWord; ) {
             int summaryIndex = wordIndex >>> WORD_SHIFT;
@@ -237,7 +237,7 @@ public final class IndexSet {
             }
             for (; bits != 0; bits &= bits - 1) {
                 int listedWord = getWordIndex(summaryIndex, bits);
-                output.appendBits((listedWord << WORD_SHIFT) - origin, words[listedWord]);
+                output.appendBits(listedWord << WORD_SHIFT, words[listedWord]);
             }
             wordIndex = findNextWord((summaryIndex + 1) << WORD_SHIFT);
         }
@@ -279,7 +279,9 @@ public final class IndexSet {
         summary[summaryIndex] = (summary[summaryIndex] & ~(1L << wordIndex)) | (testNonZero(bits) << wordIndex);
     }
 
-    /** Recomputes the summary bits of the words that contain the first {@code count} of the ascending {@code indexes}. */
+    /**
+     * Recomputes the summary bits of the words that contain the first {@code count} of the ascending {@code indexes}.
+     */
     private void updateSummary(int[] indexes, int count) {
         int endWord = count == 0 ? 0 : (indexes[count - 1] >>> WORD_SHIFT) + 1;
         int wordIndex = count == 0 ? 0 : indexes[0] >>> WORD_SHIFT;

@@ -5,8 +5,9 @@ import java.lang.ref.Cleaner;
 import org.agrona.UnsafeApi;
 
 /**
- * Owns off-heap blocks and frees them when it is closed or unreachable. Unlike a shared {@link java.lang.foreign.Arena},
- * it frees single blocks, and closing it needs no handshake with other threads. Thread-safe.
+ * Owns off-heap blocks and frees them when it is closed or unreachable. Unlike a shared
+ * {@link java.lang.foreign.Arena}, it frees single blocks, and closing it needs no handshake with other threads.
+ * Thread-safe.
  */
 public final class NativeArena implements AutoCloseable {
     private static final Cleaner CLEANER = Cleaner.create();

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An off-heap array of unsigned integers of 1, 2, 4 or 8 bytes, initially zero. It takes no memory until
- * {@link #allocate}, which must precede any write. Indexes are not checked. The length is rounded up to a multiple of 64.
+ * {@link #allocate}, which must precede any write. Indexes are not checked. The length is rounded up to a multiple of
+ * 64.
  */
 public class NativeArray {
 
@@ -64,9 +65,9 @@ public class NativeArray {
         }
     }
 
-    /** Reads the elements at {@code indexes[start..end)} in a minimal loop, as a prefetch, and returns a checksum. */
-    public final int touchElements(int[] indexes, int start, int end) {
-        return NativeMemory.touchElements(address, strideBytes, indexes, start, end);
+    /** Reads the elements at {@code indexes[0..count)} in a minimal loop, as a prefetch, and returns a checksum. */
+    public final int touchElements(int[] indexes, int count) {
+        return NativeMemory.touchElements(address, strideBytes, indexes, count);
     }
 
     /** Stores the low bytes of {@code value}. */

@@ -15,7 +15,7 @@ public final class NativeMemory {
     private NativeMemory() {}
 
     /** Returns the smallest size shift that holds {@code sizeBytes}, which is in 1..8. */
-    public static int computeSizeShift(int sizeBytes) {
+    static int computeSizeShift(int sizeBytes) {
         return Integer.SIZE - Integer.numberOfLeadingZeros(sizeBytes - 1);
     }
 
@@ -57,10 +57,10 @@ public final class NativeMemory {
         return checksum;
     }
 
-    /** Like {@link #touchRange}, for the first byte of the elements {@code indexes[start..end)} of an array. */
-    public static int touchElements(long address, long strideBytes, int[] indexes, int start, int end) {
+    /** Like {@link #touchRange}, for the first byte of the elements {@code indexes[0..count)} of an array. */
+    static int touchElements(long address, long strideBytes, int[] indexes, int count) {
         int checksum = 0;
-        for (int position = start; position < end; position++) {
+        for (int position = 0; position < count; position++) {
             checksum += UnsafeApi.getByte(address + indexes[position] * strideBytes);
         }
         return checksum;

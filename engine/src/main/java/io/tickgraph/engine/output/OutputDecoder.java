@@ -22,7 +22,9 @@ public final class OutputDecoder {
 
     private OutputDecoder() {}
 
-    /** Decodes the output of a tick that {@code model} executed; throws {@link IllegalArgumentException} if malformed. */
+    /**
+     * Decodes the output of a tick that {@code model} executed; throws {@link IllegalArgumentException} if malformed.
+     */
     public static void decodeOutput(ModelDefinition model, int tick, byte[] output, OutputSink sink) {
         if (output.length == 0) {
             return;

@@ -10,10 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Describes a stored graph in the types of the model API. */
-public final class GraphSchemas {
+final class GraphSchemas {
     private GraphSchemas() {}
 
-    public static GraphSchema convertManifest(GraphManifest manifest) {
+    static GraphSchema convertManifest(GraphManifest manifest) {
         var vertexAttributes = new ArrayList<VertexAttribute>();
         for (Attribute attribute : manifest.schema().vertexAttributes()) {
             vertexAttributes.add(new VertexAttribute(

@@ -135,7 +135,9 @@ final class TrackedParameter implements Parameter {
         readElements.forEach(element -> element.checkAllKeysRead(isInlined));
     }
 
-    /** An unread key of a referenced file is ignored unless it resembles a missing key. A stored run must still load. */
+    /**
+     * An unread key of a referenced file is ignored unless it resembles a missing key. A stored run must still load.
+     */
     private boolean isIgnorable(String key, Node child) {
         return Scenario.isStored(child)
                 || Suggestions.findSimilar(key, missingKeys).isEmpty();

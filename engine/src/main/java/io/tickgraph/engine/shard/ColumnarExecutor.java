@@ -19,7 +19,6 @@ import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.output.OutputCollector;
 import io.tickgraph.engine.signal.ShardSignals;
 import io.tickgraph.engine.signal.ShardTopology;
-import io.tickgraph.engine.signal.SignalProgram;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.graph.GraphShard;
 import java.io.IOException;
@@ -64,23 +63,17 @@ final class ColumnarExecutor implements ShardExecutor {
 
     private boolean closed;
 
-    ColumnarExecutor(
-            ModelDefinition model,
-            UpdateLoop updateLoop,
-            SignalProgram signalProgram,
-            DeclaredPlan plan,
-            ShardTopology topology,
-            MemorySegment shardFile) {
-        this.model = model;
-        this.updateLoop = updateLoop;
-        this.plan = plan;
+    ColumnarExecutor(ModelProgram program, ShardTopology topology, MemorySegment shardFile) {
+        model = program.model();
+        updateLoop = program.updateLoop();
+        plan = program.plan();
         this.shardFile = shardFile;
         graph = topology.getGraph();
         state = new ShardState(graph, model.fields(), arena);
         schedule = new ShardSchedule(model.timers(), state, graph.getVertexCount());
-        signals = new ShardSignals(signalProgram, topology, state, arena);
+        signals = new ShardSignals(program.signalProgram(), topology, state, arena);
         output = new OutputCollector(model, graph, arena);
-        cursor = new ShardVertex(model, plan, graph, state, schedule, signals, output);
+        cursor = new ShardVertex(program, graph, state, schedule, signals, output);
     }
 
     @Override
@@ -143,10 +136,7 @@ final class ColumnarExecutor implements ShardExecutor {
             return;
         }
         try {
-            accessState(() -> {
-                signals.deliverLocalSignals(sendingTick);
-                return this;
-            });
+            modifyState(() -> signals.deliverLocalSignals(sendingTick));
         } catch (ModelException failure) {
             deferredFailure = failure;
             inconsistent = false; // The state after the last tick is intact and may still be captured.
@@ -176,15 +166,7 @@ final class ColumnarExecutor implements ShardExecutor {
                     "restoreState requires a new executor, but this one is at tick=" + lastTick);
         }
         try {
-            accessState(() -> {
-                var auxiliaryState = new ByteReader(state.restoreColumns(input));
-                ByteReader.checkFormat(
-                        auxiliaryState.readCount() == graph.getShardIndex(), "the capture belongs to another shard");
-                lastTick = auxiliaryState.readCount() - 1;
-                schedule.restoreState(auxiliaryState);
-                signals.restoreState(auxiliaryState);
-                return this;
-            });
+            modifyState(() -> restoreAuxiliaryState(new ByteReader(state.restoreColumns(input))));
         } catch (IllegalArgumentException exception) {
             throw new IOException(
                     "Cannot restore shard=" + graph.getShardIndex() + ": " + exception.getMessage(), exception);
@@ -193,10 +175,7 @@ final class ColumnarExecutor implements ShardExecutor {
 
     @Override
     public void flipStateBit(long bitIndex) {
-        accessState(() -> {
-            state.flipFieldBit(bitIndex);
-            return this;
-        });
+        modifyState(() -> state.flipFieldBit(bitIndex));
     }
 
     @Override
@@ -204,6 +183,14 @@ final class ColumnarExecutor implements ShardExecutor {
         closed = true;
         state.abortCapture();
         arena.close();
+    }
+
+    private void restoreAuxiliaryState(ByteReader input) {
+        int capturedShard = input.readCount();
+        ByteReader.checkFormat(capturedShard == graph.getShardIndex(), "the capture belongs to shard=" + capturedShard);
+        lastTick = input.readCount() - 1;
+        schedule.restoreState(input);
+        signals.restoreState(input);
     }
 
     private void updateVertices(GlobalsView view, IndexSet activeVertices) {
@@ -231,7 +218,7 @@ final class ColumnarExecutor implements ShardExecutor {
 
     private void updateStripe(int[] vertices, int count) {
         if (count < STRIPE_REGION_COUNT * IndexSet.REGION_SIZE / 2) {
-            state.touchVertices(vertices, 0, count);
+            state.touchVertices(vertices, count);
             signals.touchVertices(vertices, count);
         }
         // Short calls let the JIT compiler replace the loop's code without on-stack replacement.
@@ -294,6 +281,18 @@ final class ColumnarExecutor implements ShardExecutor {
             // The arena frees its blocks once it is unreachable, which must not happen during a call.
             Reference.reachabilityFence(this);
         }
+    }
+
+    private <E extends Exception> void modifyState(StateUpdate<E> update) throws E {
+        accessState(() -> {
+            update.run();
+            return this;
+        });
+    }
+
+    @FunctionalInterface
+    private interface StateUpdate<E extends Exception> {
+        void run() throws E;
     }
 
     @FunctionalInterface

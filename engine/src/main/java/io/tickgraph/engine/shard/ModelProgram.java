@@ -3,6 +3,7 @@ package io.tickgraph.engine.shard;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Timer;
+import io.tickgraph.api.VertexProgram;
 import io.tickgraph.engine.GlobalPlan;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
@@ -17,37 +18,38 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 
 /** A configured model for the sharded engine. */
-final class ModelProgram implements ShardProgram {
+record ModelProgram(
+        ModelDefinition model,
+        GraphManifest manifest,
+        DeclaredPlan plan,
+        UpdateLoop updateLoop,
+        SignalProgram signalProgram)
+        implements ShardProgram {
     private static final long FIXED_MEMORY_BYTES = 32 << 10;
 
     /** At most a third of the sources are cached, at about 5 bytes per edge. */
     private static final double TARGET_CACHE_BYTES_PER_EDGE = 1.7;
 
-    /** A cloned loop must be compiled again, which a run on a smaller graph does not repay. */
+    /** A cloned loop must be compiled again, which a run on a smaller graph does not amortize. */
     private static final long MIN_SPECIALIZED_VERTEX_COUNT = 1_000_000;
-
-    private final ModelDefinition model;
-    private final GraphManifest manifest;
-
-    private final DeclaredPlan plan;
-    private final UpdateLoop updateLoop;
-    private final SignalProgram signalProgram;
 
     ModelProgram(ModelDefinition model, GraphManifest manifest) {
         this(model, manifest, manifest.vertexCount() >= MIN_SPECIALIZED_VERTEX_COUNT);
     }
 
     ModelProgram(ModelDefinition model, GraphManifest manifest, boolean specialized) {
-        this.model = model;
-        this.manifest = manifest;
+        this(
+                model,
+                manifest,
+                DeclaredPlan.createFor(model),
+                createUpdateLoop(model.program(), specialized),
+                new SignalProgram(model.signalTypes(), specialized));
+    }
 
-        plan = DeclaredPlan.createFor(model);
-
-        updateLoop = specialized
-                ? (UpdateLoop)
-                        Specializer.createClone(MethodHandles.lookup(), UpdateLoopTemplate.class, model.program())
-                : new UpdateLoopTemplate(model.program());
-        signalProgram = new SignalProgram(model.signalTypes(), specialized);
+    private static UpdateLoop createUpdateLoop(VertexProgram program, boolean specialized) {
+        return specialized
+                ? (UpdateLoop) Specializer.createClone(MethodHandles.lookup(), UpdateLoopTemplate.class, program)
+                : new UpdateLoopTemplate(program);
     }
 
     @Override
@@ -91,6 +93,6 @@ final class ModelProgram implements ShardProgram {
     public ShardExecutor createExecutor(int shard, MemorySegment shardFile) {
         // A scan would delay every takeover. The executor checks each index from the file before it uses it off-heap.
         var topology = new ShardTopology(GraphShard.openWithoutScan(manifest, shard, shardFile), manifest);
-        return new ColumnarExecutor(model, updateLoop, signalProgram, plan, topology, shardFile);
+        return new ColumnarExecutor(this, topology, shardFile);
     }
 }

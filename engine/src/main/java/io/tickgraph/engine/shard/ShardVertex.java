@@ -57,8 +57,7 @@ final class ShardVertex implements Vertex {
     private long vertexId;
 
     ShardVertex(
-            ModelDefinition model,
-            DeclaredPlan plan,
+            ModelProgram program,
             GraphShard graph,
             ShardState state,
             ShardSchedule schedule,
@@ -69,6 +68,8 @@ final class ShardVertex implements Vertex {
         this.schedule = schedule;
         this.signals = signals;
         this.output = output;
+        ModelDefinition model = program.model();
+        DeclaredPlan plan = program.plan();
         integerFields = new FieldColumn[model.fields().size()];
         realFields = new FieldColumn[integerFields.length];
         for (Field field : model.fields()) {
@@ -335,8 +336,7 @@ final class ShardVertex implements Vertex {
         return column;
     }
 
-    // Messages are built in separate methods, because their bytecode would count against the JIT compiler's inlining
-    // limits.
+    // Separate methods keep the bytecode of messages from counting against the JIT compiler's inlining limits.
     private static IllegalArgumentException createTypeError(Field field) {
         return new IllegalArgumentException("Field '" + field.name() + "' has type " + field.type() + "; use "
                 + (field.type() == FieldType.DOUBLE ? "getDouble and setDouble" : "getLong and setLong"));

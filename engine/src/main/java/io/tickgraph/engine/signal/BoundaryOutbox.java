@@ -110,8 +110,7 @@ final class BoundaryOutbox {
             writeSections(role, destinationShard, output, workspace);
         }
         if (output.getSizeBytes() == sizeBytes) {
-            SectionKind.writeHeader(
-                    output, type, SectionKind.TOGGLE * SectionKind.ENCODING_COUNT + SectionKind.GAPS, 0);
+            SectionKind.writeHeader(output, type, SectionKind.computeCode(SectionKind.TOGGLE, SectionKind.GAPS), 0);
         }
     }
 
@@ -154,14 +153,16 @@ final class BoundaryOutbox {
             end = writePartials(entries, destinationShard, indexes, vertices, output);
         }
         if (start < end) {
-            writeSenders(role * SectionKind.ENCODING_COUNT, destinationShard, indexes, start, end, output);
+            writeSenders(role, destinationShard, indexes, start, end, output);
         }
         if (role != SectionKind.TOGGLE) {
             format.writePayloads(payloads, vertices, start, end, output);
         }
     }
 
-    /** Combines the broadcasts that belong to a fan-in class. Copies the others to the arrays and returns their number. */
+    /**
+     * Combines the broadcasts that belong to a fan-in class. Copies the others to the arrays and returns their number.
+     */
     private int writePartials(
             BoundaryEntries entries,
             int destinationShard,
@@ -194,15 +195,14 @@ final class BoundaryOutbox {
         return retainedCount;
     }
 
-    private void writeSenders(
-            int firstCode, int destinationShard, int[] indexes, int start, int end, ByteWriter output) {
+    private void writeSenders(int role, int destinationShard, int[] indexes, int start, int end, ByteWriter output) {
         int senderCount = end - start;
         int listSize = graph.getBoundaryListSize(destinationShard);
         int wordCount = IndexSet.countWords(listSize);
         if (senderCount == listSize) {
-            SectionKind.writeHeader(output, type, firstCode + SectionKind.ALL, senderCount);
+            SectionKind.writeHeader(output, type, SectionKind.computeCode(role, SectionKind.ALL), senderCount);
         } else if (senderCount > wordCount * Long.BYTES) {
-            SectionKind.writeHeader(output, type, firstCode + SectionKind.BITMAP, senderCount);
+            SectionKind.writeHeader(output, type, SectionKind.computeCode(role, SectionKind.BITMAP), senderCount);
             int position = start;
             for (int word = 0; word < wordCount; word++) {
                 long bits = 0;
@@ -212,7 +212,7 @@ final class BoundaryOutbox {
                 output.writeFixed(bits, Long.BYTES);
             }
         } else {
-            SectionKind.writeHeader(output, type, firstCode + SectionKind.GAPS, senderCount);
+            SectionKind.writeHeader(output, type, SectionKind.computeCode(role, SectionKind.GAPS), senderCount);
             output.writeGaps(indexes, start, end);
         }
     }

@@ -70,7 +70,9 @@ public final class BroadcastSender implements Sender {
         onceSenders = new IndexSet(graph.getVertexCount());
     }
 
-    /** Makes {@link #finishTick} pass the senders that may have a new payload, and their number, to {@code listener}. */
+    /**
+     * Makes {@link #finishTick} pass the senders that may have a new payload, and their number, to {@code listener}.
+     */
     void setPayloadListener(ObjIntConsumer<int[]> listener) {
         payloadListener = listener;
     }

@@ -24,8 +24,8 @@ final class ChunkList {
     private final NativeBuffer owners;
     private int count;
 
-    /** The sum of the touched bytes. Storing it keeps the compiler from removing the loads. */
-    int touchChecksum;
+    /** The sum of the prefetched bytes. Storing it keeps the compiler from removing the loads. */
+    int prefetchChecksum;
 
     ChunkList(NativeArena arena) {
         targets = new NativeBuffer(arena);
@@ -55,7 +55,7 @@ final class ChunkList {
     }
 
     void touchChunks(int start, int end) {
-        touchChecksum = NativeMemory.touchRange(getOwnerAddress(start), (end - start) * Integer.BYTES)
+        prefetchChecksum = NativeMemory.touchRange(getOwnerAddress(start), (end - start) * Integer.BYTES)
                 + NativeMemory.touchRange(getAddress(start), (int) ((end - start) * CHUNK_BYTES));
     }
 

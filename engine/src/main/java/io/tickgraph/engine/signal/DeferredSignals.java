@@ -8,10 +8,10 @@ import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.graph.GraphShard;
 
 /**
- * The broadcasts of a type with a {@link io.tickgraph.api.WakeFunction} whose edge function waits until it is known which
- * vertices may be updated. Every signal first adds its <b>level</b>, an upper bound of its wake probability, to its
- * target. A vertex whose draw exceeds that sum cannot be woken by these signals, and nothing observes the signals of a
- * vertex that is not updated. So deferral never changes a result, and its state is not captured.
+ * The broadcasts of a type with a {@link io.tickgraph.api.WakeFunction} whose edge function waits until it is known
+ * which vertices may be updated. Every signal first adds its <b>level</b>, an upper bound of its wake probability, to
+ * its target. A vertex whose draw exceeds that sum cannot be woken by these signals, and nothing observes the signals
+ * of a vertex that is not updated. So deferral never changes a result, and its state is not captured.
  */
 final class DeferredSignals {
     static final int MAX_LEVEL = 255;
@@ -54,8 +54,8 @@ final class DeferredSignals {
     }
 
     /**
-     * Defers the broadcasts of {@code senders} if that pays, and returns whether it does. A repeated call in one tick
-     * only repeats the result. The payloads must not change before {@link #evaluateSignals}.
+     * Defers the broadcasts of {@code senders} if their edges are cached, and returns whether they are. A repeated call
+     * in one tick only repeats the result. The payloads must not change before {@link #evaluateSignals}.
      */
     boolean deferSenders(boolean remote, IndexSet senders, NativeArray[] payloads, Workspace workspace) {
         Sources sources = remote ? remoteSources : localSources;

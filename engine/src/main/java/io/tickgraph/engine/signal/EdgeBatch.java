@@ -18,7 +18,9 @@ final class EdgeBatch extends RowBatch {
     /** Whether the sources are groups of incoming cut edges instead of local vertices. */
     boolean remote;
 
-    /** Whether row {@code i} has exactly {@code targets[i]}; {@link #rowStarts} and {@link #firstEdges} are then unset. */
+    /**
+     * Whether row {@code i} has exactly {@code targets[i]}; {@link #rowStarts} and {@link #firstEdges} are then unset.
+     */
     boolean singleEdgeRows;
 
     /** The words of all rows, row by row. */

@@ -14,7 +14,7 @@ import org.agrona.UnsafeApi;
 final class FlatTargets implements CachedTargets {
     private static final int BLOCK_LENGTH = 2048;
 
-    /** {@link #singleTargets} is built once one per this many groups has been loaded, which repays it. */
+    /** {@link #singleTargets} is built once one per this many groups has been loaded, which amortizes its cost. */
     private static final int GROUPS_PER_LOAD = 4;
 
     private final GraphShard graph;
@@ -26,8 +26,8 @@ final class FlatTargets implements CachedTargets {
     private long loadedGroupCount;
     private int entryCount;
 
-    /** The sum of the touched bytes. Storing it keeps the compiler from removing the loads. */
-    int touchChecksum;
+    /** The sum of the prefetched bytes. Storing it keeps the compiler from removing the loads. */
+    int prefetchChecksum;
 
     FlatTargets(GraphShard graph, NativeArena arena) {
         this.graph = graph;
@@ -45,7 +45,7 @@ final class FlatTargets implements CachedTargets {
             batch.reset(true, 0, 0);
             batch.reserveTargets(BLOCK_LENGTH);
             int count = Math.min(BLOCK_LENGTH, previousCount - start);
-            touchChecksum = NativeMemory.touchRange(getAddress(start), count * Long.BYTES);
+            prefetchChecksum = NativeMemory.touchRange(getAddress(start), count * Long.BYTES);
             batch.targetCount = retainEntries(getAddress(start), count, senders, getAddress(entryCount), batch.targets);
             inbox.deliverBatch(batch);
             entryCount += batch.targetCount;
@@ -84,7 +84,10 @@ final class FlatTargets implements CachedTargets {
         return (int) retainedCount;
     }
 
-    /** Removes the groups with one edge from {@code groups}, appends their entries and lists their targets in {@code batch}. */
+    /**
+     * Removes the groups with one edge from {@code groups}, appends their entries and lists their targets in
+     * {@code batch}.
+     */
     private void appendSingleTargets(IndexList groups, EdgeBatch batch) {
         if (!singleTargets.isAllocated()) {
             findSingleTargets();

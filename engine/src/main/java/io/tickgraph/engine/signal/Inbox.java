@@ -118,8 +118,8 @@ public final class Inbox {
     }
 
     /**
-     * Gives each vertex of an empty inbox the payloads of its local neighbors, and returns the number of signals. Unlike
-     * a push, this only reads at random, and writes sequentially. The graph must be undirected.
+     * Gives each vertex of an empty inbox the payloads of its local neighbors, and returns the number of signals.
+     * Unlike a push, this only reads at random, and writes sequentially. The graph must be undirected.
      *
      * @param senders null if every vertex with an edge sends
      */
@@ -218,7 +218,7 @@ public final class Inbox {
     /** Prefetches the signals of {@code count} vertices. */
     void touchVertices(int[] vertices, int count) {
         if (signalCount > 0) {
-            counts.touchChecksum =
+            counts.prefetchChecksum =
                     counts.touchCounts(vertices, count) + (lists == null ? 0 : lists.touchStarts(vertices, count));
         }
     }

@@ -55,7 +55,7 @@ final class RemoteRepeats {
                 source = repeatingSources.nextSetBit(source + 1)) {
             int start = graph.getGroupStart(source);
             int end = graph.getGroupStart(source + 1);
-            groups.listWords(start >>> IndexSet.WORD_SHIFT, IndexSet.countWords(end), 0, scratch);
+            groups.listWords(start >>> IndexSet.WORD_SHIFT, IndexSet.countWords(end), scratch);
             Arrays.stream(scratch.getValues(), 0, scratch.getSize())
                     .filter(group -> group >= start && group < end)
                     .forEach(groups::toggle);
@@ -76,7 +76,9 @@ final class RemoteRepeats {
         pendingToggles.resize(0);
     }
 
-    /** Starts or replaces the broadcasts of the ascending {@code startedGroups}, whose payloads {@code input} has next. */
+    /**
+     * Starts or replaces the broadcasts of the ascending {@code startedGroups}, whose payloads {@code input} has next.
+     */
     void startBroadcasts(int[] startedGroups, int count, ByteReader input) {
         // This also checks the bounds of the groups.
         groups.addAscending(startedGroups, count);

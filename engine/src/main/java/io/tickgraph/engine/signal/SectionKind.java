@@ -49,4 +49,8 @@ final class SectionKind {
         output.writeVarint((long) type.index() * CODE_COUNT + code);
         output.writeVarint(recordCount);
     }
+
+    static int computeCode(int role, int encoding) {
+        return role * ENCODING_COUNT + encoding;
+    }
 }

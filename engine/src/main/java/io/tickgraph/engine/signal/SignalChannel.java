@@ -4,7 +4,6 @@ import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
-import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeArray;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** One signal type in one shard: expands the local sender's signals and decoded sections into the inbox. */
 final class SignalChannel {
     private final SignalType type;
-    private final PayloadFormat format;
+    private final SectionReader sections;
     private final GraphShard graph;
     private final Sender sender;
     private final Inbox inbox;
@@ -45,8 +44,8 @@ final class SignalChannel {
         this.graph = graph;
         this.sender = sender;
         this.inbox = inbox;
-        format = new PayloadFormat(type);
-        repeats = new RemoteRepeats(format, graph, arena);
+        sections = new SectionReader(type, graph);
+        repeats = new RemoteRepeats(new PayloadFormat(type), graph, arena);
         evaluator = edgeLoop == null ? null : new EdgeEvaluator(type, edgeLoop, graph);
         deferred = edgeLoop != null && SignalProgram.isDeferrable(type)
                 ? new DeferredSignals(Objects.requireNonNull(type.randomWake()).stream(), edgeLoop, graph, arena)
@@ -64,7 +63,7 @@ final class SignalChannel {
         return type;
     }
 
-    /** Delivers local signals ahead of the next tick. Lists wait, since their memory grows with the signals. */
+    /** Delivers local signals ahead of the next tick. Uncombined ones are only deferred, since each takes memory. */
     void prepareDelivery(TickView sendingTick, Workspace workspace) {
         if (type.combined()) {
             startDelivery(sendingTick, true, workspace);
@@ -151,7 +150,9 @@ final class SignalChannel {
         repeats.restoreState(input, workspace.senders);
     }
 
-    /** Delivers the broadcasts of {@code senders}, which are incoming groups if {@code remote} and otherwise vertices. */
+    /**
+     * Delivers the broadcasts of {@code senders}, which are incoming groups if {@code remote} and otherwise vertices.
+     */
     void deliverSenders(boolean remote, IndexSet senders, NativeArray[] payloads, Workspace workspace) {
         TargetCache cache = remote ? remoteCache : localCache;
         if (cache != null) {
@@ -176,7 +177,7 @@ final class SignalChannel {
     }
 
     /** Delivers {@code workspace.edges}, whose words are payloads. */
-    void deliverEdges(Workspace workspace) {
+    private void deliverEdges(Workspace workspace) {
         appliedCount += workspace.edges.targetCount;
         if (evaluator == null) {
             inbox.deliverBatch(workspace.edges);
@@ -211,44 +212,21 @@ final class SignalChannel {
         boolean remote = sourceShard != graph.getShardIndex();
         EdgeBatch batch = workspace.edges;
         for (int remaining = recordCount; remaining > 0; remaining -= batch.rowCount) {
-            batch.reset(remote, EdgeBatch.TARGET_ROW_COUNT, format.getWordCount());
+            batch.reset(remote, EdgeBatch.TARGET_ROW_COUNT, type.getPayloadWordCount());
             while (batch.rowCount < Math.min(remaining, EdgeBatch.TARGET_ROW_COUNT)) {
-                readPayloads(
-                        input,
-                        batch,
-                        remote ? readIncomingEdge(input, sourceShard, batch) : readLocalEdge(input, batch),
-                        1);
+                sections.readEdgeRecord(input, sourceShard, batch);
             }
             deliverEdges(workspace);
         }
-    }
-
-    private int readIncomingEdge(ByteReader input, int sourceShard, EdgeBatch batch) {
-        int group = readGroup(input, sourceShard);
-        int firstEdge = graph.getIncomingEdgeStart(group);
-        int offset = input.readCount(graph.getIncomingEdgeStart(group + 1) - firstEdge - 1);
-        return batch.appendEdge(group, graph.getIncomingTarget(firstEdge + offset));
-    }
-
-    private int readLocalEdge(ByteReader input, EdgeBatch batch) {
-        int vertex = input.readCount(graph.getVertexCount() - 1);
-        int offset = input.readCount(graph.getLocalDegree(vertex) - 1);
-        return batch.appendEdge(vertex, graph.getLocalTarget(graph.getRowOffset(vertex), offset));
     }
 
     private void deliverBroadcasts(int code, ByteReader input, int sourceShard, Workspace workspace) {
         ByteReader.checkFormat(!type.perEdge(), "a per-edge type has broadcasts");
         int role = code / SectionKind.ENCODING_COUNT;
         ByteReader.checkFormat(role < SectionKind.ROLE_COUNT, "a batch has an unknown section code");
-        int groupCount = getGroupCount(sourceShard);
-        int senderCount = input.readCount(groupCount);
-        int[] groups = readSenders(
-                code % SectionKind.ENCODING_COUNT,
-                input,
-                graph.getGroupStart(sourceShard),
-                groupCount,
-                senderCount,
-                workspace.senders);
+        sections.readSenders(code % SectionKind.ENCODING_COUNT, input, sourceShard, workspace.senders);
+        int[] groups = workspace.senders.getValues();
+        int senderCount = workspace.senders.getSize();
         if (role != SectionKind.ONCE) {
             repeats.continueSource(sourceShard);
         }
@@ -270,11 +248,11 @@ final class SignalChannel {
         EdgeBatch batch = workspace.edges;
         for (int first = 0; first < senderCount; ) {
             if (!hasQueuedGroups) {
-                batch.reset(true, EdgeBatch.TARGET_GROUP_COUNT, format.getWordCount());
+                batch.reset(true, EdgeBatch.TARGET_GROUP_COUNT, type.getPayloadWordCount());
                 hasQueuedGroups = true;
             }
             int count = Math.min(EdgeBatch.TARGET_GROUP_COUNT - batch.rowCount, senderCount - first);
-            readPayloads(input, batch, batch.rowCount, count);
+            sections.readPayloads(input, batch, batch.rowCount, count);
             batch.appendSources(groups, first, count);
             first += count;
             if (batch.rowCount == EdgeBatch.TARGET_GROUP_COUNT) {
@@ -283,67 +261,15 @@ final class SignalChannel {
         }
     }
 
-    private static int[] readSenders(
-            int encoding, ByteReader input, int firstGroup, int groupCount, int senderCount, IndexList groups) {
-        if (encoding == SectionKind.BITMAP) {
-            groups.resize(0);
-            for (int offset = 0; offset < groupCount; offset += Long.SIZE) {
-                groups.appendBits(firstGroup + offset, input.readFixed(Long.BYTES));
-            }
-            ByteReader.checkFormat(
-                    senderCount > 0
-                            && groups.getSize() == senderCount
-                            && groups.getValues()[senderCount - 1] < firstGroup + groupCount,
-                    "a bitmap does not match its boundary list");
-            return groups.getValues();
-        }
-        int[] values = groups.resize(senderCount);
-        if (encoding == SectionKind.GAPS) {
-            input.readGaps(firstGroup, groupCount, values, senderCount);
-            return values;
-        }
-        for (int position = 0; position < senderCount; position++) {
-            values[position] = firstGroup + position;
-        }
-        return values;
-    }
-
     private void deliverPartials(ByteReader input, int sourceShard, Workspace workspace) {
         EdgeBatch batch = workspace.edges;
         flushSections(workspace);
-        int[] group = workspace.senders.resize(1);
+
         for (int remaining = input.readCount(); remaining > 0; remaining--) {
-            group[0] = readGroup(input, sourceShard);
-            batch.reset(true, 1, type.wordCount());
-            batch.appendSources(group, 0, 1);
-            int multiplicity = input.readCount(getGroupCount(sourceShard));
-            for (int word = 0; word < type.wordCount(); word++) {
-                batch.words[word] = input.readFixed(Long.BYTES);
-            }
+            int multiplicity = sections.readPartialResult(input, sourceShard, batch);
             batch.loadEdges(graph);
             inbox.deliverPartial(batch, multiplicity);
             appliedCount += (long) multiplicity * batch.targetCount;
         }
-    }
-
-    private void readPayloads(ByteReader input, EdgeBatch batch, int firstRow, int rowCount) {
-        int wordCount = format.getWordCount();
-        if (type.payloadBytes() % Long.BYTES == 0) {
-            input.readWords(batch.words, firstRow * wordCount, rowCount * wordCount);
-            return;
-        }
-        int word = 0;
-        for (int position = firstRow * wordCount; position < (firstRow + rowCount) * wordCount; position++) {
-            batch.words[position] = input.readFixed(format.getWordBytes(word));
-            word = word + 1 == wordCount ? 0 : word + 1;
-        }
-    }
-
-    private int readGroup(ByteReader input, int sourceShard) {
-        return graph.getGroupStart(sourceShard) + input.readCount(getGroupCount(sourceShard) - 1);
-    }
-
-    private int getGroupCount(int sourceShard) {
-        return graph.getGroupStart(sourceShard + 1) - graph.getGroupStart(sourceShard);
     }
 }

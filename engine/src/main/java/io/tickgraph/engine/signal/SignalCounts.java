@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SignalCounts {
     /**
-     * The number of counters after those of the vertices, which packed lists address to fill unused elements. With few of
-     * them, close increments of one address would defeat the processor's memory disambiguation.
+     * The number of counters after those of the vertices, which packed lists address to fill unused elements. With few
+     * of them, close increments of one address would defeat the processor's memory disambiguation.
      */
     static final int PADDING_COUNT = 512;
 
@@ -41,8 +41,8 @@ final class SignalCounts {
     private byte[] counts = new byte[0];
     private final Int2IntOpenHashMap carries = new Int2IntOpenHashMap();
 
-    /** The sum of the touched bytes. Storing it keeps the compiler from removing the loads. */
-    int touchChecksum;
+    /** The sum of the prefetched bytes. Storing it keeps the compiler from removing the loads. */
+    int prefetchChecksum;
 
     SignalCounts(int vertexCount, boolean acceptsChunks) {
         firstPaddingIndex = getFirstPaddingIndex(vertexCount);
@@ -78,7 +78,7 @@ final class SignalCounts {
             for (int vertex = 0; vertex < firstPaddingIndex; vertex += NativeMemory.CACHE_LINE_BYTES) {
                 checksum += bytes[vertex];
             }
-            touchChecksum = checksum;
+            prefetchChecksum = checksum;
         }
     }
 
@@ -123,7 +123,10 @@ final class SignalCounts {
         return sum;
     }
 
-    /** Sets each count, which must be zero, to the local neighbors in {@code senders} (null for all), and returns their sum. */
+    /**
+     * Sets each count, which must be zero, to the local neighbors in {@code senders} (null for all), and returns their
+     * sum.
+     */
     long countNeighbors(GraphShard graph, @Nullable IndexSet senders) {
         byte[] bytes = allocateCounts();
         long sum = 0;

@@ -113,7 +113,7 @@ final class SignalLists {
 
     /** Prefetches the start positions of {@code count} vertices and returns a checksum. */
     int touchStarts(int[] vertices, int count) {
-        return starts.touchElements(vertices, 0, count);
+        return starts.touchElements(vertices, count);
     }
 
     void clear() {

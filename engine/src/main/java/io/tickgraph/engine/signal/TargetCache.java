@@ -38,13 +38,13 @@ final class TargetCache {
     long deliverSignals(IndexSet senders, Inbox inbox, Workspace workspace) {
         IndexList loadedSources = workspace.senders;
         int senderCount = previousSenders.replaceMembers(senders, loadedSources);
-        boolean worthCaching = 2 * loadedSources.getSize() < senderCount && senderCount <= maxSenderCount;
-        if (!worthCaching || !populated) {
+        boolean usesCache = 2 * loadedSources.getSize() < senderCount && senderCount <= maxSenderCount;
+        if (!usesCache || !populated) {
             senders.listMembers(loadedSources);
             targets.clear();
         }
-        populated = worthCaching;
-        return worthCaching
+        populated = usesCache;
+        return usesCache
                 ? targets.deliverSignals(senders, loadedSources, inbox, workspace)
                 : deliverUncached(loadedSources, inbox, workspace.edges);
     }

@@ -10,8 +10,8 @@ import java.util.stream.LongStream;
 import org.agrona.UnsafeApi;
 
 /**
- * Evaluates the wake draws of all vertices of a range with consecutive ids. Each loop applies 64-bit operations to arrays
- * at one index, so the JIT compiler vectorizes it. An element stands for a group of 8 vertices.
+ * Evaluates the wake draws of all vertices of a range with consecutive ids. Each loop applies 64-bit operations to
+ * arrays at one index, so the JIT compiler vectorizes it. An element stands for a group of 8 vertices.
  */
 final class WakeDraws {
     static final int MAX_VERTEX_COUNT = 2 * IndexSet.REGION_SIZE;

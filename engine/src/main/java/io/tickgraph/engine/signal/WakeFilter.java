@@ -47,7 +47,9 @@ final class WakeFilter {
         tickKey = stream.computeTickKey(tick, 0);
     }
 
-    /** Adds the vertices outside {@code nonWaking} whose draw succeeds to {@code activeVertices}, scanning all counts. */
+    /**
+     * Adds the vertices outside {@code nonWaking} whose draw succeeds to {@code activeVertices}, scanning all counts.
+     */
     void wakeAllVertices(long signalCount, IndexSet nonWaking, SignalCounts counts, IndexSet activeVertices) {
         if (prefersBulkDraws(signalCount, nonWaking)) {
             drawInBulk(nonWaking, counts, activeVertices, Workspace.getCurrent().wakeDraws);

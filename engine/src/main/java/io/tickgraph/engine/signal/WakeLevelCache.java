@@ -13,8 +13,9 @@ import org.agrona.UnsafeApi;
 
 /**
  * The edges of the local or of the remote sources that keep broadcasting one payload, for {@link DeferredSignals}. An
- * <b>entry</b> is a 24-bit target followed by its signal's 8-bit level. A source owns chunks of entries, in no particular
- * order; an unused entry has level 0. A chunk's <b>header</b> has its owner, its first edge and its number of edges.
+ * <b>entry</b> is a 24-bit target followed by its signal's 8-bit level. A source owns chunks of entries, in no
+ * particular order; an unused entry has level 0. A chunk's <b>header</b> has its owner, its first edge and its number
+ * of edges.
  */
 final class WakeLevelCache {
     /** The cache is used between one sender per this many sources and one per {@link #MIN_SOURCES_PER_SENDER}. */
@@ -42,8 +43,8 @@ final class WakeLevelCache {
     private int chunkCount;
     private long signalCount;
 
-    /** The sum of the touched bytes. Storing it keeps the compiler from removing the loads. */
-    int touchChecksum;
+    /** The sum of the prefetched bytes. Storing it keeps the compiler from removing the loads. */
+    int prefetchChecksum;
 
     WakeLevelCache(GraphShard graph, boolean remote, EdgeLoop loop, NativeArena arena) {
         this.graph = graph;
@@ -69,7 +70,9 @@ final class WakeLevelCache {
         }
     }
 
-    /** Stores exactly the edges of {@code senders}, or nothing if that does not pay. Returns whether it does. */
+    /**
+     * Stores the edges of {@code senders}. Stores none and returns false if they are too few, too many or mostly new.
+     */
     boolean updateEdges(IndexSet senders, NativeArray[] payloads, Workspace workspace) {
         unchangedSenders.retainAll(senders);
         listFreeChunks(workspace.freeChunks);
@@ -158,7 +161,7 @@ final class WakeLevelCache {
     /** Prefetches the block of entries from {@code start} and returns its length. */
     private int touchBlock(int start) {
         int length = Math.min(BLOCK_LENGTH, getEntryCount() - start);
-        touchChecksum = NativeMemory.touchRange(getEntryAddress(start), length * Integer.BYTES);
+        prefetchChecksum = NativeMemory.touchRange(getEntryAddress(start), length * Integer.BYTES);
         return length;
     }
 
@@ -230,7 +233,9 @@ final class WakeLevelCache {
         }
     }
 
-    /** Fills each free chunk with the last one. In descending order, the last chunk is in use or is that chunk itself. */
+    /**
+     * Fills each free chunk with the last one. In descending order, the last chunk is in use or is that chunk itself.
+     */
     private void removeChunks(IndexList freeChunks) {
         for (int index = freeChunks.getSize() - 1; index >= 0; index--) {
             int chunk = freeChunks.getValues()[index];

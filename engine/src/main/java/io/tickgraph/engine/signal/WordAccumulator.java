@@ -24,8 +24,8 @@ final class WordAccumulator {
 
     private final NativeArray values;
 
-    /** The sum of the touched bytes. Storing it keeps the compiler from removing the loads. */
-    int touchChecksum;
+    /** The sum of the prefetched bytes. Storing it keeps the compiler from removing the loads. */
+    int prefetchChecksum;
 
     WordAccumulator(Combiner combiner, long maxDegree, int vertexCount, NativeArena arena) {
         reduction = combiner.reduction();
@@ -55,7 +55,7 @@ final class WordAccumulator {
             addBatch(batch, wordIndex, wordCount, values.getAddress(0));
             return;
         }
-        touchChecksum += values.touchElements(targets, 0, batch.targetCount);
+        prefetchChecksum += values.touchElements(targets, batch.targetCount);
         if (batch.singleEdgeRows || batch.remote) {
             // A loop per row would cost more than its few edges.
             int[] rows = batch.targetRows;

@@ -49,7 +49,9 @@ record CaptureHeader(
                     input.readCount(),
                     input.readList(
                             _ -> new ColumnFormat(input.readString(), input.readCount(NativeMemory.LONG_SHIFT))));
-            ByteReader.checkFormat(header.fieldCount <= header.columns.size(), "fieldCount exceeds the column count");
+            ByteReader.checkFormat(
+                    header.fieldCount <= header.columns.size(),
+                    "fieldCount=" + header.fieldCount + " exceeds columnCount=" + header.columns.size());
             return header;
         } catch (IllegalArgumentException exception) {
             throw new IOException("Cannot read the header of a state capture: " + exception.getMessage(), exception);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The columns of one shard and their digest. The fields come first, in declaration order. */
 public final class ShardState {
     private static final int DIGEST_BATCH_SIZE = 2048;
-    private static final int MAX_TOUCHED_COLUMN_COUNT = 16;
+    private static final int MAX_PREFETCHED_COLUMN_COUNT = 16;
 
     private final GraphShard graph;
     private final NativeArena arena;
@@ -29,8 +29,8 @@ public final class ShardState {
     /** Less than the field count between restoring the parent of a fork that appends fields and the first tick. */
     private int digestFieldCount;
 
-    /** The sum of the touched bytes. Storing it keeps the compiler from removing the loads. */
-    int touchChecksum;
+    /** The sum of the prefetched bytes. Storing it keeps the compiler from removing the loads. */
+    int prefetchChecksum;
 
     private final IncrementalDigest digest;
     private @Nullable PreservedPages preservedPages;
@@ -64,11 +64,11 @@ public final class ShardState {
         digest.recordWrite(vertexId, column.getIndex(), oldBits, bits);
     }
 
-    /** Prefetches the values of {@code vertices[start..end)}, unless the state is too wide to be used in every update. */
-    public void touchVertices(int[] vertices, int start, int end) {
-        for (int index = 0; columns.size() <= MAX_TOUCHED_COLUMN_COUNT && index < columns.size(); index++) {
+    /** Prefetches the values of {@code vertices[0..count)}, unless the state is too wide to be used in every update. */
+    public void touchVertices(int[] vertices, int count) {
+        for (int index = 0; columns.size() <= MAX_PREFETCHED_COLUMN_COUNT && index < columns.size(); index++) {
             if (columns.get(index).isAllocated()) {
-                touchChecksum += columns.get(index).touchElements(vertices, start, end);
+                prefetchChecksum += columns.get(index).touchElements(vertices, count);
             }
         }
     }
@@ -121,7 +121,8 @@ public final class ShardState {
         ByteReader.checkFormat(
                 header.vertexCount() == graph.getVertexCount() && header.fieldCount() <= fields.length,
                 "vertexCount=" + header.vertexCount() + " or fieldCount=" + header.fieldCount()
-                        + " does not fit the shard");
+                        + " does not fit a shard of " + graph.getVertexCount() + " vertices and " + fields.length
+                        + " fields");
         Map<ColumnFormat, StateColumn> columnsByFormat =
                 columns.stream().collect(Collectors.toMap(StateColumn::getFormat, Function.identity()));
         var restoredColumns = new ArrayList<StateColumn>();

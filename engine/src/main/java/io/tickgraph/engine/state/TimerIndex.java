@@ -7,13 +7,13 @@ import org.agrona.UnsafeApi;
 
 /**
  * Finds the due vertices of one timer column by scanning it, skipping the ranges that cannot have one. It keeps a lower
- * bound of the pending due ticks for each block of 64 vertices and each region of 64 blocks. Unlike a timer wheel it has
- * no scattered appends and no stale entries, and a dense scan prefetches the column (journal/engine-hot-path.md).
+ * bound of the pending due ticks for each block of 64 vertices and each region of 64 blocks. Unlike a timer wheel it
+ * has no scattered appends and no stale entries, and a dense scan prefetches the column (journal/engine-hot-path.md).
  */
 public final class TimerIndex {
     private static final int FAN_OUT_SHIFT = IndexSet.WORD_SHIFT;
     private static final int FAN_OUT = 1 << FAN_OUT_SHIFT;
-    private static final int TOUCHED_STRIDE = 16;
+    private static final int PREFETCH_STRIDE = 16;
     private static final long LANE_LOW_BITS = 0x7FFFFFFF_7FFFFFFFL;
     private static final long EVEN_BITS = 0x55555555_55555555L;
     private static final int MIN_DENSE_DUE_COUNT = 12;
@@ -27,8 +27,8 @@ public final class TimerIndex {
     /** The regions in which so many timers fired last time that the bounds of their blocks would skip little. */
     private final boolean[] denseRegions;
 
-    /** The sum of the touched values. Storing it keeps the compiler from removing the loads. */
-    int touchChecksum;
+    /** The sum of the prefetched values. Storing it keeps the compiler from removing the loads. */
+    int prefetchChecksum;
 
     /** Indexes a column of non-negative 32-bit ticks. It may be restored until the first other call. */
     public TimerIndex(StateColumn column, int vertexCount) {
@@ -48,7 +48,10 @@ public final class TimerIndex {
         }
     }
 
-    /** Adds the vertices of a range of regions whose timer equals {@code tick}, which is positive, to {@code dueVertices}. */
+    /**
+     * Adds the vertices of a range of regions whose timer equals {@code tick}, which is positive, to
+     * {@code dueVertices}.
+     */
     public void fireTimers(int tick, int firstRegion, int endRegion, IndexSet dueVertices) {
         for (int region = firstRegion; region < endRegion; region++) {
             if (regionBounds[region] <= tick) {
@@ -131,11 +134,11 @@ public final class TimerIndex {
         int checksum = 0;
         for (int index = 0; index < candidateCount; index++) {
             long address = column.getAddress(candidateBlocks[index] << FAN_OUT_SHIFT);
-            for (int offset = 0; offset < FAN_OUT; offset += TOUCHED_STRIDE) {
+            for (int offset = 0; offset < FAN_OUT; offset += PREFETCH_STRIDE) {
                 checksum += UnsafeApi.getInt(address + (long) offset * Integer.BYTES);
             }
         }
-        touchChecksum = checksum;
+        prefetchChecksum = checksum;
         return candidateCount;
     }
 

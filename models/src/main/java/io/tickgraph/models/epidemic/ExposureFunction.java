@@ -97,7 +97,9 @@ record ExposureFunction(
         return Math.min(bound, Double.MAX_VALUE);
     }
 
-    /** Multiplies {@code unitBounds}, by sender state, then by layer and the sender's isolation bit, with the weight. */
+    /**
+     * Multiplies {@code unitBounds}, by sender state, then by layer and the sender's isolation bit, with the weight.
+     */
     private record HazardBound(
             double[][] unitBounds, Layers layers, @Nullable EdgeAttribute weight) implements WakeFunction {
         @Override

@@ -154,8 +154,8 @@ final class SeedParser {
         if (offset == 0) {
             return person -> person.isInSample(selected);
         }
-        Sample taken = builder.addSample(name + ".taken", offset, eligible, order);
-        return person -> person.isInSample(selected) && !person.isInSample(taken);
+        Sample earlierSelection = builder.addSample(name + ".taken", offset, eligible, order);
+        return person -> person.isInSample(selected) && !person.isInSample(earlierSelection);
     }
 
     /** Entries take consecutive intervals, modulo 1, of one uniform value per person. */
