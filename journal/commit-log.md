@@ -36,6 +36,13 @@ Check each of these when Ratis is upgraded.
 | A delayed append removes later configurations | Source | Requests are ordered by term and call id |
 | Index 0 is acknowledged before its flush | Source | The reply waits for the flush |
 | No fsync of the directory after a new segment or a vote, and none of a received snapshot | Source | Added before the reply. Not tested with real power loss |
+| A failed write leaves `raft-meta` empty | Independent check: an election on a full disk | `VoteFile` keeps a hard link to the last version in use |
+| A failed write of `raft-meta.conf` is ignored, and leaves it empty or outdated | Source, then a test | Snapshots hold their configuration, from which `StorageRepair` rewrites the file. A backup of the file could have paired an old configuration with a newer snapshot |
+| A snapshot is sent with the leader's current configuration, which the follower adopts even from a rejected chunk | Source | The snapshot's own configuration, on the last chunk only |
+| The log is purged before a received snapshot is synced | Independent check, from the source | `SnapshotReceiver` syncs it, then sends Ratis an empty last chunk |
+| A segment whose last append is torn is refused. Segments are preallocated, so Ratis's rule for an early end of file never applies | Source, then a test | `OpenSegment` truncates at an entry with an unwritten sector. Ratis's own lenient policy would also drop everything after a bit flip |
+| A failed write ends a candidate's election thread, and it never stands again | Independent check: full disks | A candidate that sends no request for 3 s beyond its timeout is restarted |
+| Votes depend on the voter's configuration | Independent check | See [coordinator-membership.md](coordinator-membership.md) |
 | A busy leader never abandons a new member that died | Source | The appender triggers the check |
 | A server closes after a pause of 60 s; a former leader abstains for 10 s | Source | Settings |
 

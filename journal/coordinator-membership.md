@@ -38,11 +38,27 @@ all earlier ones; it passed 40 faults with seed 1 and 60 with seed 2.
   the leader that the member was progressing. A member now finishes or abandons its append before it closes, and
   keepalives count for 30 s at most.
 
+## Votes of members with an outdated configuration
+
+Ratis lets a member vote only if its own configuration has both that member and the candidate. This was first noted as a
+limit that needed the leader to fail in one instant. That was wrong: every restart is a membership change here, and a
+full disk keeps the new member from storing it. The independent check restarted a coordinator, crashed it before the
+joint configuration, emptied one other disk, and the quorum never returned.
+
+| Option | Outcome |
+|---|---|
+| Activate the member when a vote request arrives | It then stands for election, finds itself outside its configuration and closes. It also still refuses unknown candidates |
+| Present an unknown candidate to Ratis under a known id | Two candidates could share one id, and so one vote |
+| Store our own vote beside Ratis's | A second file, and a second fsync per vote |
+| Vote only by raising the term, and refuse the stored term after a restart | Chosen (`VoteHandler`). The term is the record; the cost is at most one more election round |
+
+An empty append raises the term, so Ratis takes the candidate as that term's leader. If another one wins, the member
+fails and rejoins under a new id. Two related cases concern a member that has the longest log but cannot be elected. A new
+member, which Ratis restarts passive in a joint configuration, is activated. The replaced member is sent only entries
+that another follower has; that rule comes from the source and has no test of its own.
+
 ## Known limits
 
 - Two outdated disks plus a lagging voter can elect a leader without committed entries. Only a process that has seen
   those entries detects it, and the leader then halts. Without such a witness, a coordinator that returns later with the
   current log joins the new history and deletes that log.
-- Ratis lets a new member vote only after it has heard that it is caught up. If the leader is lost in the moment between
-  replicating the joint configuration to the others and its next request to the new member, no leader can be elected
-  until it returns. This follows from the source and was not observed.

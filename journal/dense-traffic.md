@@ -71,8 +71,23 @@ Two runs each do not settle the tick time; the CPU time decided. The cost is tha
 Transparent huge pages with 1 MiB regions and a heap that never shrinks halved the total GC time at 5 million people, but
 the tick took 208 ms against 176 (one run each).
 
-## Open
+## Heap
 
-Admission does not count the heap. A worker holds three ticks of outboxes, two of records and a backlog of its followers'
-records. With a heap of 11 times its batch bytes per tick, workers halted with `OutOfMemoryError`; 27 times suffices.
-Reserving the worst case would refuse models that declare a payload but seldom send it.
+A worker holds three ticks of outboxes, two of records and a backlog of its followers' records. Admission did not count
+them, and one dense run could end every worker, and so stop every other run.
+
+| Heap over bytes per tick and worker | Outcome without a limit |
+|--:|---|
+| 27 | Completes |
+| About 28, 21 and 14 (3, 4 and 6 million people, half the edges cut, four heaps of 2 GiB, 12 ticks) | Completes |
+| 11 | `OutOfMemoryError` |
+| 10.5 (8 million people) | `OutOfMemoryError` on the workers after tick 3 |
+
+| Option | Outcome |
+|---|---|
+| Reserve the worst case at admission | Refuses models that declare a payload but seldom send it. Not built |
+| The worker drops an executor when its heap is nearly full | The coordinator would retry each worker in turn, and the run would alternate between running and paused. Not built |
+| Placement counts 12 times each shard's last inbox or outbox | Chosen. The last case now pauses at tick 0, names 12 shards and 1,834 MiB, and no worker exits |
+
+The factor rests on these single runs; a slower disk lengthens the backlog. Each run is limited separately, since two
+runs that counted each other's traffic would both pause.

@@ -10,6 +10,10 @@ import java.util.function.Consumer;
  * @param <C> the commands, which are idempotent because one proposal may be applied more than once
  */
 public interface CommitLog<S, C> {
+    /** Outdated voters would overwrite the log of a current one that joins them. */
+    String ROLLBACK_ADVICE = "Several coordinator disks were rolled back to outdated data directories. Stop all"
+            + " coordinators before starting one with a current directory,"
+            + " then follow \"Several outdated coordinators\" in docs/operations.md.";
     /** Returns the locally applied state, which may be stale but contains only committed commands. */
     S getLocalState();
 

@@ -66,7 +66,7 @@ final class RollbackGuard implements CommitLog<ClusterState, Command> {
             if (state.isPresent() && state.get().sequence() < requiredSequence) {
                 environment.halt("The commit log ends at sequence="
                         + state.get().sequence() + ", but another process has seen sequence=" + requiredSequence
-                        + ". Several coordinator disks were rolled back; start a coordinator that has a current disk.");
+                        + ". " + CommitLog.ROLLBACK_ADVICE);
             } else {
                 callback.accept(state);
             }

@@ -17,6 +17,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
@@ -177,10 +178,24 @@ final class FollowerAppender extends LogAppenderBase {
         }
     }
 
+    /**
+     * A member that is being replaced votes but cannot be elected. If it alone had the longest log when the leader's disk
+     * is lost, it would refuse every candidate.
+     */
+    private long findEndIndex() {
+        RaftConfiguration configuration = getServer().getRaftConf();
+        boolean isBeingReplaced =
+                MemberIds.fromPeers(configuration.getPreviousPeers()).contains(followerId)
+                        && !MemberIds.fromPeers(configuration.getCurrentPeers()).contains(followerId);
+        return isBeingReplaced
+                ? member.getQuorumTracker().findHighestMatchIndex(this) + 1
+                : getRaftLog().getNextIndex();
+    }
+
     private List<LogEntryProto> readEntries(long firstIndex) throws IOException {
         var entries = new ArrayList<LogEntryProto>();
         long sizeBytes = 0;
-        long endIndex = getRaftLog().getNextIndex();
+        long endIndex = findEndIndex();
         for (long index = firstIndex; index < endIndex && sizeBytes < MAX_REQUEST_BYTES; index++) {
             try {
                 LogEntryProto entry = getRaftLog().get(index);

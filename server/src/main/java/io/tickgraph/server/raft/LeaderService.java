@@ -1,5 +1,6 @@
 package io.tickgraph.server.raft;
 
+import io.tickgraph.protocol.CommitLog;
 import io.tickgraph.server.config.HostAndPort;
 import java.io.IOException;
 import java.time.Duration;
@@ -88,7 +89,7 @@ final class LeaderService {
         if (appliedIndex > commitIndex) {
             String reason = "The commit log ends at index=" + commitIndex + ", but a coordinator has applied index="
                     + appliedIndex
-                    + ". Several coordinators run on outdated data directories; restore the current ones";
+                    + ". " + CommitLog.ROLLBACK_ADVICE;
             context.halt().accept(reason);
             throw new IOException(reason);
         }

@@ -36,6 +36,15 @@ final class QuorumTracker {
         notifyAll();
     }
 
+    /** Returns the highest index that a follower other than {@code excluded}'s has stored, or -1. */
+    long findHighestMatchIndex(LogAppender excluded) {
+        return appenders.stream()
+                .filter(appender -> !appender.equals(excluded))
+                .mapToLong(appender -> appender.getFollower().getMatchIndex())
+                .max()
+                .orElse(-1);
+    }
+
     /** Returns whether a majority acknowledged, before {@code deadline}, a request sent after this call began. */
     synchronized boolean confirmLeadership(
             String leaderId, long term, RaftConfiguration configuration, BooleanSupplier isLeader, Deadline deadline)
