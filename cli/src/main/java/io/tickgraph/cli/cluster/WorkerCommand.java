@@ -77,10 +77,10 @@ public final class WorkerCommand extends ProcessCommand {
     static List<String> formatLimits(WorkerLimits limits) {
         return List.of(
                 "--threads=" + limits.threadCount(),
-                "--memory=" + limits.memoryBytes(),
-                "--machine-memory=" + limits.machineMemoryBytes(),
-                "--disk=" + limits.diskBytes(),
-                "--checkpoint-budget=" + limits.checkpointBytesPerSecond(),
+                "--memory=" + limits.memoryBytes() + "B",
+                "--machine-memory=" + limits.machineMemoryBytes() + "B",
+                "--disk=" + limits.diskBytes() + "B",
+                "--checkpoint-budget=" + limits.checkpointBytesPerSecond() + "B",
                 "--allow-fault-injection=" + limits.allowsFaultInjection());
     }
 
