@@ -1,5 +1,6 @@
 package io.tickgraph.cli.graph;
 
+import io.tickgraph.cli.console.TextTable;
 import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphJson;
@@ -41,7 +42,8 @@ public final class InfoCommand implements Runnable {
             if (json) {
                 stdout.println(GraphJson.formatIndented(properties));
             } else {
-                properties.forEach((name, value) -> stdout.printf("%-23s %s%n", name, value));
+                properties.forEach(
+                        (name, value) -> stdout.printf("%-23s %s%n", name, TextTable.sanitizeText(value.toString())));
             }
         }
     }

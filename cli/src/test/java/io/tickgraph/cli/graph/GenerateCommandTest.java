@@ -7,11 +7,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tickgraph.cli.Main;
+import io.tickgraph.graph.importer.GraphImporter;
+import io.tickgraph.graph.importer.ImportOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +42,16 @@ class GenerateCommandTest {
 
         assertEquals(0, executeCommand("graph info", directory));
         assertTrue(stdout.toString().contains("layer (community, household, school, work)"), stdout.toString());
+    }
+
+    @Test
+    void infoReplacesControlCharactersInLabels() throws IOException {
+        Path edges = Files.writeString(directory.resolve("edges.csv"), "source,target,layer\n1,2,a\033b\n");
+        Path graph = directory.resolve("graph");
+        GraphImporter.importGraph(new ImportOptions(List.of(edges), graph), _ -> {});
+
+        assertEquals(0, executeCommand("graph info", graph));
+        assertTrue(stdout.toString().contains("layer (a b)"), stdout.toString());
     }
 
     @ParameterizedTest
