@@ -55,6 +55,9 @@ final class SweepScheduler {
                 completion.join();
             } catch (CompletionException exception) {
                 executor.shutdownNow();
+                if (exception.getCause() instanceof Error error) {
+                    throw error; // Main explains an OutOfMemoryError.
+                }
                 throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
             }
             return groups.stream()
