@@ -55,6 +55,20 @@ class UserModelTest extends SystemTestBase {
                 runFaultyModel("vertex.setLong(value, System.nanoTime());").reason());
     }
 
+    @Test
+    void discardsLocalClusterOfIrreproducibleRun() throws Exception {
+        Workload workload =
+                createJarWorkload(buildFaultyJar("", "vertex.setLong(value, System.nanoTime());"), "FaultyModel");
+        Path results = createPath("results");
+
+        assertMatches(
+                "could not be reproduced",
+                cli.startCommand("run", workload.listArguments(), "--output", results)
+                        .waitForExit(1)
+                        .stderr());
+        assertEquals(List.of(), Directories.listFiles(results, ".cluster-"));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"vertex.setLong(value, new long[1_000_000_000].hashCode());", HEAP_EXHAUSTION})
     void failsOnlyRunWhoseModelExhaustsHeap(String statement) throws Exception {

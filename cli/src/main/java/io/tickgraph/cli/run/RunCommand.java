@@ -8,6 +8,7 @@ import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -121,6 +122,10 @@ public final class RunCommand implements Callable<Integer> {
             RunStatus ended =
                     RunWatcher.watchRun(local.getClient(), submitted, (_, _) -> local.restartExitedProcesses());
             int exitStatus = RunWatcher.reportOutcome(ended);
+            if (ended.state() == RunState.FAILED) {
+                // writeResults throws for suspect ticks, and a repeated command must not attach to the failed run.
+                local.deleteOnClose();
+            }
             if (ended.committedTick() >= 0) {
                 ResultsCommand.writeResults(local.getClient(), ended.runId(), directory, null);
             }
