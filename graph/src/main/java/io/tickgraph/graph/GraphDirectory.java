@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 
 /** The files of a graph directory: a manifest and one file per shard. */
 public final class GraphDirectory {
-    public static final String MANIFEST_FILE_NAME = "graph.json";
+    static final String MANIFEST_FILE_NAME = "graph.json";
 
     static final int MAX_MANIFEST_BYTES = 64 << 20;
 

@@ -36,7 +36,7 @@ public final class GraphShard {
     public static final int MAX_EDGE_COUNT = 1_000_000_000;
 
     public static final int TARGET_BYTES = 3;
-    public static final int BOUNDARY_ENTRY_BYTES = Integer.BYTES;
+    static final int BOUNDARY_ENTRY_BYTES = Integer.BYTES;
 
     private static final int TARGET_MASK = MAX_VERTEX_COUNT - 1;
 
@@ -167,7 +167,7 @@ public final class GraphShard {
         return localEdgeCount + incomingEdgeCount + outgoingEdgeCount;
     }
 
-    public int getBoundaryEntryCount() {
+    int getBoundaryEntryCount() {
         return boundaryEntryCount;
     }
 

@@ -22,6 +22,10 @@ public final class InputChecks {
         }
     }
 
+    public static void checkAtLeast(String name, long value, long minimum) {
+        checkInput(value >= minimum, "%s is %d, expected at least %d", name, value, minimum);
+    }
+
     static void checkEqual(String name, long value, long expected) {
         checkRange(name, value, expected, expected);
     }

@@ -8,6 +8,7 @@ import io.tickgraph.graph.table.TextTable;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -46,26 +47,32 @@ record EdgeColumns(int source, int target, int weight, int layer) {
         source = source < 0 ? unused.removeFirst() : source;
         target = target < 0 ? unused.removeFirst() : target;
         var columns = new EdgeColumns(source, target, weight, layer);
+        columns.validateColumns(table);
+        columns.addNotes(table, context.notes());
+        return columns;
+    }
+
+    private void validateColumns(Table table) {
         checkInput(
-                columns.streamUsedColumns().distinct().count()
-                        == columns.streamUsedColumns().count(),
+                streamUsedColumns().distinct().count() == streamUsedColumns().count(),
                 "%s: --source-column, --target-column, --weight-column and --layer-column must be different columns. %s",
                 table.getFile(),
                 ColumnRole.describeColumns(table));
         ImportContext.checkIdType(table, source);
         ImportContext.checkIdType(table, target);
-        context.notes()
-                .add("The source is column " + describeColumn(table, source) + " and the target is column "
-                        + describeColumn(table, target) + ".");
+    }
+
+    private void addNotes(Table table, Set<String> notes) {
+        notes.add("The source is column " + describeColumn(table, source) + " and the target is column "
+                + describeColumn(table, target) + ".");
+        List<Integer> unused = findUnusedColumns(table);
         if (!unused.isEmpty()) {
-            context.notes()
-                    .add("Ignored edge columns: "
-                            + unused.stream()
-                                    .map(column -> describeColumn(table, column))
-                                    .collect(Collectors.joining(", "))
-                            + ". To use one, set --weight-column or --layer-column.");
+            notes.add("Ignored edge columns: "
+                    + unused.stream()
+                            .map(column -> describeColumn(table, column))
+                            .collect(Collectors.joining(", "))
+                    + ". To use one, set --weight-column or --layer-column.");
         }
-        return columns;
     }
 
     private static String describeFirstRow(Table table) {

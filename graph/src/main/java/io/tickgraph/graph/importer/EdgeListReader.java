@@ -54,15 +54,18 @@ final class EdgeListReader {
                     collector.parseWeight(row, columns.weight()),
                     columns.layer() < 0 ? "" : row.getField(columns.layer())));
         });
+        noteEdgeCountMismatch(comments, collector.countEdges(), context.notes());
+        return collector;
+    }
+
+    private static void noteEdgeCountMismatch(List<String> comments, long rowCount, Set<String> notes) {
         for (String comment : comments) {
             Matcher matcher = SNAP_EDGE_COUNT.matcher(comment);
-            if (matcher.matches() && Long.parseLong(matcher.group(1)) != collector.countEdges()) {
-                context.notes()
-                        .add("A comment declares " + matcher.group(1) + " edges, but there are "
-                                + collector.countEdges() + " rows. Check that the file is complete.");
+            if (matcher.matches() && Long.parseLong(matcher.group(1)) != rowCount) {
+                notes.add("A comment declares " + matcher.group(1) + " edges, but there are " + rowCount
+                        + " rows. Check that the file is complete.");
             }
         }
-        return collector;
     }
 
     private static List<Table> openTables(List<Path> files, ImportContext context) throws IOException {

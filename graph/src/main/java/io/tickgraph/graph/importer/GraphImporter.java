@@ -36,7 +36,7 @@ public final class GraphImporter {
         if (options.shardCount != null) {
             InputChecks.checkRange("--shards", options.shardCount, 1, GraphManifest.MAX_SHARD_COUNT);
         }
-        InputChecks.checkRange("--skip-lines", options.skippedLineCount, 0, Integer.MAX_VALUE);
+        InputChecks.checkAtLeast("--skip-lines", options.skippedLineCount, 0);
         checkInput(
                 Double.isFinite(options.weightScale) && options.weightScale > 0,
                 "--weight-scale is %s, expected a positive number.",

@@ -25,7 +25,7 @@ public enum ImportFormat {
     GRAPHALYTICS;
 
     /** Returns the value of {@code --format} that selects this format. */
-    public String getOptionValue() {
+    String getOptionValue() {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ImportOptions {
     /** The value of {@link #weightColumn} or {@link #layerColumn} that omits the attribute. */
-    public static final String NO_COLUMN = "none";
+    static final String NO_COLUMN = "none";
 
     public final List<Path> edgePaths;
     public final Path outputDirectory;

@@ -22,15 +22,7 @@ final class MatrixMarketReader {
     private MatrixMarketReader() {}
 
     static EdgeCollector readEdges(Path file, ImportContext context) throws IOException {
-        String firstLine = LineReader.readFirstLine(file);
-        Matcher banner = BANNER.matcher(firstLine.toLowerCase(Locale.ROOT));
-        if (!banner.matches()) {
-            throw Row.createError(
-                    file,
-                    1,
-                    "expected \"%%MatrixMarket matrix coordinate\", then real, integer or pattern, then general or symmetric, found "
-                            + Row.quoteText(firstLine) + ".");
-        }
+        Matcher banner = readBanner(file);
         boolean hasWeights = !banner.group(1).equals("pattern");
         boolean isSymmetric = banner.group(2).equals("symmetric");
         boolean directed = context.options().isDirected(!isSymmetric);
@@ -64,6 +56,19 @@ final class MatrixMarketReader {
                     + collector.countEdges() + ". Check that the file is complete.");
         }
         return collector;
+    }
+
+    private static Matcher readBanner(Path file) throws IOException {
+        String firstLine = LineReader.readFirstLine(file);
+        Matcher banner = BANNER.matcher(firstLine.toLowerCase(Locale.ROOT));
+        if (!banner.matches()) {
+            throw Row.createError(
+                    file,
+                    1,
+                    "expected \"%%MatrixMarket matrix coordinate\", then real, integer or pattern, then general or symmetric, found "
+                            + Row.quoteText(firstLine) + ".");
+        }
+        return banner;
     }
 
     private static Row readSizeRow(Path file) throws IOException {

@@ -1,13 +1,9 @@
 package io.tickgraph.graph.importer;
 
-import io.tickgraph.api.Hashing;
 import io.tickgraph.graph.GraphSchema;
 import io.tickgraph.graph.spill.Endpoints;
 import io.tickgraph.graph.spill.RecordStore;
 import java.io.IOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.util.concurrent.atomic.LongAdder;
 
 /**
  * The input after parsing, with vertices numbered in ascending order of their ids.
@@ -25,7 +21,6 @@ record ParsedGraph(
         long selfLoopCount,
         boolean listsBothDirections,
         boolean hasDescendingEdge) {
-    private static final VarHandle INT_ELEMENT = MethodHandles.arrayElementVarHandle(int[].class);
 
     /** Rewrites the records with final vertex indexes and category codes. */
     static ParsedGraph renumberRecords(
@@ -39,10 +34,7 @@ record ParsedGraph(
                 words[offset] = vertices[(int) words[offset]];
             }
         });
-        int[] degrees = new int[vertices.length];
-        var selfLoopCount = new LongAdder();
-        var descendingCount = new LongAdder();
-        var symmetryChecksum = new LongAdder();
+        var statistics = new EdgeStatistics(vertices.length);
         int width = edges.getStore().getWidth();
         edges.updateRecords(words -> {
             // This loop has no atomic operation, so that its cache misses overlap.
@@ -50,33 +42,16 @@ record ParsedGraph(
                 words[offset] = Endpoints.packEndpoints(
                         vertices[Endpoints.getSource(words[offset])], vertices[Endpoints.getTarget(words[offset])]);
             }
-            long checksum = 0;
-            long descending = 0;
-            for (int offset = 0; offset < words.length; offset += width) {
-                int source = Endpoints.getSource(words[offset]);
-                int target = Endpoints.getTarget(words[offset]);
-                INT_ELEMENT.getAndAdd(degrees, source, 1);
-                if (source == target) {
-                    selfLoopCount.increment();
-                } else {
-                    INT_ELEMENT.getAndAdd(degrees, target, 1);
-                }
-                descending += source > target ? 1 : 0;
-                checksum += Hashing.mix64(words[offset])
-                        - Hashing.mix64(Endpoints.packEndpoints(/* source= */ target, /* target= */ source));
-            }
-            symmetryChecksum.add(checksum);
-            descendingCount.add(descending);
+            statistics.addRecords(words, width);
         });
-        boolean hasDescendingEdge = descendingCount.sum() > 0;
         return new ParsedGraph(
                 new GraphSchema(directed, people.getAttributes(), edges.getAttributes()),
                 numbering.ids(),
-                degrees,
+                statistics.getDegrees(),
                 people.getStore(),
                 edges.getStore(),
-                selfLoopCount.sum(),
-                hasDescendingEdge && symmetryChecksum.sum() == 0,
-                hasDescendingEdge);
+                statistics.getSelfLoopCount(),
+                statistics.listsBothDirections(),
+                statistics.hasDescendingEdge());
     }
 }

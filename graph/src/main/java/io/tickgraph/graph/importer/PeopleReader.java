@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
 final class PeopleReader {
     private final ImportContext context;
     private final ImportOptions options;
-    private final List<Table> tables = new ArrayList<>();
+    private final List<Table> tables;
 
     /** The normalized column names of the first part. All column indexes refer to this list. */
     private final List<String> columnNames;
@@ -47,26 +47,11 @@ final class PeopleReader {
     PeopleReader(List<Path> files, ImportFormat format, ImportContext context) throws IOException {
         this.context = context;
         options = context.options();
-        for (Path file : files) {
-            boolean hasJsonLine = !InputFiles.isParquet(file)
-                    && LineReader.readFirstLine(file).startsWith("{");
-            Table table = context.openTable(
-                    file, null, hasJsonLine ? 1 : 0, names -> ColumnRole.ID.occursIn(names, options.idColumn));
-            if (table.getColumnCount() > 0) {
-                tables.add(table);
-            }
-        }
-        checkInput(!tables.isEmpty(), "%s is empty: it has neither a header nor a person.", files.getFirst());
+        tables = openTables(files, context);
         Table first = tables.getFirst();
         columnNames = readColumnNames(
                 first, format == ImportFormat.SOCIOPATTERNS ? SocioPatternsReader.METADATA_COLUMNS : List.of());
-        int namedIdColumn = ColumnRole.ID.findColumn(first, options.idColumn);
-        checkInput(
-                namedIdColumn >= 0 || first.getColumnNames().isEmpty() || first.getColumnCount() == 1,
-                "%s: cannot tell which column holds the id. Set --id-column. %s",
-                first.getFile(),
-                ColumnRole.describeColumns(first));
-        idColumn = Math.max(0, namedIdColumn);
+        idColumn = findIdColumn(first, options);
         List<Integer> selected = resolveColumns(options.attributeColumns, "--attributes");
         List<Integer> categorical = resolveColumns(options.categoricalColumns, "--categorical");
         int partitionColumn = findPartitionColumn();
@@ -86,6 +71,34 @@ final class PeopleReader {
                 .mapToObj(column -> new PersonColumn(columnNames.get(column), categorical.contains(column), options))
                 .toList();
         store = new RecordStore(context.spillDirectory(), 1 + attributes.size());
+    }
+
+    private static List<Table> openTables(List<Path> files, ImportContext context) throws IOException {
+        List<Table> tables = new ArrayList<>();
+        for (Path file : files) {
+            boolean hasJsonLine = !InputFiles.isParquet(file)
+                    && LineReader.readFirstLine(file).startsWith("{");
+            Table table = context.openTable(
+                    file,
+                    null,
+                    hasJsonLine ? 1 : 0,
+                    names -> ColumnRole.ID.occursIn(names, context.options().idColumn));
+            if (table.getColumnCount() > 0) {
+                tables.add(table);
+            }
+        }
+        checkInput(!tables.isEmpty(), "%s is empty: it has neither a header nor a person.", files.getFirst());
+        return tables;
+    }
+
+    private static int findIdColumn(Table table, ImportOptions options) {
+        int namedIdColumn = ColumnRole.ID.findColumn(table, options.idColumn);
+        checkInput(
+                namedIdColumn >= 0 || table.getColumnNames().isEmpty() || table.getColumnCount() == 1,
+                "%s: cannot tell which column holds the id. Set --id-column. %s",
+                table.getFile(),
+                ColumnRole.describeColumns(table));
+        return Math.max(0, namedIdColumn);
     }
 
     /** R and pandas write row numbers in a first column without a name. */

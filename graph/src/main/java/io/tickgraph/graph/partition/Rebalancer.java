@@ -60,13 +60,7 @@ final class Rebalancer {
     }
 
     private boolean reduceLoad(int shard, IntArrayList members) {
-        // Only the loads that exceed their limit count toward the benefit of a move.
-        double vertexBenefit =
-                capacity.admitsLoad(shardLoads.vertexCounts()[shard], 0) ? 0 : 1 / capacity.meanVertexCount();
-        double degreeBenefit =
-                capacity.admitsLoad(0, shardLoads.degreeSums()[shard]) ? 0 : 1 / capacity.meanDegreeSum();
-        IntToDoubleFunction benefit = node -> vertexBenefit * nodeLoads.vertexCounts()[node]
-                + degreeBenefit * nodeLoads.degreeSums()[node];
+        IntToDoubleFunction benefit = createBenefitFunction(shard);
         int[] candidates = members.intStream()
                 .filter(node -> benefit.applyAsDouble(node) > 0)
                 .toArray();
@@ -105,6 +99,16 @@ final class Rebalancer {
             }
         }
         return hasMoved;
+    }
+
+    /** Returns the benefit of moving a node out of {@code shard}. Only the loads that exceed their limit count. */
+    private IntToDoubleFunction createBenefitFunction(int shard) {
+        double vertexBenefit =
+                capacity.admitsLoad(shardLoads.vertexCounts()[shard], 0) ? 0 : 1 / capacity.meanVertexCount();
+        double degreeBenefit =
+                capacity.admitsLoad(0, shardLoads.degreeSums()[shard]) ? 0 : 1 / capacity.meanDegreeSum();
+        return node -> vertexBenefit * nodeLoads.vertexCounts()[node]
+                + degreeBenefit * nodeLoads.degreeSums()[node];
     }
 
     private long estimateCutIncrease(int node) {

@@ -18,7 +18,7 @@ public final class WordFile {
     private final Path path;
     private long wordCount;
 
-    public WordFile(SpillDirectory directory) {
+    WordFile(SpillDirectory directory) {
         path = directory.allocatePath();
     }
 
@@ -26,7 +26,7 @@ public final class WordFile {
         return wordCount;
     }
 
-    public synchronized void appendWords(long[] words, int count) throws IOException {
+    synchronized void appendWords(long[] words, int count) throws IOException {
         ByteBuffer buffer = BUFFER.get();
         try (var channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
             for (int offset = 0; offset < count; offset += BUFFER_WORD_COUNT) {
@@ -40,7 +40,7 @@ public final class WordFile {
         wordCount += count;
     }
 
-    public synchronized long[] readWords() throws IOException {
+    synchronized long[] readWords() throws IOException {
         long[] words = new long[Math.toIntExact(wordCount)];
         if (wordCount == 0) {
             return words;

@@ -60,7 +60,7 @@ public record Row(String positionPrefix, long position, String[] fields) {
     }
 
     /** Returns the number of fields up to and including the last one that is not empty. */
-    public int countUsedFields() {
+    int countUsedFields() {
         int count = fields.length;
         while (count > 0 && fields[count - 1].isEmpty()) {
             count--;
