@@ -3,7 +3,7 @@ package io.tickgraph.cli;
 import io.tickgraph.cli.graph.GenerateCommand;
 import io.tickgraph.cli.graph.ImportCommand;
 import io.tickgraph.cli.graph.InfoCommand;
-import io.tickgraph.cli.run.GraphCommands;
+import io.tickgraph.cli.run.StoredGraphCommands;
 import picocli.CommandLine.Command;
 
 /** Groups the commands that operate on graphs. */
@@ -14,8 +14,8 @@ import picocli.CommandLine.Command;
             GenerateCommand.class,
             ImportCommand.class,
             InfoCommand.class,
-            GraphCommands.Upload.class,
-            GraphCommands.ListGraphs.class,
-            GraphCommands.Delete.class
+            StoredGraphCommands.Upload.class,
+            StoredGraphCommands.ListGraphs.class,
+            StoredGraphCommands.Delete.class
         })
 final class GraphCommand {}

@@ -16,7 +16,6 @@ import io.tickgraph.cli.run.RunCommand;
 import io.tickgraph.cli.run.StatusCommand;
 import io.tickgraph.cli.run.VerifyCommand;
 import io.tickgraph.cli.sweep.SweepCommand;
-import java.util.ArrayList;
 import java.util.List;
 
 /** The top-level commands, in the order of the help text. */
@@ -24,39 +23,33 @@ final class Subcommands {
     private Subcommands() {}
 
     static List<Class<?>> listCommands() {
-        List<Class<?>> commands = new ArrayList<>();
-        commands.add(DemoCommand.class);
-
-        // Inputs
-        commands.add(GraphCommand.class);
-        commands.add(EstimateCommand.class);
-
-        // Runs
-        commands.add(RunCommand.class);
-        commands.add(ForkCommand.class);
-        commands.add(SweepCommand.class);
-        commands.add(StatusCommand.class);
-        commands.add(ControlCommands.Wait.class);
-        commands.add(ControlCommands.Pause.class);
-        commands.add(ControlCommands.Resume.class);
-        commands.add(ControlCommands.Cancel.class);
-        commands.add(ControlCommands.Delete.class);
-        commands.add(ResultsCommand.class);
-        commands.add(ExportCommand.class);
-
-        // Verification
-        commands.add(ReferenceCommand.class);
-        commands.add(VerifyCommand.class);
-        commands.add(CheckCommand.class);
-
-        // Cluster administration
-        commands.add(ClusterCommand.class);
-        commands.add(CoordinatorCommand.class);
-        commands.add(WorkerCommand.class);
-        commands.add(DrainCommand.class);
-
-        // Shell integration
-        commands.add(CompletionCommand.class);
-        return commands;
+        return List.of(
+                DemoCommand.class,
+                // Inputs
+                GraphCommand.class,
+                EstimateCommand.class,
+                // Runs
+                RunCommand.class,
+                ForkCommand.class,
+                SweepCommand.class,
+                StatusCommand.class,
+                ControlCommands.Wait.class,
+                ControlCommands.Pause.class,
+                ControlCommands.Resume.class,
+                ControlCommands.Cancel.class,
+                ControlCommands.Delete.class,
+                ResultsCommand.class,
+                ExportCommand.class,
+                // Verification
+                ReferenceCommand.class,
+                VerifyCommand.class,
+                CheckCommand.class,
+                // Cluster administration
+                ClusterCommand.class,
+                CoordinatorCommand.class,
+                WorkerCommand.class,
+                DrainCommand.class,
+                // Shell integration
+                CompletionCommand.class);
     }
 }

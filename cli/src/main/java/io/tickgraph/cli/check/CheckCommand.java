@@ -2,8 +2,10 @@ package io.tickgraph.cli.check;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.cli.client.HttpClients;
 import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.cli.run.ClusterOptions;
+import io.tickgraph.graph.InputChecks;
 import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.config.ClusterFile;
 import java.io.IOException;
@@ -29,6 +31,9 @@ import picocli.CommandLine.Spec;
             "Without RUN, checks a recorded history. The exit status is 1 if a promise is violated or the run fails."
         })
 public final class CheckCommand implements Callable<Integer> {
+    private static final int MAX_CLIENT_COUNT = 64;
+    private static final int MAX_INTERVAL_MILLIS = 10_000;
+
     @Spec
     private CommandSpec spec;
 
@@ -119,16 +124,16 @@ public final class CheckCommand implements Callable<Integer> {
 
     private void checkRun(long checkedRunId, HistoryChecker checker, ProgressBar progress)
             throws IOException, InterruptedException {
+        InputChecks.checkRange("--clients", clientCount, 1, MAX_CLIENT_COUNT);
+        InputChecks.checkRange("--interval", intervalMillis, 1, MAX_INTERVAL_MILLIS);
         var settings = new HistoryRecorder.Settings(
-                checkRange("--clients", clientCount, 64),
-                Duration.ofMillis(checkRange("--interval", intervalMillis, 10_000)),
-                convertSeconds("--duration", durationSeconds));
+                clientCount, Duration.ofMillis(intervalMillis), convertSeconds("--duration", durationSeconds));
         // An unknown run or a wrong token is invalid input, not a part of the history.
         try (ClusterClient client = cluster.openClient()) {
             client.getRun(checkedRunId);
         }
         ClusterFile clusterFile = cluster.readClusterFile();
-        HttpClient httpClient = ClusterClient.createHttpClient(clusterFile);
+        HttpClient httpClient = HttpClients.createHttpClient(clusterFile);
         try (HistoryFile history = historyPath == null ? null : new HistoryFile(historyPath, checkedRunId)) {
             var recorder = new HistoryRecorder(operation -> {
                 if (history != null) {
@@ -150,13 +155,7 @@ public final class CheckCommand implements Callable<Integer> {
     }
 
     private static Duration convertSeconds(String option, int seconds) {
-        return Duration.ofSeconds(checkRange(option, seconds, Integer.MAX_VALUE));
-    }
-
-    private static int checkRange(String option, int value, int maximum) {
-        if (value < 1 || value > maximum) {
-            throw new InvalidInputException(option + " must be in 1.." + maximum + ", found " + value);
-        }
-        return value;
+        InputChecks.checkAtLeast(option, seconds, 1);
+        return Duration.ofSeconds(seconds);
     }
 }

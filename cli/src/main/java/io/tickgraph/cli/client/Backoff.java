@@ -23,7 +23,7 @@ public final class Backoff {
         delayMillis = Math.min(maxDelayMillis, delayMillis * 3 / 2);
     }
 
-    static InterruptedIOException convertInterrupt(InterruptedException cause) {
+    public static InterruptedIOException convertInterrupt(InterruptedException cause) {
         Thread.currentThread().interrupt();
         var exception = new InterruptedIOException("Interrupted while waiting for the cluster");
         exception.initCause(cause);

@@ -25,11 +25,8 @@ import io.tickgraph.server.api.RunStatus;
 import io.tickgraph.server.api.ShardStatus;
 import io.tickgraph.server.api.SnapshotStatus;
 import io.tickgraph.server.config.ClusterFile;
-import io.tickgraph.server.security.Tls;
 import io.tickgraph.storage.BlobRef;
 import java.io.IOException;
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest.BodyPublisher;
@@ -75,7 +72,7 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     public ClusterClient(ClusterFile cluster, Duration retryTimeout) {
-        httpClient = createHttpClient(cluster);
+        httpClient = HttpClients.createHttpClient(cluster);
         session = new FailoverSession(
                 httpClient,
                 cluster,
@@ -83,17 +80,6 @@ public final class ClusterClient implements AutoCloseable {
                 PROBE_TIMEOUT,
                 ThreadLocalRandom.current().nextInt(cluster.apiUrls().size()));
         blobs = new BlobTransfers(session);
-    }
-
-    /** Creates a client that trusts the cluster's CA. Refuses URLs that would send the token unencrypted. */
-    public static HttpClient createHttpClient(ClusterFile cluster) {
-        checkClusterFile(cluster);
-        HttpClient.Builder builder =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
-        if (cluster.caCertificate() != null) {
-            builder.sslContext(Tls.createClientContext(cluster.caCertificate()));
-        }
-        return builder.build();
     }
 
     public ClusterStatus getClusterStatus() throws IOException {
@@ -208,7 +194,7 @@ public final class ClusterClient implements AutoCloseable {
         }
     }
 
-    public RunInputs getInputs(long runId) throws IOException {
+    RunInputs getInputs(long runId) throws IOException {
         return getJson(getRunPath(runId, "/inputs"), RunInputs.class);
     }
 
@@ -254,12 +240,12 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     /** Stores each of {@code blobRefs} in {@code directory}, in a file named by its SHA-256. */
-    public void downloadBlobs(List<BlobRef> blobRefs, Path directory, TransferListener listener) throws IOException {
+    void downloadBlobs(List<BlobRef> blobRefs, Path directory, TransferListener listener) throws IOException {
         blobs.downloadAll(blobRefs, directory, listener);
     }
 
     /** Returns the model jar of {@code segment}; empty for a built-in model. */
-    public byte[] downloadModelJar(RunInputs.Segment segment) throws IOException {
+    byte[] downloadModelJar(RunInputs.Segment segment) throws IOException {
         return segment.modelJar() == null ? new byte[0] : blobs.downloadBytes(segment.modelJar());
     }
 
@@ -355,31 +341,5 @@ public final class ClusterClient implements AutoCloseable {
 
     private static String encodeSegment(String text) {
         return URLEncoder.encode(text, UTF_8).replace("+", "%20");
-    }
-
-    private static void checkClusterFile(ClusterFile cluster) {
-        if (cluster.apiUrls().isEmpty()) {
-            throw new InvalidInputException("The cluster file has no entry in api_urls");
-        }
-        if (!cluster.token().matches("[!-~]+")) {
-            throw new InvalidInputException("The token in the cluster file must consist of printable ASCII characters");
-        }
-        for (String url : cluster.apiUrls()) {
-            if (!isSecureUrl(url)) {
-                throw new InvalidInputException("Invalid entry '" + url
-                        + "' in api_urls: expected https://HOST:PORT, or http://HOST:PORT for a loopback address");
-            }
-        }
-    }
-
-    private static boolean isSecureUrl(String url) {
-        try {
-            var uri = new URI(url);
-            return uri.getHost() != null
-                    && ("https".equals(uri.getScheme())
-                            || ("http".equals(uri.getScheme()) && !Tls.isRequiredFor(uri.getHost())));
-        } catch (URISyntaxException exception) {
-            return false;
-        }
     }
 }

@@ -1,6 +1,6 @@
 package io.tickgraph.cli.cluster;
 
-import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.graph.InputChecks;
 import io.tickgraph.server.config.ClusterConfig;
 import io.tickgraph.server.raft.CommitLogBootstrap;
 import java.io.IOException;
@@ -29,9 +29,7 @@ final class BootstrapCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (timeoutSeconds < 1) {
-            throw new InvalidInputException("--timeout is " + timeoutSeconds + ", but must be at least 1");
-        }
+        InputChecks.checkAtLeast("--timeout", timeoutSeconds, 1);
         ClusterConfig config = configOption.readConfig();
         boolean isCreated = CommitLogBootstrap.createCommitLog(
                 config.mapVoterAddresses(), config.credentials(), Duration.ofSeconds(timeoutSeconds), () -> {});

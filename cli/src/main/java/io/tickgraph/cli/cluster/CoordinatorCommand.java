@@ -21,9 +21,6 @@ public final class CoordinatorCommand extends ProcessCommand {
             description = "Its name in the configuration. Default: the coordinator whose host is this machine.")
     private @Nullable String name;
 
-    @Option(names = "--machine", paramLabel = "LABEL", description = "The failure domain. Default: the host name.")
-    private @Nullable String machine;
-
     @Override
     List<String> listJvmOptions() {
         return JvmOptions.listCoordinatorOptions();
@@ -32,10 +29,8 @@ public final class CoordinatorCommand extends ProcessCommand {
     @Override
     void runProcess(ClusterConfig config) throws IOException, InterruptedException {
         CoordinatorEndpoint endpoint = name == null ? LocalHost.findCoordinator(config) : findNamedEndpoint(config);
-        String label = machine != null ? machine : LocalHost.getName();
         ServerProcess.runCoordinator(
-                createOptions(config, endpoint.name(), label, endpoint.host(), endpoint.transportPort()),
-                endpoint.port());
+                createOptions(config, endpoint.name(), endpoint.host(), endpoint.transportPort()), endpoint.port());
     }
 
     private CoordinatorEndpoint findNamedEndpoint(ClusterConfig config) {

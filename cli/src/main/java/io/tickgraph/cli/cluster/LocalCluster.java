@@ -1,6 +1,7 @@
 package io.tickgraph.cli.cluster;
 
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.cli.client.Backoff;
 import io.tickgraph.server.config.ClusterFile;
 import io.tickgraph.server.security.PrivateFiles;
 import java.io.IOException;
@@ -21,7 +22,7 @@ public final class LocalCluster {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(6);
     private static final Duration KILL_TIMEOUT = Duration.ofMinutes(1);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(50);
 
     private final Path directory;
 
@@ -33,7 +34,7 @@ public final class LocalCluster {
         this.directory = directory;
     }
 
-    public Path getClusterFilePath() {
+    Path getClusterFilePath() {
         return directory.resolve(ClusterFile.FILE_NAME);
     }
 
@@ -110,7 +111,7 @@ public final class LocalCluster {
                 FileLock _ = lockFile.lock()) {
             return action.run(directory.toRealPath());
         } catch (InterruptedException exception) {
-            throw convertInterrupt();
+            throw Backoff.convertInterrupt(exception);
         }
     }
 
@@ -140,22 +141,14 @@ public final class LocalCluster {
     }
 
     private static boolean waitUntil(Duration timeout, BooleanSupplier condition) throws InterruptedIOException {
+        var backoff = new Backoff(MAX_POLL_INTERVAL);
         long startNanos = System.nanoTime();
         while (!condition.getAsBoolean()) {
             if (System.nanoTime() - startNanos > timeout.toNanos()) {
                 return false;
             }
-            try {
-                Thread.sleep(POLL_INTERVAL);
-            } catch (InterruptedException exception) {
-                throw convertInterrupt();
-            }
+            backoff.sleep();
         }
         return true;
-    }
-
-    private static InterruptedIOException convertInterrupt() {
-        Thread.currentThread().interrupt();
-        return new InterruptedIOException("Interrupted while waiting for the local cluster");
     }
 }

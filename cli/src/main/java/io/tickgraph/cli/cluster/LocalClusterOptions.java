@@ -1,6 +1,6 @@
 package io.tickgraph.cli.cluster;
 
-import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.graph.InputChecks;
 import io.tickgraph.server.config.ClusterConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +34,8 @@ public record LocalClusterOptions(
     }
 
     private static void checkPositive(String optionName, @Nullable Integer count) {
-        if (count != null && count < 1) {
-            throw new InvalidInputException(optionName + " is " + count + ", but must be at least 1");
+        if (count != null) {
+            InputChecks.checkAtLeast(optionName, count, 1);
         }
     }
 }

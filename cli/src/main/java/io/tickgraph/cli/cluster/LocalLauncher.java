@@ -47,11 +47,7 @@ final class LocalLauncher implements AutoCloseable {
         LocalLayout layout = previousLayout.addWorkers(options);
         List<String> allNames =
                 layout.listProcesses(directory).stream().map(LocalProcess::name).toList();
-        for (String name : requestedNames) {
-            if (!allNames.contains(name)) {
-                throw new InvalidInputException("--process " + name + " is not one of " + allNames);
-            }
-        }
+        checkNamesExist(requestedNames, allNames);
         Map<String, Long> pids = readPids();
         Map<String, ProcessHandle> runningProcesses = LocalProcess.findRunningProcesses(directory);
         runningProcesses.forEach((name, handle) -> pids.put(name, handle.pid()));
@@ -96,6 +92,14 @@ final class LocalLauncher implements AutoCloseable {
     public void close() {
         if (reservedPorts != null) {
             reservedPorts.close();
+        }
+    }
+
+    private static void checkNamesExist(List<String> requestedNames, List<String> allNames) {
+        for (String name : requestedNames) {
+            if (!allNames.contains(name)) {
+                throw new InvalidInputException("--process " + name + " is not one of " + allNames);
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tickgraph.cli.cluster;
 
 import io.tickgraph.server.config.ClusterConfig;
+import io.tickgraph.server.process.LocalHost;
 import io.tickgraph.server.process.ProcessOptions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,6 +33,12 @@ abstract class ProcessCommand implements Callable<Integer> {
             description = "The interface to listen on, such as 0.0.0.0. Default: that of the process's host.")
     private @Nullable String bindHost;
 
+    @Option(
+            names = "--machine",
+            paramLabel = "LABEL",
+            description = "The failure domain: a shard's replicas have different labels. Default: the host name.")
+    private @Nullable String machineLabel;
+
     abstract List<String> listJvmOptions();
 
     abstract void runProcess(ClusterConfig config) throws IOException, InterruptedException;
@@ -50,7 +57,12 @@ abstract class ProcessCommand implements Callable<Integer> {
         return dataDirectory.toAbsolutePath().normalize();
     }
 
-    final ProcessOptions createOptions(ClusterConfig config, String name, String machine, String host, int port) {
-        return new ProcessOptions(config, getDataDirectory(), name, machine, host, Optional.ofNullable(bindHost), port);
+    final String getMachineLabel() throws IOException {
+        return machineLabel != null ? machineLabel : LocalHost.getName();
+    }
+
+    final ProcessOptions createOptions(ClusterConfig config, String name, String host, int port) throws IOException {
+        return new ProcessOptions(
+                config, getDataDirectory(), name, getMachineLabel(), host, Optional.ofNullable(bindHost), port);
     }
 }

@@ -24,12 +24,6 @@ public final class WorkerCommand extends ProcessCommand {
     private @Nullable String name;
 
     @Option(
-            names = "--machine",
-            paramLabel = "LABEL",
-            description = "The failure domain: a shard's replicas have different labels. Default: the host name.")
-    private @Nullable String machine;
-
-    @Option(
             names = "--host",
             paramLabel = "HOST",
             description =
@@ -91,19 +85,19 @@ public final class WorkerCommand extends ProcessCommand {
 
     @Override
     void runProcess(ClusterConfig config) throws IOException, InterruptedException {
-        String label = machine != null ? machine : LocalHost.getName();
-        String processName = name != null
-                ? name
-                : label + "-"
-                        + HexFormat.of()
-                                .toHexDigits(getDataDirectory().toString().hashCode());
+        String processName = name != null ? name : deriveName();
         String advertisedHost = host != null ? host : LocalHost.findAdvertisedHost(config);
         if (!Tls.isRequiredFor(advertisedHost)
                 && Tls.isRequiredFor(config.coordinators().getFirst().host())) {
             throw new InvalidInputException(
                     "--host " + advertisedHost + " is unreachable from the cluster's other machines");
         }
-        ServerProcess.runWorker(createOptions(config, processName, label, advertisedHost, port), resolveLimits());
+        ServerProcess.runWorker(createOptions(config, processName, advertisedHost, port), resolveLimits());
+    }
+
+    private String deriveName() throws IOException {
+        return getMachineLabel() + "-"
+                + HexFormat.of().toHexDigits(getDataDirectory().toString().hashCode());
     }
 
     private WorkerLimits resolveLimits() {

@@ -1,6 +1,6 @@
 package io.tickgraph.cli.cluster;
 
-import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.graph.InputChecks;
 import io.tickgraph.protocol.worker.WorkerSettings;
 import io.tickgraph.server.process.WorkerLimits;
 import java.util.Objects;
@@ -18,9 +18,8 @@ public record WorkerOptions(
     private static final int MAX_THREAD_COUNT = 1024;
 
     public WorkerOptions {
-        if (threadCount != null && (threadCount < 1 || threadCount > MAX_THREAD_COUNT)) {
-            throw new InvalidInputException(
-                    "A worker's thread count is " + threadCount + ", but must be in 1.." + MAX_THREAD_COUNT);
+        if (threadCount != null) {
+            InputChecks.checkRange("A worker's thread count", threadCount, 1, MAX_THREAD_COUNT);
         }
     }
 

@@ -22,7 +22,7 @@ public final class Units {
     }
 
     /** Returns {@code M:SS}, or {@code H:MM:SS} from one hour on. */
-    public static String formatDuration(Duration duration) {
+    static String formatDuration(Duration duration) {
         return duration.toHours() == 0
                 ? String.format(Locale.ROOT, "%d:%02d", duration.toMinutes(), duration.toSecondsPart())
                 : String.format(

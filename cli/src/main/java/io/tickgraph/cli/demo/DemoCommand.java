@@ -1,9 +1,9 @@
 package io.tickgraph.cli.demo;
 
 import io.tickgraph.cli.client.ClusterClient;
-import io.tickgraph.cli.run.GraphCommands;
 import io.tickgraph.cli.run.RunWatcher;
 import io.tickgraph.cli.run.StatusCommand;
+import io.tickgraph.cli.run.StoredGraphCommands;
 import io.tickgraph.cli.run.TemporaryCluster;
 import io.tickgraph.cli.run.VerifyCommand;
 import io.tickgraph.engine.scenario.Scenario;
@@ -69,33 +69,33 @@ public final class DemoCommand implements Callable<Integer> {
             Path graphDirectory = directory.resolve("graph");
             new GraphGenerator(GeneratorSpec.of(Profile.REGIONAL, PEOPLE_COUNT, SHARD_COUNT, 1))
                     .writeGraph(graphDirectory);
-            GraphStatus graph = GraphCommands.uploadGraph(client, graphDirectory);
+            GraphStatus graph = StoredGraphCommands.uploadGraph(client, graphDirectory);
 
             System.out.printf(Locale.ROOT, "%n3. Running an SEIRS epidemic on %,d edges%n", graph.edgeCount());
-            RunStatus run = RunWatcher.watchRun(
-                    client,
-                    client.submitRun("demo", graph.graphId(), Scenario.parseToml(SCENARIO)),
-                    (status, progressBar) -> {
-                        if (!hasKilledWorker && status.committedTick() >= KILL_TICK) {
-                            hasKilledWorker = true;
-                            progressBar.printMessage("Killed " + killWorker(cluster, status.runId())
-                                    + " with SIGKILL after tick " + status.committedTick());
-                        }
-                    });
-            if (run.state() != RunState.COMPLETED) {
-                throw new IOException(RunWatcher.formatState(run));
-            }
+            RunStatus run = runWithWorkerFailure(cluster, graph.graphId());
             printRecovery(client.getEvents(run.runId()));
 
-            System.out.println("\n5. Infectious people");
-            long[] infectiousCounts = client.getTicks(run.runId(), 0, run.finalTick()).stream()
-                    .mapToLong(tick -> Objects.requireNonNull(tick.counters().get("I")))
-                    .toArray();
-            System.out.println(TextChart.formatChart(infectiousCounts, CHART_COLUMN_COUNT, CHART_ROW_COUNT));
+            printCurve(client, run);
 
             System.out.println("\n6. Comparing each tick's state digest with a single-machine run");
             return VerifyCommand.verifyRun(client, run.runId(), graphDirectory);
         }
+    }
+
+    private RunStatus runWithWorkerFailure(TemporaryCluster cluster, String graphId) throws IOException {
+        ClusterClient client = cluster.getClient();
+        RunStatus run = RunWatcher.watchRun(
+                client, client.submitRun("demo", graphId, Scenario.parseToml(SCENARIO)), (status, progressBar) -> {
+                    if (!hasKilledWorker && status.committedTick() >= KILL_TICK) {
+                        hasKilledWorker = true;
+                        progressBar.printMessage("Killed " + killWorker(cluster, status.runId())
+                                + " with SIGKILL after tick " + status.committedTick());
+                    }
+                });
+        if (run.state() != RunState.COMPLETED) {
+            throw new IOException(RunWatcher.formatState(run));
+        }
+        return run;
     }
 
     /** Kills the worker that executes shard 0, and returns its name. */
@@ -108,6 +108,14 @@ public final class DemoCommand implements Callable<Integer> {
                 .orElseThrow(() -> new IOException("The worker of shard 0, '" + workerName + "', is not running"))
                 .destroyForcibly();
         return workerName;
+    }
+
+    private static void printCurve(ClusterClient client, RunStatus run) throws IOException {
+        System.out.println("\n5. Infectious people");
+        long[] infectiousCounts = client.getTicks(run.runId(), 0, run.finalTick()).stream()
+                .mapToLong(tick -> Objects.requireNonNull(tick.counters().get("I")))
+                .toArray();
+        System.out.println(TextChart.formatChart(infectiousCounts, CHART_COLUMN_COUNT, CHART_ROW_COUNT));
     }
 
     private static void printRecovery(List<EventStatus> events) {

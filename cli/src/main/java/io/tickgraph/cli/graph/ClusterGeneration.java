@@ -1,5 +1,6 @@
 package io.tickgraph.cli.graph;
 
+import io.tickgraph.cli.client.Backoff;
 import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.client.MissingBlobException;
 import io.tickgraph.graph.GraphManifest;
@@ -8,12 +9,11 @@ import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.protocol.generation.GenerationProgress;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** The client side of graph generation on the workers. */
 final class ClusterGeneration {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration NO_WORKER_TIMEOUT = Duration.ofSeconds(60);
 
     private ClusterGeneration() {}
@@ -22,6 +22,7 @@ final class ClusterGeneration {
     static GraphManifest generateGraph(ClusterClient client, GeneratorSpec spec, Consumer<GenerationProgress> listener)
             throws IOException {
         var generator = new GraphGenerator(spec);
+        var backoff = new Backoff(MAX_POLL_INTERVAL);
         long lastWorkerNanos = System.nanoTime();
         while (true) {
             GenerationProgress progress = client.requestGeneration(spec);
@@ -45,7 +46,7 @@ final class ClusterGeneration {
                     // All holders of a shard have just failed; the next request generates it again.
                 }
             }
-            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            backoff.sleep();
         }
     }
 }

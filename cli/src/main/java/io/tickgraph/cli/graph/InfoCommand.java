@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
 /** The {@code graph info} command. */
 @Command(name = "info", description = "Verify a graph's files and print its statistics and attributes.")
 public final class InfoCommand implements Runnable {
-    private static final int MAX_LISTED_CATEGORIES = 12;
+    private static final int MAX_LISTED_CATEGORY_COUNT = 12;
 
     @Spec
     private CommandSpec command;
@@ -32,14 +32,14 @@ public final class InfoCommand implements Runnable {
     private Path graphDirectory;
 
     @Option(names = "--json", description = "Print a JSON object.")
-    private boolean json;
+    private boolean printsJson;
 
     @Override
     public void run() {
         PrintWriter stdout = command.commandLine().getOut();
         try (Graph graph = Graph.open(graphDirectory)) {
             Map<String, Object> properties = collectProperties(graph.getManifest());
-            if (json) {
+            if (printsJson) {
                 stdout.println(GraphJson.formatIndented(properties));
             } else {
                 properties.forEach(
@@ -70,7 +70,7 @@ public final class InfoCommand implements Runnable {
     }
 
     private Object describeAttributes(List<Attribute> attributes) {
-        if (json) {
+        if (printsJson) {
             return attributes;
         }
         return attributes.isEmpty()
@@ -80,7 +80,7 @@ public final class InfoCommand implements Runnable {
 
     private static String formatAttribute(Attribute attribute) {
         List<String> categories = attribute.categories();
-        String values = categories.size() > MAX_LISTED_CATEGORIES
+        String values = categories.size() > MAX_LISTED_CATEGORY_COUNT
                 ? categories.size() + " categories"
                 : String.join(", ", categories);
         return attribute.name() + " ("

@@ -7,12 +7,12 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
 
 /** A command that operates on a running cluster. */
-public abstract class ClientCommand implements Callable<Integer> {
+abstract class ClientCommand implements Callable<Integer> {
     @Mixin
     private ClusterOptions cluster;
 
     /** Returns the exit status. */
-    protected abstract int executeCommand(ClusterClient client) throws IOException;
+    abstract int executeCommand(ClusterClient client) throws IOException;
 
     @Override
     public final Integer call() throws IOException {

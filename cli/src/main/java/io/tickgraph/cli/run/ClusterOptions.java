@@ -2,6 +2,7 @@ package io.tickgraph.cli.run;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.graph.InputChecks;
 import io.tickgraph.server.config.ClusterFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,9 +30,7 @@ public final class ClusterOptions {
     }
 
     public ClusterClient openClient() {
-        if (retryTimeoutSeconds < 0) {
-            throw new InvalidInputException("--retry-timeout must be at least 0, found " + retryTimeoutSeconds);
-        }
+        InputChecks.checkAtLeast("--retry-timeout", retryTimeoutSeconds, 0);
         return new ClusterClient(readClusterFile(), Duration.ofSeconds(retryTimeoutSeconds));
     }
 

@@ -16,7 +16,7 @@ public final class ControlCommands {
     @Command(name = "wait", description = "Wait for a run to end. The exit status is 0 only if it completes.")
     public static final class Wait extends ExistingRunCommand {
         @Override
-        protected int executeCommand(ClusterClient client) throws IOException {
+        int executeCommand(ClusterClient client) throws IOException {
             return RunWatcher.reportOutcome(RunWatcher.watchRun(client, client.getRun(runId), (_, _) -> {}));
         }
     }
@@ -25,7 +25,7 @@ public final class ControlCommands {
     @Command(name = "pause", description = "Pause a run until it is resumed.")
     public static final class Pause extends ExistingRunCommand {
         @Override
-        protected int executeCommand(ClusterClient client) throws IOException {
+        int executeCommand(ClusterClient client) throws IOException {
             return reportState(client.setPaused(runId, true));
         }
     }
@@ -34,7 +34,7 @@ public final class ControlCommands {
     @Command(name = "resume", description = "Resume a paused run.")
     public static final class Resume extends ExistingRunCommand {
         @Override
-        protected int executeCommand(ClusterClient client) throws IOException {
+        int executeCommand(ClusterClient client) throws IOException {
             RunStatus status = client.setPaused(runId, false);
             if (status.state() == RunState.CANCELLED || status.state() == RunState.FAILED) {
                 throw new InvalidInputException("Cannot resume run " + runId + ", which is " + status.state()
@@ -48,7 +48,7 @@ public final class ControlCommands {
     @Command(name = "cancel", description = "End a run and keep its committed ticks.")
     public static final class Cancel extends ExistingRunCommand {
         @Override
-        protected int executeCommand(ClusterClient client) throws IOException {
+        int executeCommand(ClusterClient client) throws IOException {
             return reportState(client.cancelRun(runId));
         }
     }
@@ -59,7 +59,7 @@ public final class ControlCommands {
             description = "Delete a run and its results from the cluster. Its forks are not affected.")
     public static final class Delete extends ExistingRunCommand {
         @Override
-        protected int executeCommand(ClusterClient client) throws IOException {
+        int executeCommand(ClusterClient client) throws IOException {
             client.deleteRun(runId);
             System.err.println("Run " + runId + " is deleted");
             return ExitCode.OK;

@@ -25,7 +25,7 @@ public final class DrainCommand extends ClientCommand {
     private boolean isUndo;
 
     @Override
-    protected int executeCommand(ClusterClient client) throws IOException {
+    int executeCommand(ClusterClient client) throws IOException {
         client.setDrained(workerName, !isUndo);
         if (!isUndo && !isDetached) {
             waitUntilEmpty(client);

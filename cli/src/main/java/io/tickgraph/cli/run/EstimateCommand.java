@@ -28,7 +28,7 @@ public final class EstimateCommand implements Callable<Integer> {
     private ScenarioOptions inputs;
 
     @Option(names = "--json", description = "Print JSON with the keys of the HTTP API.")
-    private boolean isJson;
+    private boolean printsJson;
 
     @Mixin
     private ClusterOptions cluster;
@@ -39,7 +39,7 @@ public final class EstimateCommand implements Callable<Integer> {
         GraphRecord graph = RunSpecs.createGraphRecord(GraphDirectory.readManifest(inputs.graphDirectory));
         RunEstimate estimate = RunEstimate.create(
                 graph, RunSpecs.createSpec(new ShardedEngine(), graph, scenario, scenario.getModelJar()));
-        if (isJson) {
+        if (printsJson) {
             ClientCommand.printJson(estimate);
             return ExitCode.OK;
         }

@@ -26,7 +26,7 @@ public final class ExportCommand extends ExistingRunCommand {
     private Path outputFile;
 
     @Override
-    protected int executeCommand(ClusterClient client) throws IOException {
+    int executeCommand(ClusterClient client) throws IOException {
         try (ProgressBar download = ProgressBar.createForBytes("download")) {
             ProgressBar recomputation = ProgressBar.createForTicks("recompute");
             Set<String> shownReasons = new HashSet<>(Set.of(""));

@@ -24,7 +24,7 @@ public final class ForkCommand extends ExistingRunCommand {
     private List<String> overrides = new ArrayList<>();
 
     @Override
-    protected int executeCommand(ClusterClient client) throws IOException {
+    int executeCommand(ClusterClient client) throws IOException {
         System.out.println(client.forkRun(UUID.randomUUID().toString(), runId, tick, overrides)
                 .runId());
         return ExitCode.OK;

@@ -26,7 +26,7 @@ public final class ResultsCommand extends ExistingRunCommand {
     private @Nullable String tableName;
 
     @Override
-    protected int executeCommand(ClusterClient client) throws IOException {
+    int executeCommand(ClusterClient client) throws IOException {
         writeResults(client, runId, outputDirectory, tableName);
         return ExitCode.OK;
     }

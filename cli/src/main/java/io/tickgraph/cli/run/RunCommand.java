@@ -136,6 +136,9 @@ public final class RunCommand implements Callable<Integer> {
 
     private RunStatus submitRun(ClusterClient client, Scenario scenario, String id) throws IOException {
         return client.submitRun(
-                id, GraphCommands.uploadGraph(client, inputs.graphDirectory).graphId(), scenario, vertexIdsChecked);
+                id,
+                StoredGraphCommands.uploadGraph(client, inputs.graphDirectory).graphId(),
+                scenario,
+                vertexIdsChecked);
     }
 }

@@ -30,17 +30,17 @@ public final class StatusCommand extends ClientCommand {
     private @Nullable Long runId;
 
     @Option(names = "--json", description = "Print JSON with the keys of the HTTP API.")
-    private boolean isJson;
+    private boolean printsJson;
 
     @Override
-    protected int executeCommand(ClusterClient client) throws IOException {
-        if (runId == null && isJson) {
+    int executeCommand(ClusterClient client) throws IOException {
+        if (runId == null && printsJson) {
             ObjectNode cluster = ApiJson.MAPPER.valueToTree(client.getClusterStatus());
             printJson(cluster.putPOJO("runs", client.listRuns()));
         } else if (runId == null) {
             printCluster(client.getClusterStatus());
             printRuns(client.listRuns());
-        } else if (isJson) {
+        } else if (printsJson) {
             printJson(client.getRun(runId));
         } else {
             printRun(client.getRun(runId), client.getShards(runId), client.getTimings(runId));
@@ -80,7 +80,7 @@ public final class StatusCommand extends ClientCommand {
                 run.runId(),
                 run.state(),
                 run.committedTick() + "/" + run.finalTick(),
-                GraphCommands.abbreviateId(run.graphId()),
+                StoredGraphCommands.abbreviateId(run.graphId()),
                 run.submittedAt(),
                 run.reason()));
         System.out.println(runs.isEmpty() ? "No runs" : table);
@@ -92,7 +92,7 @@ public final class StatusCommand extends ClientCommand {
         table.addRow("State", run.state() + (run.reason().isEmpty() ? "" : ": " + run.reason()));
         table.addRow("Committed tick", run.committedTick() + " of " + run.finalTick());
         table.addRow("Submitted", run.submittedAt());
-        table.addRow("Graph", GraphCommands.abbreviateId(run.graphId()));
+        table.addRow("Graph", StoredGraphCommands.abbreviateId(run.graphId()));
         table.addRow("Coordinator", run.coordinator());
         table.addRow(
                 "Shards",
@@ -108,25 +108,29 @@ public final class StatusCommand extends ClientCommand {
                 "Takeovers",
                 shards.stream().mapToInt(ShardStatus::recoveryCount).sum());
         if (timings.tickCount() > 0) {
-            double divisor = timings.tickCount() * 1e6;
-            table.addRow(
-                    "Mean tick (ms)",
-                    String.format(
-                            Locale.ROOT,
-                            "exchange %.2f, compute %.2f, encode %.2f, barrier %.2f",
-                            timings.exchangeNanos() / divisor,
-                            timings.computeNanos() / divisor,
-                            timings.encodeNanos() / divisor,
-                            timings.barrierNanos() / divisor));
-            table.addRow(
-                    "Commit lag (ms)",
-                    String.format(
-                            Locale.ROOT,
-                            "log %.1f, commit %.1f",
-                            timings.logNanos() / divisor,
-                            timings.commitNanos() / divisor));
+            addTimingRows(table, timings);
         }
         System.out.println(table);
+    }
+
+    private static void addTimingRows(TextTable table, TickTimings timings) {
+        double divisor = timings.tickCount() * 1e6;
+        table.addRow(
+                "Mean tick (ms)",
+                String.format(
+                        Locale.ROOT,
+                        "exchange %.2f, compute %.2f, encode %.2f, barrier %.2f",
+                        timings.exchangeNanos() / divisor,
+                        timings.computeNanos() / divisor,
+                        timings.encodeNanos() / divisor,
+                        timings.barrierNanos() / divisor));
+        table.addRow(
+                "Commit lag (ms)",
+                String.format(
+                        Locale.ROOT,
+                        "log %.1f, commit %.1f",
+                        timings.logNanos() / divisor,
+                        timings.commitNanos() / divisor));
     }
 
     private static void printEvents(List<EventStatus> events) {

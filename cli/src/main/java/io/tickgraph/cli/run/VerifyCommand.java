@@ -22,7 +22,7 @@ public final class VerifyCommand extends ExistingRunCommand {
     private Path graphDirectory;
 
     @Override
-    protected int executeCommand(ClusterClient client) throws IOException {
+    int executeCommand(ClusterClient client) throws IOException {
         return verifyRun(client, runId, graphDirectory);
     }
 

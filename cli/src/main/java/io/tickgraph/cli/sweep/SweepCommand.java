@@ -4,11 +4,12 @@ import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.cli.run.ClusterOptions;
-import io.tickgraph.cli.run.GraphCommands;
+import io.tickgraph.cli.run.StoredGraphCommands;
 import io.tickgraph.engine.scenario.Sweep;
 import io.tickgraph.engine.scenario.SweepFile;
 import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.InputChecks;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -58,9 +59,8 @@ public final class SweepCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (parallelRunCount != null && (parallelRunCount < 1 || parallelRunCount > MAX_PARALLEL_RUN_COUNT)) {
-            throw new InvalidInputException(
-                    "--parallel must be in 1.." + MAX_PARALLEL_RUN_COUNT + ", found " + parallelRunCount);
+        if (parallelRunCount != null) {
+            InputChecks.checkRange("--parallel", parallelRunCount, 1, MAX_PARALLEL_RUN_COUNT);
         }
         if (deletesRuns && !cluster.isSpecified()) {
             throw new InvalidInputException("--delete-runs requires a cluster");
@@ -77,18 +77,7 @@ public final class SweepCommand implements Callable<Integer> {
             var store = new RunStore(runsDirectory, graph.contentHash());
             var progressBar = ProgressBar.createForRuns("run");
             if (cluster.isSpecified()) {
-                try (var client = cluster.openClient()) {
-                    String graphId = uploadGraph(client, models, sweep.countRuns());
-                    var backend = new ClusterBackend(
-                            client, graphId, store.readSweepId(), progressBar::printMessage, parallelRunCount);
-                    executeSweep(sweep, models, store, backend, progressBar);
-                    if (deletesRuns) {
-                        backend.deleteRuns();
-                        if (!graphId.equals(graph.graphId())) {
-                            backend.deleteGraphIfUnused();
-                        }
-                    }
-                }
+                executeOnCluster(sweep, models, store, progressBar);
             } else {
                 try (var backend = new LocalBackend(
                         graphDirectory, getScratchDirectory(), models, sweep.countRuns(), parallelRunCount)) {
@@ -99,16 +88,32 @@ public final class SweepCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
+    private void executeOnCluster(Sweep sweep, SweepModels models, RunStore store, ProgressBar progressBar)
+            throws IOException {
+        try (var client = cluster.openClient()) {
+            String graphId = uploadGraph(client, models, sweep.countRuns());
+            var backend = new ClusterBackend(
+                    client, graphId, store.readSweepId(), progressBar::printMessage, parallelRunCount);
+            executeSweep(sweep, models, store, backend, progressBar);
+            if (deletesRuns) {
+                backend.deleteRuns();
+                if (!graphId.equals(models.getGraph().graphId())) {
+                    backend.deleteGraphIfUnused();
+                }
+            }
+        }
+    }
+
     /** Returns the graph id. Concurrent runs use all machines even if each has one shard. */
     private String uploadGraph(ClusterClient client, SweepModels models, int runCount) throws IOException {
         GraphManifest graph = models.getGraph();
         if (runCount == 1
                 || !SweepGraph.hasMergeableShards(graph)
                 || !GraphDirectory.hasShardFiles(graphDirectory, graph)) {
-            return GraphCommands.uploadGraph(client, graphDirectory).graphId();
+            return StoredGraphCommands.uploadGraph(client, graphDirectory).graphId();
         }
         try (var merged = SweepGraph.openGraph(graphDirectory, getScratchDirectory(), models, true)) {
-            return GraphCommands.uploadGraph(client, merged.directory()).graphId();
+            return StoredGraphCommands.uploadGraph(client, merged.directory()).graphId();
         }
     }
 

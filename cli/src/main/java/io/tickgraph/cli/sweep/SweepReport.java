@@ -120,18 +120,10 @@ final class SweepReport {
         for (String counterName : counterNames) {
             html.append("<details open>");
             appendElement("summary", counterName);
-            for (int first = 1; first < Math.max(2, variants.size()); first += VARIANTS_PER_CHART) {
-                List<Row> rows = new ArrayList<>();
-                for (int colorIndex = 0;
-                        colorIndex <= Math.min(VARIANTS_PER_CHART, variants.size() - first);
-                        colorIndex++) {
-                    int index = colorIndex == 0 ? 0 : first + colorIndex - 1;
-                    CounterSummary counter =
-                            summary.variantCounters().get(index).get(counterName);
-                    if (counter != null) {
-                        rows.add(new Row(formatLabel(variants.get(index)), colorIndex, counter));
-                    }
-                }
+            for (int firstVariant = 1;
+                    firstVariant < Math.max(2, variants.size());
+                    firstVariant += VARIANTS_PER_CHART) {
+                List<Row> rows = collectRows(summary, counterName, firstVariant);
                 html.append("<div class=\"charts\">");
                 appendChart(counterName + " by tick", summary.plottedTicks(), rows, CounterSummary::curve);
                 appendChart(
@@ -144,6 +136,22 @@ final class SweepReport {
             }
             html.append("</details>\n");
         }
+    }
+
+    /** Returns the rows of one chart: the baseline, then the variants from {@code firstVariant} that have the counter. */
+    private static List<Row> collectRows(GroupSummary summary, String counterName, int firstVariant) {
+        List<Sweep.Variant> variants = summary.group().variants();
+        List<Row> rows = new ArrayList<>();
+        for (int colorIndex = 0;
+                colorIndex <= Math.min(VARIANTS_PER_CHART, variants.size() - firstVariant);
+                colorIndex++) {
+            int index = colorIndex == 0 ? 0 : firstVariant + colorIndex - 1;
+            CounterSummary counter = summary.variantCounters().get(index).get(counterName);
+            if (counter != null) {
+                rows.add(new Row(formatLabel(variants.get(index)), colorIndex, counter));
+            }
+        }
+        return rows;
     }
 
     private String describeForks(int[] forkTicks) {

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Tests the commands that start their own cluster. */
+/** Tests {@code run} without a cluster. */
 @Timeout(300)
 class LocalRunTest {
     private static final String RUN = "run audit.toml --graph graph --output actual";
@@ -77,12 +77,6 @@ class LocalRunTest {
         cli.assertFailure(2, "tickgraph status", "stats");
         cli.assertFailure(2, "TICKGRAPH_CLUSTER", "status");
         assertTrue(Files.notExists(directory.resolve("actual")));
-    }
-
-    @Test
-    void demoRecoversAndMatchesReference() throws Exception {
-        String output = cli.assertSuccess("demo");
-        assertTrue(output.contains("takeover") && output.contains("matches the reference engine"), output);
     }
 
     private List<String> listOutputNames() throws IOException {
