@@ -42,3 +42,12 @@ def test_table_keeps_ids_digests_and_labels(tmp_path: Path) -> None:
     assert table["digest"].tolist() == ["0000000000000012", "00000000000001e5"]
     assert table["contact_pid"].dropna().tolist() == [2**63 - 1]
     assert table["region"].tolist() == ["NA", "EU"]
+
+
+def test_table_keeps_leading_zeros_of_labels(tmp_path: Path) -> None:
+    path = tmp_path / "table.csv"
+    path.write_text("county,count,rate\n")
+    assert read_csv_table(path).empty
+
+    path.write_text("county,count,rate\n51003,0,0.05\n01001,10,1.01\n")
+    assert read_csv_table(path).to_numpy().tolist() == [["51003", 0, 0.05], ["01001", 10, 1.01]]
