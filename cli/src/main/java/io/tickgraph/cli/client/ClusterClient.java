@@ -232,11 +232,16 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Starts the recomputation of a snapshot if necessary. The caller repeats the call until the result is ready. */
     public SnapshotStatus requestSnapshot(long runId, int tick) throws IOException {
-        return Endpoint.parseJson(send("POST", getRunPath(runId, "/snapshots/" + tick)), SnapshotStatus.class);
+        SnapshotStatus snapshot =
+                Endpoint.parseJson(send("POST", getRunPath(runId, "/snapshots/" + tick)), SnapshotStatus.class);
+        failOverIfDelayed(snapshot.reason());
+        return snapshot;
     }
 
     public OutputStatus getOutputs(long runId) throws IOException {
-        return getJson(getRunPath(runId, "/outputs"), OutputStatus.class);
+        OutputStatus outputs = getJson(getRunPath(runId, "/outputs"), OutputStatus.class);
+        failOverIfDelayed(outputs.reason());
+        return outputs;
     }
 
     /** Stores each of {@code blobRefs} in {@code directory}, in a file named by its SHA-256. */
@@ -252,6 +257,13 @@ public final class ClusterClient implements AutoCloseable {
     @Override
     public void close() {
         httpClient.shutdownNow();
+    }
+
+    /** A coordinator that has a quorum but does not reach the holders of a blob reports a delay indefinitely. */
+    private void failOverIfDelayed(String delayReason) {
+        if (!delayReason.isEmpty()) {
+            session.preferNextCoordinator();
+        }
     }
 
     private List<Integer> listShardsToUpload(GraphRecord graph, Path directory) throws IOException {

@@ -48,7 +48,15 @@ final class FailoverSession {
         return new FailoverSession(httpClient, cluster, retryTimeout, probeTimeout, preferredIndex + indexOffset);
     }
 
-    /** Throws {@link ClusterUnavailableException} once all attempts have failed for the retry timeout. */
+    void preferNextCoordinator() {
+        int nextIndex = (preferredIndex + 1) % getCoordinatorCount();
+        preferredIndex = nextIndex;
+    }
+
+    /**
+     * Throws {@link ClusterUnavailableException} once all attempts have failed for the retry timeout. Throws {@link
+     * MissingBlobException} only after trying every coordinator, since one may be partitioned from the blob's holders.
+     */
     <T> T execute(Call<T> call) throws IOException {
         var backoff = new Backoff(MAX_RETRY_DELAY);
         Map<String, String> failuresByUrl = new TreeMap<>();
@@ -56,6 +64,7 @@ final class FailoverSession {
         long firstFailureNanos = 0;
         while (true) {
             int firstIndex = preferredIndex;
+            MissingBlobException missingBlob = null;
             for (int offset = 0; offset < getCoordinatorCount(); offset++) {
                 int index = (firstIndex + offset) % getCoordinatorCount();
                 String url = cluster.apiUrls().get(index);
@@ -63,12 +72,17 @@ final class FailoverSession {
                     T result = call.sendTo(new Endpoint(httpClient, url, cluster.token(), probeTimeout));
                     preferredIndex = index;
                     return result;
+                } catch (MissingBlobException exception) {
+                    missingBlob = exception;
                 } catch (Endpoint.RetryableException failure) {
                     if (failuresByUrl.isEmpty()) {
                         firstFailureNanos = System.nanoTime();
                     }
                     failuresByUrl.put(url, "\n  " + url + ": " + failure.getMessage());
                 }
+            }
+            if (missingBlob != null) {
+                throw missingBlob;
             }
             Duration elapsed = Duration.ofNanos(System.nanoTime() - firstFailureNanos);
             if (elapsed.compareTo(retryTimeout) >= 0) {

@@ -26,10 +26,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -213,7 +215,7 @@ public final class RunResults {
     private OutputStatus downloadOutputs(DownloadDirectory downloads, Consumer<String> waitListener)
             throws IOException {
         var backoff = new Backoff(MAX_POLL_INTERVAL);
-        String reportedReason = "";
+        Set<String> reportedReasons = new HashSet<>();
         while (true) {
             OutputStatus outputs = client.getOutputs(runId);
             if (outputs.ready()
@@ -222,9 +224,8 @@ public final class RunResults {
                             .toList())) {
                 return outputs;
             }
-            if (!outputs.reason().isEmpty() && !outputs.reason().equals(reportedReason)) {
-                reportedReason = outputs.reason();
-                waitListener.accept(reportedReason);
+            if (!outputs.reason().isEmpty() && reportedReasons.add(outputs.reason())) {
+                waitListener.accept(outputs.reason());
             }
             backoff.sleep();
         }

@@ -41,6 +41,8 @@ class ClusterClientTest {
     private static final String RUN_JSON =
             "{\"run_id\": 7, \"state\": \"RUNNING\", \"committed_tick\": 12, \"later_key\": 1}";
 
+    private static final String READY_JSON = "{\"ready\": true, \"reason\": \"\"}";
+
     private final List<HttpServer> servers = new ArrayList<>();
 
     @AfterEach
@@ -124,6 +126,30 @@ class ClusterClientTest {
             client.downloadBlobs(List.of(blob), directory, TransferListener.NONE);
         }
         assertEquals("content", Files.readString(directory.resolve(blob.sha256())));
+    }
+
+    @Test
+    void avoidsCoordinatorThatIsPartitionedFromWorkers(@TempDir Path directory) throws IOException {
+        String partitioned = startServer(exchange -> sendResponse(
+                exchange,
+                exchange.getRequestURI().getPath().contains("/blobs/") ? 424 : 200,
+                "{\"ready\": false, \"reason\": \"No live worker holds 1 of 1 files\"}"));
+        String healthy = startServer(exchange -> sendResponse(exchange, 200, READY_JSON));
+        var blob = new BlobRef(DigestUtils.sha256Hex(READY_JSON), READY_JSON.length());
+
+        // A client starts with a random coordinator.
+        for (int attempt = 0; attempt < 10; attempt++) {
+            try (var client = new ClusterClient(createClusterFile(partitioned, healthy))) {
+                client.downloadBlobs(List.of(blob), directory, TransferListener.NONE);
+                assertEquals(READY_JSON, Files.readString(directory.resolve(blob.sha256())));
+                client.getOutputs(7);
+                assertTrue(client.getOutputs(7).ready());
+            }
+            try (var client = new ClusterClient(createClusterFile(partitioned, healthy))) {
+                client.requestSnapshot(7, 0);
+                assertTrue(client.requestSnapshot(7, 0).ready());
+            }
+        }
     }
 
     @Test
