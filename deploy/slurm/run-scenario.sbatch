@@ -11,8 +11,11 @@
 #   sbatch run-scenario.sbatch SCENARIO GRAPH OUTPUT_DIRECTORY
 #
 # tickgraph must be on PATH, and the working directory on a file system that all nodes share.
-# TICKGRAPH_SCRATCH names a node-local directory; the default is /tmp.
+# TICKGRAPH_SCRATCH names a node-local directory; the default is /tmp. Process logs go to OUTPUT_DIRECTORY/logs.
 set -euo pipefail
+
+readonly START_TIMEOUT_SECONDS=300
+readonly STOP_TIMEOUT_SECONDS=20
 
 if (($# != 3)); then
     echo "usage: sbatch run-scenario.sbatch SCENARIO GRAPH OUTPUT_DIRECTORY" >&2
@@ -25,24 +28,40 @@ if ((${#hosts[@]} < 4)); then
 fi
 coordinator_hosts=("${hosts[@]:0:4}")
 config_directory=$(mktemp -d "$PWD/tickgraph-$SLURM_JOB_ID.XXXXXX")
-data_directory=${TICKGRAPH_SCRATCH:-/tmp}/${config_directory##*/}
-step_pids=()
+data_directory_prefix=${TICKGRAPH_SCRATCH:-/tmp}/${config_directory##*/}
+log_directory=$3/logs
+export TICKGRAPH_CLUSTER=$config_directory/cluster.json
 
+# A step deletes its own data after SIGTERM, because a cancelled job cannot start another step.
 start_process() {
     local role=$1 host=$2
+    # shellcheck disable=SC2016 # The step's shell expands the arguments.
     srun --overlap --nodes=1 --ntasks=1 --nodelist="$host" --cpu-bind=none \
-        tickgraph "$role" --config "$config_directory" --data-directory "$data_directory/$role" &
-    step_pids+=($!)
+        bash -c 'trap : TERM; tickgraph "$1" --config "$2" --data-directory "$3"; rm -rf "$3"' \
+        bash "$role" "$config_directory" "$data_directory_prefix-$role" &>"$log_directory/$role-$host.log" &
+}
+
+# A run's replica count is fixed at submission, by the machines that are live then.
+wait_for_workers() {
+    local deadline=$((SECONDS + START_TIMEOUT_SECONDS)) worker_count=0
+    while ((worker_count < ${#hosts[@]} && SECONDS < deadline)); do
+        sleep 1
+        worker_count=$(tickgraph status | awk '$3 == "live"' | wc -l)
+    done
+    echo "$worker_count of ${#hosts[@]} workers are live." >&2
 }
 
 stop_cluster() {
-    kill "${step_pids[@]}" 2>/dev/null || true
-    wait
-    srun --overlap --ntasks-per-node=1 rm -rf "$data_directory" || true
     rm -rf "$config_directory"
+    scancel --signal=TERM "$SLURM_JOB_ID" || true # Signals the steps, but not this script.
+    local deadline=$((SECONDS + STOP_TIMEOUT_SECONDS))
+    while [[ -n $(jobs -r) ]] && ((SECONDS < deadline)); do
+        sleep 1
+    done
 }
 trap stop_cluster EXIT
 
+mkdir -p "$log_directory"
 tickgraph cluster init --directory "$config_directory" "${coordinator_hosts[@]/#/--coordinators=}"
 for host in "${coordinator_hosts[@]}"; do
     start_process coordinator "$host"
@@ -50,5 +69,6 @@ done
 for host in "${hosts[@]}"; do
     start_process worker "$host"
 done
-tickgraph cluster bootstrap --config "$config_directory" --timeout 300
-tickgraph run "$1" --graph "$2" --output "$3" --cluster "$config_directory/cluster.json"
+tickgraph cluster bootstrap --config "$config_directory" --timeout "$START_TIMEOUT_SECONDS"
+wait_for_workers
+tickgraph run "$1" --graph "$2" --output "$3"
