@@ -50,7 +50,7 @@ class DamagedFileTest extends SystemTestBase {
         }
         Path replacementDirectory = cluster.getBackupDirectory("worker-3").resolve("store/runs/" + sourceRun.id());
         waitForCheckpointFiles(run);
-        if (damage == Damage.MISSING || damage == Damage.OUTDATED) {
+        if (filePrefix.equals("checkpoint-")) {
             // A log that still starts at tick 0 is a complete replica.
             run.waitForLogTruncation();
         }
