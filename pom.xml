@@ -40,6 +40,7 @@
     <modules.through.protocol>${modules.through.storage},io.tickgraph:tickgraph-protocol</modules.through.protocol>
     <modules.through.server>${modules.through.protocol},io.tickgraph:tickgraph-server</modules.through.server>
     <modules.through.cli>${modules.through.server},io.tickgraph:tickgraph-cli</modules.through.cli>
+    <libraries.network>io.netty,org.apache.ratis,io.javalin</libraries.network>
     <dependencies.banned>io.tickgraph</dependencies.banned>
     <dependencies.allowed>${modules.through.cli}</dependencies.allowed>
   </properties>

@@ -9,6 +9,8 @@
   <artifactId>tickgraph-protocol</artifactId>
 
   <properties>
+    <!-- The check is transitive, so it also covers the modules before this one. -->
+    <dependencies.banned>io.tickgraph,${libraries.network}</dependencies.banned>
     <dependencies.allowed>${modules.through.storage}</dependencies.allowed>
   </properties>
 
