@@ -1,12 +1,15 @@
 package io.tickgraph.protocol.message;
 
-/** Work other than a tick that every shard's primary does once. */
+/** Work other than a tick that a shard's primary does once. */
 public sealed interface Job {
     /** Computes a shard's term of a setup round. */
     record Setup(long[] globals) implements Job {}
 
     /** Checks a shard's whole state against its digest. */
     record VerifyState() implements Job {}
+
+    /** Rebuilds a shard's executor from its checkpoint and log, which verifies every replayed tick. */
+    record Replay() implements Job {}
 
     /** Stores a shard's state as a blob. */
     record StoreSnapshot() implements Job {}

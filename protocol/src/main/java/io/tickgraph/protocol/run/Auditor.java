@@ -2,7 +2,9 @@ package io.tickgraph.protocol.run;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
+import io.tickgraph.protocol.message.Job;
 import io.tickgraph.protocol.message.Role;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -11,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has idle replicas replay sampled intervals, which exposes a nondeterministic model or a faulty machine. Up to every
- * second audit goes to a worker without executors, so that its JVM has compiled the model before a takeover.
+ * second audit goes to a worker without executors, so that its JVM has compiled the model before a takeover. The primary
+ * of a shard without another replica replays its own log.
  */
 final class Auditor {
     static final long WARM_UP_INTERVAL_NANOS = 20 * SECOND_NANOS;
@@ -20,9 +23,14 @@ final class Auditor {
     /** The idle time after an audit is this many times its duration. */
     private static final int IDLE_RATIO = 10;
 
+    /** A primary's own replay holds up the barrier. */
+    private static final int PRIMARY_IDLE_RATIO = 100;
+
     private static final long TIMEOUT_NANOS = 20 * SECOND_NANOS;
 
     private final Planning planning;
+    private final Jobs jobs;
+    private boolean isPrimaryReplaying;
     private @Nullable Member auditor;
     private int targetTick;
     private int nextShard;
@@ -31,17 +39,21 @@ final class Auditor {
     private boolean hasStartedFinalAudit;
     private boolean wasWarmUp;
 
-    Auditor(Planning planning) {
+    Auditor(Planning planning, Jobs jobs) {
         this.planning = planning;
+        this.jobs = jobs;
         nextAuditNanos = planning.ledger().getNanos() + SECOND_NANOS;
     }
 
     /** Returns whether the run, whose final tick is committed, has had its last audit. */
     boolean isFinished() {
-        return hasStartedFinalAudit && auditor == null;
+        return hasStartedFinalAudit && auditor == null && !isPrimaryReplaying;
     }
 
     void advance() {
+        if (isPrimaryReplaying) {
+            return;
+        }
         long nowNanos = planning.ledger().getNanos();
         Member current = auditor;
         if (current != null) {
@@ -101,8 +113,13 @@ final class Auditor {
 
     private boolean canAudit(Member member) {
         Assignments.Shard shard = planning.assignments().shards.get(member.shard);
+        if (member.getCheckpointTick() >= planning.getRequiredTick(shard.index)) {
+            return false;
+        }
+        if (member.role == Role.PRIMARY) {
+            return shard.members.size() == 1;
+        }
         return member.role == Role.STORAGE
-                && member.getCheckpointTick() < planning.getRequiredTick(shard.index)
                 && !member.hasLoadedExecutor()
                 && member.link.isHealthy()
                 && member.isInSync(planning.window())
@@ -110,7 +127,24 @@ final class Auditor {
                 && planning.capacity().hasSpareMemory(member.link, shard.index);
     }
 
+    private void startPrimaryReplay(int shard) {
+        long startNanos = planning.ledger().getNanos();
+        var shards = new BitSet();
+        shards.set(shard);
+        isPrimaryReplaying = true;
+        jobs.start(new Job.Replay(), planning.window().getRequired(), shards, _ -> {
+            long nowNanos = planning.ledger().getNanos();
+            isPrimaryReplaying = false;
+            lastDurationNanos = nowNanos - startNanos;
+            nextAuditNanos = nowNanos + PRIMARY_IDLE_RATIO * lastDurationNanos;
+        });
+    }
+
     private void startAudit(Member member) {
+        if (member.role == Role.PRIMARY) {
+            startPrimaryReplay(member.shard);
+            return;
+        }
         auditor = member;
         member.link.lastExecutorNanos = planning.ledger().getNanos();
         targetTick = planning.getRequiredTick(member.shard);

@@ -39,6 +39,11 @@ final class Jobs {
     void start(Job job, Frontier frontier, Consumer<List<Report.JobResult>> onDone) {
         var shards = new BitSet();
         shards.set(0, frontier.shards().size());
+        start(job, frontier, shards, onDone);
+    }
+
+    /** Runs {@code job} on {@code shards} only, and takes ownership of that set. */
+    void start(Job job, Frontier frontier, BitSet shards, Consumer<List<Report.JobResult>> onDone) {
         pendingById.put(++jobCount, new Pending(job, frontier, shards, new ArrayList<>(), onDone));
         sendRequests();
     }

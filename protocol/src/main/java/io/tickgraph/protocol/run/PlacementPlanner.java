@@ -41,11 +41,11 @@ final class PlacementPlanner {
     private boolean isOperational;
     private boolean hasShortage;
 
-    PlacementPlanner(Planning planning) {
+    PlacementPlanner(Planning planning, Jobs jobs) {
         this.planning = planning;
         ledger = planning.ledger();
         assignments = planning.assignments();
-        auditor = new Auditor(planning);
+        auditor = new Auditor(planning, jobs);
         stalls = new StallMonitor(ledger, planning.capacity()::getHeapBytes);
         pool = new PoolPlanner(planning);
         grayFailures = new GrayFailureDetector(ledger, planning.links());

@@ -41,8 +41,8 @@ public final class RunCoordinator {
                 .frontier()
                 .orElseGet(() -> Frontier.createInitial(ledger.spec.getShardCount(), plan.createInitialGlobals()));
         planning = Planning.create(ledger, committed, this::schedulePlan);
-        planner = new PlacementPlanner(planning);
         jobs = new Jobs(planning);
+        planner = new PlacementPlanner(planning, jobs);
         barrier = new Barrier(planning, jobs, plan, this::tryRelease);
         commits = new CommitTracker(planning);
         logThrottle = new LogThrottle(planning);

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes {@link Job}s. A request that cannot be served yet is ignored, since the coordinator repeats it; a repeated
@@ -41,6 +42,8 @@ final class JobRunner {
     private final Map<Key, Optional<Report.JobResult>> results = new HashMap<>();
 
     private long snapshotBytesInProgress;
+    /** The replay for which an executor was last discarded. */
+    private @Nullable Key replayKey;
 
     private record Key(RunEpoch run, long jobId, List<Integer> shards) {}
 
@@ -82,10 +85,27 @@ final class JobRunner {
                         },
                         sendValues,
                         forget);
+            case Job.Replay _ -> replayShard(key, runner);
             case Job.StoreSnapshot _ ->
                 storeSnapshot(key, runner, request.positionTicks().getFirst());
             case Job.StoreOutputs range -> storeOutputs(key, executors, range);
         }
+    }
+
+    /** The first request discards the executor. A repeated one arrives here once the new executor has caught up. */
+    private void replayShard(Key key, ShardRunner runner) {
+        if (key.equals(replayKey)) {
+            finish(key, NO_VALUES, Optional.empty());
+            return;
+        }
+        runner.runExclusively(
+                _ -> _ -> key,
+                _ -> {
+                    runner.slot.discardExecutor();
+                    replayKey = key;
+                    results.remove(key);
+                },
+                () -> results.remove(key));
     }
 
     private void storeSnapshot(Key key, ShardRunner runner, int positionTick) {

@@ -213,7 +213,7 @@ class PlanningTest {
     @Test
     void stopsRunWhileCommitLogExceedsLimit() {
         List.of("a", "b", "c").forEach(machine -> addMember(machine, COMMITTED));
-        var planner = new PlacementPlanner(planning);
+        var planner = new PlacementPlanner(planning, new Jobs(planning));
         planner.planRound();
         assertTrue(planner.isOperational());
 
@@ -267,7 +267,7 @@ class PlanningTest {
     @Test
     void isolatesNoWorkerWhilePrimaryRebuildsCommittedState() {
         List<Member> members = List.of(addMember("a", COMMITTED), addMember("b", COMMITTED), addMember("c", COMMITTED));
-        var planner = new PlacementPlanner(planning);
+        var planner = new PlacementPlanner(planning, new Jobs(planning));
         planner.planRound();
         Member primary = Objects.requireNonNull(shard.findPrimary());
         WorkerLink follower = members.get(members.getFirst().equals(primary) ? 1 : 0).link;
@@ -361,7 +361,7 @@ class PlanningTest {
         Member warm = addMember("b", COMMITTED);
         Member cold = addMember("c", COMMITTED);
         planning.assignments().setRole(primary, Role.PRIMARY);
-        var auditor = new Auditor(planning);
+        var auditor = new Auditor(planning, new Jobs(planning));
         reportExecutor(warm.link);
         reportPosition(warm.link, COMMITTED);
         services.nowNanos += 2 * SECOND_NANOS;
