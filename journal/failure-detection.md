@@ -63,7 +63,30 @@ to a fifth of its CPU time, ticks went from 37 to 100 ms for 10 s, and then took
 
 ## Two faults at once
 
-The main job's longest gap, 2.43 s, came when its coordinator was killed in the second in which a worker was paused. A new
-coordinator waits 600 ms for silent workers and starts with a timeout of 1 s, which probably explains it. Inheriting the
-predecessor's timeout is not tried. At 400 million people takeovers still take 2.5 to 3.4 s with warm graph files, so
+The main job once had a gap of 2.43 s, when its coordinator was killed in the second in which a worker was paused. A new
+coordinator waited 600 ms for silent workers and started with a timeout of 1 s. If it finds running executors, it now
+starts with 250 ms, or twice the slowest first answer. Four such double faults, on top of the standard pauses, then cost
+3.10, 1.03, 1.69 and 1.27 s. In the first, the placement was out after 0.55 s and one takeover took another 1.3 s. A new
+coordinator does not know of the paused workers' replicas, so about 100 replacements fetch their graph files at once;
+that is the likely cause, and it remains.
+
+At 400 million people takeovers still take 2.5 to 3.4 s with warm graph files, so
 loading was not their main cost; that is not yet profiled.
+
+## Where the fault load's time goes
+
+A trace of the main job with pauses had a median tick of 32 ms and a mean of 38.4. The takeovers themselves added about
+1.7 ms per tick. The median worker reported after 15 ms and the last after 32. Two changes were switched inside that run,
+in three windows of 34 s each; neither stands out from the noise, and neither was kept.
+
+| Variant | ms per tick |
+|---|---|
+| Defaults | 39.7, 36.3, 35.4 |
+| A migration is charged 700 ms instead of 120 | 36.8, 37.0, 35.1 |
+| A takeover prefers the less loaded replica to the later checkpoint | 37.1, 34.7, 36.4 |
+
+## Warm code
+
+A worker that only stores replicas had never executed the model, so its first takeover started in the interpreter. Such
+workers now get up to every second audit. A permanent standby on each would also do, but costs an executor's memory and
+CPU time for the whole run. The gain was not measured; in the main job every worker has primaries.

@@ -31,3 +31,10 @@ Three races needed rules of their own:
 
 The same property lets one recomputation serve export, fork and the loss of all replicas: the hash does not include the
 run id, so an internal run reaches the same positions as the run that it repeats.
+
+## One replica
+
+Audits used a second replica, so a run on one machine had none: a model that read the clock committed 114,000 ticks. The
+primary now discards its executor and replays its own log, which needs no further memory but holds up the barrier. It
+therefore waits 100 times the last replay's duration. A second executor beside the first would not stall, but does not
+fit where one machine's memory is the limit.

@@ -62,14 +62,6 @@ class UserModelTest extends SystemTestBase {
         Path results = createPath("results");
 
         Cli.Invocation command = cli.startCommand("run", workload.listArguments(), "--output", results);
-        Polling.waitUntil(
-                "a commit", () -> Files.readString(command.stderrFile()).contains("ticks/s"));
-
-        // A single worker has no auditor, so only the replay after its restart reveals the difference.
-        command.process()
-                .descendants()
-                .filter(process -> process.info().commandLine().orElse("").contains("--name=worker-1"))
-                .forEach(ProcessHandle::destroyForcibly);
 
         assertMatches("could not be reproduced", command.waitForExit(1).stderr());
         assertEquals(List.of(), Directories.listFiles(results, ".cluster-"));

@@ -86,8 +86,13 @@ public final class Scenario {
 
     /** Parses the result of {@link #toJson}. It reads no file. */
     public static Scenario parseJson(String json) {
-        checkLength(json, "scenario");
-        if (!(JsonNodes.parse(json, _ -> STORED_LOCATION) instanceof Node.Table table)) {
+        return parseJson(json, STORED_LOCATION);
+    }
+
+    /** Like {@link #parseJson(String)} for a new run, in whose referenced files a misspelled key is an error. */
+    public static Scenario parseJson(String json, String sourceName) {
+        checkLength(json, sourceName);
+        if (!(JsonNodes.parse(json, _ -> sourceName) instanceof Node.Table table)) {
             throw new InvalidInputException("scenario: expected a JSON object");
         }
         var stored = new TrackedParameter(table);
@@ -169,7 +174,7 @@ public final class Scenario {
                         .anyMatch(path -> keyPath.startsWith(path + ".") || keyPath.startsWith(path + "["));
     }
 
-    /** Returns whether {@code node} was read by {@link #parseJson}. */
+    /** Returns whether {@code node} was read by {@link #parseJson(String)}. */
     static boolean isStored(Node node) {
         return node.location().equals(STORED_LOCATION);
     }

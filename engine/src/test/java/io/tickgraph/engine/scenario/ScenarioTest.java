@@ -142,6 +142,8 @@ class ScenarioTest {
         assertRefused(
                 "rules.json:2: unknown key 'model.interventions[0].layer'. Did you mean 'layers'?",
                 () -> loadModel(scenario));
+        assertRefused(
+                "Did you mean 'layers'?", () -> loadModel(Scenario.parseJson(scenario.toJson(), "submitted scenario")));
         assertDoesNotThrow(() -> loadModel(Scenario.parseJson(scenario.toJson())));
     }
 

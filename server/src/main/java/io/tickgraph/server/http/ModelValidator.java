@@ -41,7 +41,7 @@ record ModelValidator(
 
     Result validateInThisProcess(Engine engine) {
         GraphManifest manifest = GraphManifest.parse(graph.manifestJson());
-        Scenario scenario = Scenario.parseJson(scenarioJson);
+        Scenario scenario = Scenario.parseJson(scenarioJson, "submitted scenario");
         ModelDefinition model = ModelLoader.loadModel(scenario, manifest, getJar(scenario));
         Set<Long> requiredIds = new HashSet<>(listRequiredIds(model));
         for (int index = 0; index < ancestorJsons.size(); index++) {
