@@ -135,8 +135,8 @@ public final class BlobCatalog implements BlobLocations {
         if (nowNanos - startNanos >= STARTUP_NANOS
                 && (nowNanos - scanAtNanos >= 0 || scannedIndexVersion != index.getVersion())) {
             scannedIndexVersion = index.getVersion();
-            repairer.repairGroups(currentInputGroups, false);
-            repairer.repairGroups(currentDerivedGroups, true);
+            repairer.repairGroups(currentInputGroups);
+            repairer.repairGroups(currentDerivedGroups);
             scanAtNanos = repairer.requestBackups(inputs) ? nowNanos : nowNanos + IDLE_SCAN_INTERVAL_NANOS;
             collector.deleteUnreferenced(stateSequence, lastReadNanos);
             collector.trimSurplus(inputs);

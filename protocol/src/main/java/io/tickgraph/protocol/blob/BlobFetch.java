@@ -3,7 +3,6 @@ package io.tickgraph.protocol.blob;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tickgraph.protocol.CheckpointBudget;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.storage.BlobRef;
 import java.util.LinkedHashSet;
@@ -30,7 +29,7 @@ final class BlobFetch {
     private final Set<String> contributingAddresses = new LinkedHashSet<>();
     private ChunkAssembler assembler;
     private @Nullable String sourceAddress;
-    private @Nullable CheckpointBudget budget;
+    private @Nullable FetchPacing pacing;
     private int windowChunks;
     private long requestedBytes;
     private long waitingSinceNanos;
@@ -47,8 +46,8 @@ final class BlobFetch {
         assembler = new ChunkAssembler(environment, storage, blob, this::handleAssemblerEvent);
     }
 
-    void setBudget(CheckpointBudget checkpointBudget) {
-        budget = checkpointBudget;
+    void setPacing(FetchPacing fetchPacing) {
+        pacing = fetchPacing;
     }
 
     BlobRef getBlob() {
@@ -112,7 +111,7 @@ final class BlobFetch {
         if (address.equals(sourceAddress)) {
             windowChunks = Math.clamp(windowChunks + (monitor.hasSpareCapacity(address) ? 1L : -1L), 1, WINDOW_CHUNKS);
         }
-        assembler.setBudget(budget);
+        assembler.setPacing(pacing);
         assembler.addChunk(offset, chunk.content());
         requestChunks();
         return restartDelayNanos == 0;

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 
 /** The blob state machine of every process: stores, fetches and serves copies, and reports them to the catalogs. */
 public final class BlobNode implements LocalBlobs {
@@ -126,6 +127,12 @@ public final class BlobNode implements LocalBlobs {
     }
 
     @Override
+    public void paceFetch(BlobRef blob, IntToLongFunction throttle) {
+        budget.ifPresent(checkpointBudget -> fetcher.findFetch(blob)
+                .ifPresent(fetch -> fetch.setPacing(new FetchPacing(checkpointBudget, throttle))));
+    }
+
+    @Override
     public void map(BlobRef blob, Consumer<MappedFile> onSuccess, Consumer<Throwable> onFailure) {
         store.mapCopy(blob, onSuccess, onFailure);
     }
@@ -198,8 +205,9 @@ public final class BlobNode implements LocalBlobs {
         } else {
             fetcher.startFetch(blob);
             fetcher.setSources(blob, retain.sourceAddresses());
-            if (retain.isPaced()) {
-                fetcher.findFetch(blob).ifPresent(fetch -> budget.ifPresent(fetch::setBudget));
+            // A tick may be waiting for a required blob, so its owner decides on the pacing.
+            if (retain.isPaced() && !ownerCounts.containsKey(blob)) {
+                paceFetch(blob, _ -> 0);
             }
         }
         boolean hasDiskFailed =

@@ -35,7 +35,8 @@ final class BlobRepairer {
         this.replicator = replicator;
     }
 
-    void repairGroups(List<List<BlobRef>> groups, boolean isPaced) {
+    /** The new copies are written within the workers' checkpoint budgets. */
+    void repairGroups(List<List<BlobRef>> groups) {
         // An earlier incarnation of one of these workers is not paused: it will not return.
         Set<String> reportingNames = index.getWorkers().stream()
                 .filter(worker -> worker.sequence > 0)
@@ -54,7 +55,10 @@ final class BlobRepairer {
             if (!underReplicated.isEmpty()) {
                 blobsInRepair.addAll(underReplicated);
                 replicator.startJob(
-                        group, underReplicated::contains, isPaced, _ -> blobsInRepair.removeAll(underReplicated));
+                        group,
+                        underReplicated::contains,
+                        /* isPaced= */ true,
+                        _ -> blobsInRepair.removeAll(underReplicated));
             }
         }
     }

@@ -22,7 +22,7 @@ final class ChunkAssembler {
     private final Consumer<Event> listener;
     private final Map<Long, byte[]> unwrittenChunks = new HashMap<>();
     private @Nullable BlobWriter writer;
-    private @Nullable CheckpointBudget budget;
+    private @Nullable FetchPacing pacing;
     private long contiguousBytes;
     private long writtenBytes;
     private boolean isTaskRunning;
@@ -41,8 +41,8 @@ final class ChunkAssembler {
         this.listener = listener;
     }
 
-    void setBudget(@Nullable CheckpointBudget checkpointBudget) {
-        budget = checkpointBudget;
+    void setPacing(@Nullable FetchPacing fetchPacing) {
+        pacing = fetchPacing;
     }
 
     long getWrittenBytes() {
@@ -83,8 +83,8 @@ final class ChunkAssembler {
             }
         } else if (output == null) {
             submitTask(() -> storage.createWriter(blob), created -> writer = created);
-        } else if (writtenBytes < contiguousBytes && budget != null) {
-            writePacedChunk(output, budget);
+        } else if (writtenBytes < contiguousBytes && pacing != null) {
+            writePacedChunk(output, pacing);
         } else if (writtenBytes < contiguousBytes) {
             writeChunks(output, contiguousBytes);
         } else if (writtenBytes == blob.sizeBytes()) {
@@ -92,11 +92,17 @@ final class ChunkAssembler {
         }
     }
 
-    private void writePacedChunk(BlobWriter output, CheckpointBudget checkpointBudget) {
+    private void writePacedChunk(BlobWriter output, FetchPacing fetchPacing) {
         int sizeBytes = BlobMessage.Chunk.getSizeBytes(blob, writtenBytes);
         isTaskRunning = true;
-        environment.schedule(checkpointBudget.reserve(sizeBytes, environment.getNanos()), () -> {
-            checkpointBudget.recordWrite(sizeBytes);
+        environment.schedule(
+                fetchPacing.throttle().applyAsLong(sizeBytes),
+                () -> writeWithinBudget(output, fetchPacing.budget(), sizeBytes));
+    }
+
+    private void writeWithinBudget(BlobWriter output, CheckpointBudget budget, int sizeBytes) {
+        environment.schedule(budget.reserve(sizeBytes, environment.getNanos()), () -> {
+            budget.recordWrite(sizeBytes);
             writeChunks(output, writtenBytes + sizeBytes);
         });
     }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 
 /** The blobs on this process's disk. Called on the event loop, where the callbacks also run. */
 public interface LocalBlobs {
@@ -16,6 +17,12 @@ public interface LocalBlobs {
      * and are not deleted while required. {@code onStored} runs each time one of them arrives.
      */
     void require(String owner, Set<BlobRef> blobs, Runnable onStored);
+
+    /**
+     * Charges the running fetch of {@code blob}, if any, to the checkpoint budget, and delays each chunk by the
+     * nanoseconds that {@code throttle} returns for its size.
+     */
+    void paceFetch(BlobRef blob, IntToLongFunction throttle);
 
     /**
      * Maps a blob whose hash this process has verified. A corrupt or unreadable copy is deleted, and fetched again if

@@ -143,6 +143,9 @@ final class ReplicaPlanner {
                 .sorted(Comparator.<WorkerLink, Boolean>comparing(link -> !link.isInPool)
                         .thenComparing(link ->
                                 link.getLastTick(shard.index) < Math.max(0, planning.getRequiredTick(shard.index)))
+                        // One nearly empty worker would otherwise get all repairs, and its budget would serialize them.
+                        .thenComparingLong(
+                                link -> planning.ledger().spec.isHeavy(shard.index) ? countPendingRepairs(link) : 0)
                         .thenComparing(link -> !planning.capacity().holdsTopology(link, shard.index)
                                 || link.members.size() >= maxMemberCount)
                         .thenComparingInt(link -> link.members.size())
@@ -150,6 +153,12 @@ final class ReplicaPlanner {
                         .thenComparingLong(link -> Hashing.mix64(((long) link.name.hashCode() << 32) + shard.index)))
                 .filter(link -> planning.capacity().hasDiskForReplica(link, shard.index))
                 .findFirst();
+    }
+
+    private long countPendingRepairs(WorkerLink link) {
+        return link.members.stream()
+                .filter(member -> Math.max(-1, link.getLastTick(member.shard)) < planning.getRequiredTick(member.shard))
+                .count();
     }
 
     private static int countWritableMachines(Assignments.Shard shard) {

@@ -30,11 +30,14 @@ final class CheckpointDownloader {
     private static final int CHUNK_BYTES = 512 << 10;
     private static final int THROTTLED_CHUNK_BYTES = 128 << 10;
 
-    /** A throttled download gets 1/16 of the budget up to the log limit, and all of it at twice that limit. */
+    /** The refresh of a heavy shard gets 1/16 of the budget up to the log limit, and all of it at twice that limit. */
     private static final int THROTTLE_EXPONENT = 4;
 
     /** Well below the lease of {@link CheckpointServer}. */
     private static final long MAX_THROTTLE_NANOS = 500 * MILLISECOND_NANOS;
+
+    /** Later downloads of one repair are not throttled, because the source truncates its log faster than they finish. */
+    private static final int MAX_THROTTLED_REPAIR_DOWNLOADS = 2;
 
     private static final int MAX_CONCURRENT_DOWNLOADS = 4;
 
@@ -50,6 +53,9 @@ final class CheckpointDownloader {
     private final Map<Integer, Download> waiting = new LinkedHashMap<>();
     private final Map<Integer, Download> running = new TreeMap<>();
 
+    /** For each shard, the downloads that have started since its last refresh. */
+    private final Map<Integer, Integer> repairDownloadCounts = new TreeMap<>();
+
     private static final class Download {
         final String address;
         final PeerMessage.CheckpointOffer offer;
@@ -63,6 +69,7 @@ final class CheckpointDownloader {
 
         long offset;
         long unsyncedBytes;
+        long chunkStartNanos;
         boolean isInTask;
         boolean isCancelled;
 
@@ -150,6 +157,11 @@ final class CheckpointDownloader {
             }
             waiting.remove(next.offer.shard());
             running.put(next.offer.shard(), next);
+            if (isRefresh(next)) {
+                repairDownloadCounts.remove(next.offer.shard());
+            } else {
+                repairDownloadCounts.merge(next.offer.shard(), 1, Integer::sum);
+            }
             CheckpointLayout.Base base = next.offer.layout().base();
             next.isDelta = next.offer.layout().hasDelta()
                     && store.getReplica(next.offer.shard()).hasBase(base);
@@ -158,24 +170,25 @@ final class CheckpointDownloader {
         }
     }
 
-    /** Throttled downloads run one at a time, and never delay the others. */
+    /** Refreshes of heavy shards run one at a time, and never delay the others. */
     private boolean canStart(Download download) {
-        boolean isThrottled = isThrottled(download);
+        boolean isHeavyRefresh = isHeavyRefresh(download);
         LongSummaryStatistics sizes = running.values().stream()
-                .filter(other -> isThrottled(other) == isThrottled)
+                .filter(other -> isHeavyRefresh(other) == isHeavyRefresh)
                 .mapToLong(other -> other.offer.layout().sizeBytes())
                 .summaryStatistics();
-        return sizes.getCount() < (isThrottled ? 1 : MAX_CONCURRENT_DOWNLOADS) && sizes.getSum() < MAX_CONCURRENT_BYTES;
+        return sizes.getCount() < (isHeavyRefresh ? 1 : MAX_CONCURRENT_DOWNLOADS)
+                && sizes.getSum() < MAX_CONCURRENT_BYTES;
     }
 
-    private boolean isThrottled(Download download) {
+    private boolean isHeavyRefresh(Download download) {
         return context.spec.isHeavy(download.offer.shard()) && isRefresh(download);
     }
 
     /** Returns the delay between two chunks. The longest log decides, since its refresh may be waiting for this one. */
-    private long computeThrottleNanos(Download download) {
+    private long computeRefreshDelayNanos(Download download) {
         double logFraction = Stream.concat(
-                        Stream.of(download), waiting.values().stream().filter(this::isThrottled))
+                        Stream.of(download), waiting.values().stream().filter(this::isHeavyRefresh))
                 .mapToInt(other -> other.offer.shard())
                 .mapToDouble(shard -> store.getReplica(shard).logBytes / context.computeLogLimitBytes(shard))
                 .reduce(Math.max(1, 2 * store.computeLogFillFraction()), Math::max);
@@ -184,9 +197,29 @@ final class CheckpointDownloader {
         return Math.clamp((long) ((slowdown - 1) * (double) chunkNanos), 0, MAX_THROTTLE_NANOS);
     }
 
+    private long computeChunkDelayNanos(Download download) {
+        int shard = download.offer.shard();
+        if (isHeavyRefresh(download)) {
+            return computeRefreshDelayNanos(download);
+        }
+        if (repairDownloadCounts.getOrDefault(shard, 0) > MAX_THROTTLED_REPAIR_DOWNLOADS) {
+            return 0;
+        }
+        long delayNanos = RepairThrottle.computeDelayNanos(
+                context, shard, THROTTLED_CHUNK_BYTES, download.offer.layout().sizeBytes());
+        // Small chunks cannot fill the budget, so a file that needs a quarter of it is not throttled.
+        return delayNanos > 4 * context.worker.checkpointBudget.computeDurationNanos(THROTTLED_CHUNK_BYTES)
+                ? delayNanos
+                : 0;
+    }
+
     private void continueDownload(Download download) {
-        if (isThrottled(download)) {
-            context.scope.schedule(computeThrottleNanos(download), () -> reserveNextChunk(download));
+        long delayNanos = computeChunkDelayNanos(download);
+        if (!isHeavyRefresh(download)) {
+            delayNanos -= context.scope.getNanos() - download.chunkStartNanos;
+        }
+        if (delayNanos > 0) {
+            context.scope.schedule(delayNanos, () -> reserveNextChunk(download));
         } else {
             reserveNextChunk(download);
         }
@@ -194,8 +227,9 @@ final class CheckpointDownloader {
 
     private void reserveNextChunk(Download download) {
         PeerMessage.CheckpointOffer offer = download.offer;
+        download.chunkStartNanos = context.scope.getNanos();
         int sizeBytes = (int) Math.min(
-                isThrottled(download) && computeThrottleNanos(download) > 0 ? THROTTLED_CHUNK_BYTES : CHUNK_BYTES,
+                computeChunkDelayNanos(download) > 0 ? THROTTLED_CHUNK_BYTES : CHUNK_BYTES,
                 offer.layout().sizeBytes() - download.offset);
         var request = new PeerMessage.ChunkRequest(
                 context.generation, offer.shard(), offer.position(), download.offset, sizeBytes);

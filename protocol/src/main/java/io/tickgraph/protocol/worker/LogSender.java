@@ -50,7 +50,13 @@ final class LogSender {
         /** The tick of the last checkpoint that the follower had or was offered. */
         int checkpointTick;
 
-        Subscription(LogPosition position, int checkpointTick, long nowNanos) {
+        /** The committed tick at which the subscription started. */
+        final int startTick;
+
+        long sentRecordCount;
+
+        Subscription(LogPosition position, int checkpointTick, int startTick, long nowNanos) {
+            this.startTick = startTick;
             this.checkpointTick = checkpointTick;
             this.position = position;
             sendNanos = nowNanos;
@@ -87,7 +93,9 @@ final class LogSender {
                             && nowNanos - existing.sendNanos > TRANSIT_TIMEOUT_NANOS
                             && context.scope.getQueuedBytes(address) < MAX_MESSAGE_BYTES)) {
                 int checkpointTick = isSkipped ? cursor.checkpointTick() : replica.checkpoint.tick();
-                subscriptions.put(replica.shard, new Subscription(cursor.position(), checkpointTick, nowNanos));
+                subscriptions.put(
+                        replica.shard,
+                        new Subscription(cursor.position(), checkpointTick, context.committedTick, nowNanos));
             }
         }
         sendRecords(address);
@@ -200,12 +208,13 @@ final class LogSender {
             if (subscription.isReading || !replica.contains(subscription.position)) {
                 continue;
             }
-            List<LogEntry> entries =
-                    replica.getEntriesAfter(subscription.position.tick(), Integer.MAX_VALUE, MAX_MESSAGE_BYTES);
+            List<LogEntry> entries = replica.getEntriesAfter(
+                    subscription.position.tick(), computeMaxRecordCount(replica, subscription), MAX_MESSAGE_BYTES);
             if (entries.isEmpty()) {
                 continue;
             }
             subscription.position = entries.getLast().header.position();
+            subscription.sentRecordCount += entries.size();
             subscription.sendNanos = context.scope.getNanos();
             long sizeBytes = 0;
             for (LogEntry entry : entries) {
@@ -230,6 +239,20 @@ final class LogSender {
         if (!records.isEmpty()) {
             context.scope.send(address, new PeerMessage.Records(context.generation, records));
         }
+    }
+
+    /** Limits only a follower that lacks committed records. */
+    private long computeMaxRecordCount(Replica replica, Subscription subscription) {
+        Integer nextTick = RepairThrottle.isActive(context, replica.shard)
+                ? replica.entries.higherKey(subscription.position.tick())
+                : null;
+        if (nextTick == null || nextTick > context.committedTick) {
+            return Long.MAX_VALUE;
+        }
+        long allowedCount = RepairThrottle.RECORDS_PER_TICK * (1L + context.committedTick - subscription.startTick);
+        // Records that were sent without the throttle leave no debt.
+        subscription.sentRecordCount = Math.min(subscription.sentRecordCount, allowedCount);
+        return allowedCount - subscription.sentRecordCount;
     }
 
     private void sendFromDisk(String address, Replica replica, Subscription subscription, List<LogEntry> entries) {

@@ -80,7 +80,7 @@ final class Replica {
     }
 
     /** Returns the entries after {@code tick}, up to {@code maxCount} or the one that reaches {@code maxBytes}. */
-    List<LogEntry> getEntriesAfter(int tick, int maxCount, long maxBytes) {
+    List<LogEntry> getEntriesAfter(int tick, long maxCount, long maxBytes) {
         var selected = new ArrayList<LogEntry>();
         long sizeBytes = 0;
         for (LogEntry entry : entries.tailMap(tick, false).values()) {

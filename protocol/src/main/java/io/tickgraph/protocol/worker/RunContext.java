@@ -44,6 +44,7 @@ final class RunContext {
     Report.Sender sender;
     String coordinatorAddress;
     int committedTick = -1;
+    long lastCommitNanos;
     int sealedTick = -1;
 
     LocalPlacement placement;
@@ -65,6 +66,13 @@ final class RunContext {
         runKey = RunFiles.computeRunKey(worker.settings.clusterId(), runId);
         sender = createSender(worker.settings, descriptor.run());
         placement = new LocalPlacement(spec.getShardCount());
+    }
+
+    void recordCommit(int tick) {
+        if (tick > committedTick) {
+            committedTick = tick;
+            lastCommitNanos = scope.getNanos();
+        }
     }
 
     String getCheckpointPath(int shard) {

@@ -78,6 +78,17 @@ final class RunInputs {
         if (!needed.equals(required)) {
             required = needed;
             context.worker.blobs.require(context.directory, needed, context.scope.guard(onChange));
+            context.placement.memberShards.forEach(this::paceTopologyFetch);
+        }
+    }
+
+    /** A repair fetches the graph file of a heavy shard within the checkpoint budget; the start of a run does not. */
+    private void paceTopologyFetch(int shard) {
+        if (context.spec.isHeavy(shard) && context.committedTick >= 0 && !context.placement.isSource(shard)) {
+            BlobRef topology = context.graph.shards().get(shard);
+            context.worker.blobs.paceFetch(
+                    topology,
+                    chunkBytes -> RepairThrottle.computeDelayNanos(context, shard, chunkBytes, topology.sizeBytes()));
         }
     }
 

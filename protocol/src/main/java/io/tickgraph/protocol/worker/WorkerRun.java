@@ -128,7 +128,7 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
                 store.dropReplica(shard);
             }
         }
-        context.committedTick = Math.max(context.committedTick, order.committedTick());
+        context.recordCommit(order.committedTick());
         // Demoted shards release their memory before promoted ones reserve theirs.
         previous.memberShards.stream()
                 .filter(shard -> !placement.needsExecutor(shard))
@@ -159,7 +159,7 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
     }
 
     private void handlePoll(Order.Poll poll) {
-        context.committedTick = Math.max(context.committedTick, poll.committedTick());
+        context.recordCommit(poll.committedTick());
         context.sealedTick = Math.max(context.sealedTick, poll.sealedTick());
         exchange.dropCommittedTicks();
         var statuses = new ArrayList<Report.ReplicaStatus>();

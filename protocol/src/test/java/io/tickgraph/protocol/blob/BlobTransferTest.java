@@ -126,6 +126,22 @@ class BlobTransferTest {
     }
 
     @Test
+    void delaysEachChunkOfPacedFetch() {
+        var reader = cluster.workers.getLast();
+        var budget = new CheckpointBudget(1L << 30, reader.getNanos());
+        reader.node.setBudget(budget);
+        BlobRef blob = cluster.workers.getFirst().storeBlob(CONTENT);
+
+        reader.node.require("run", Set.of(blob), () -> {});
+        reader.node.paceFetch(blob, chunkBytes -> SECONDS.toNanos(10) * chunkBytes / CONTENT.length);
+        cluster.runFor(Duration.ofSeconds(9));
+
+        assertFalse(reader.node.contains(blob));
+        assertArrayEquals(CONTENT, fetchBlob(reader, blob, Duration.ofSeconds(3)));
+        assertEquals(CONTENT.length, budget.getWrittenBytes());
+    }
+
+    @Test
     void replicationFailsWithoutHolder() {
         assertFalse(cluster.replicateBlobs(List.of(new BlobRef("0".repeat(64), 5))));
     }
