@@ -53,13 +53,27 @@ for standbys fell from 256 MiB to 64 MiB.
 On one machine with data directories in memory, the same code had shown a p99 ratio of 1.00 at the full budget, and 1.64
 without a budget (8 shards of 100 MB). That set-up cannot show the cost of the network.
 
-The p99 of (a) is a weak test. Migrations stall one tick for 200 to 400 ms, with or without checkpoints, and are frequent
-enough to set the p99; the median shows that checkpoints still cost 15 to 21% while they run. Sending the pending log
-records before a handover, tried in the second run only, did not remove those stalls. In (b), captures stay open while the traffic is off, so its
-baseline includes the write barrier; the 30 s before the first checkpoint were no faster (p99 65 ms).
+The p99 of (a) without repairs is a weak test. It was measured while migrations still stalled ticks for 200 ms
+([migration-stall.md](migration-stall.md)), often enough to set the p99 with and without checkpoints; the median shows that
+checkpoints cost 15 to 21% while they run. In (b), captures stay open while the traffic is off, so its baseline includes
+the write barrier; the 30 s before the first checkpoint were no faster (p99 65 ms).
 
-Repairs are not throttled, because they shorten the time with two copies. On (a) they miss the ratio of 1.2; the intervals
-measured include the takeovers and the loading of new standbys. A slower repair was not tried.
+[repair-throttle.md](repair-throttle.md) covers the traffic of repairs.
+
+## Whether the logs of (b) are bounded
+
+A run of 39,920 ticks ended with logs that had only grown. That was its length, not a defect: a replica reaches its limit
+of 750 MB after about 13 minutes, and all replicas of a machine share segment files, so nothing is deleted until the last
+of them has a checkpoint. In a run of 79 minutes on 16 machines, the first truncation came after 18 to 27 minutes, at up
+to 4.34 GB. That first peak is the highest, because the throttled downloads start late; after minute 30 the median peak
+stayed between 2.8 and 2.9 GB. No code was changed for this.
+
+The reference engine needs the whole 48 GB of state in one process. The check therefore used a separate program, written
+from the model's definition, that keeps the low 32 bits of each field's digest term: 24 GB, and exact modulo 2^32.
+
+Without any injected fault, workers were suspected seven times in that run, and each resumed with its own executor. One
+suspicion, of a worker that its peers could not reach, paused the run for 4 s, since no machine had memory for a second
+executor.
 
 ## The priority of standbys
 
@@ -90,3 +104,9 @@ With a combiner, the hub's 5 million signals arrive as at most 256 partial sums,
 same graph without the hub. Without one, a single thread sorts and reads them, which adds 240 to 450 ms. We guessed that
 page faults dominate, since the buffers are freed after each tick. Huge pages did not change the median (601 ms, after
 519 to 676 ms), so the guess is unconfirmed. The buffers are still freed, which bounds the memory.
+
+The first fault runs (89 faults, all exact; commit gaps of at most 4.5 s, or 15 s when several workers failed at one tick)
+never paused a worker inside the replay of an uncombined hub. The later ones fix the checkpoint interval at 40 ticks and
+let exactly one worker claim each crash point, so that one fault provokes a replay and the next falls inside it. 233 of
+the 240 planned points fired; the other seven were replays that no primary performed. Of the eight pauses in the hub's
+replayed delivery, six fell in the collection of the signals, one in their sort and one in the model's reading of them.
