@@ -108,5 +108,5 @@ page faults dominate, since the buffers are freed after each tick. Huge pages di
 The first fault runs (89 faults, all exact; commit gaps of at most 4.5 s, or 15 s when several workers failed at one tick)
 never paused a worker inside the replay of an uncombined hub. The later ones fix the checkpoint interval at 40 ticks and
 let exactly one worker claim each crash point, so that one fault provokes a replay and the next falls inside it. 233 of
-the 240 planned points fired; the other seven were replays that no primary performed. Of the eight pauses in the hub's
+the 240 planned points fired; the other seven, all in replays, did not. Of the eight pauses in the hub's
 replayed delivery, six fell in the collection of the signals, one in their sort and one in the model's reading of them.

@@ -13,7 +13,7 @@ three; the goal is 1.2. The busiest machine wrote 114 MB/s against a budget of 6
 
 | Observation | Cause | Change, and its result |
 |---|---|---|
-| 22 of 24 replicas were still missing 30 s after a death (with the throttle; 10 of 27 without it) | New replicas went to the workers with the fewest, so a few empty ones received nearly all | Prefer workers with the fewest pending repairs. Without the throttle, none was missing after 21 s |
+| 22 of 24 replicas were still missing 30 s after a death (with the throttle; 10 of 27 without it) | New replicas went to the workers with the fewest, so a few empty ones received nearly all | Prefer workers with the fewest pending repairs. In the next run without the throttle, none was missing 21 s after the first death |
 | 114 MB/s | New replicas fetched graph files outside the budget | Charged to it. The peak was still 124 MB/s, so this was not the only cause |
 | The remaining peaks came 43 s after each death | The blob catalog restores its own three copies of a graph file after 40 s, without pacing | Paced too; at most 64.5 MB/s in nine runs |
 
