@@ -1,5 +1,8 @@
 package io.tickgraph.simulation;
 
+import io.tickgraph.protocol.message.Job;
+import java.util.Set;
+import java.util.TreeSet;
 import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.protocol.Node;
@@ -30,7 +33,8 @@ final class SimulatedCluster implements AutoCloseable {
     final SimulatedNetwork network;
     final SimulatedCommitLog commitLog;
     final PromiseChecker checker;
-    int minRelayWorkerCount;
+    final Set<Integer> selfAuditedShards = new TreeSet<>();
+int minRelayWorkerCount;
 
     long checkpointBytesPerSecond = WorkerSettings.DEFAULT_CHECKPOINT_BYTES_PER_SECOND;
 
@@ -49,7 +53,10 @@ final class SimulatedCluster implements AutoCloseable {
             } else if (message instanceof PeerMessage.Bundle bundle
                     && bundle.relayVersion() == Order.Release.NO_RELAY) {
                 world.recordPath("observed: frames relayed", host.name);
-            } else if (message instanceof PeerMessage.RejectCursor) {
+            } else if (message instanceof Order.JobRequest request && request.job() instanceof Job.Replay) {
+world.recordPath("observed: primary audits itself", request.shards());
+selfAuditedShards.addAll(request.shards());
+} else if (message instanceof PeerMessage.RejectCursor) {
                 world.recordPath("recovery: forked replica rejected", message);
             }
         });

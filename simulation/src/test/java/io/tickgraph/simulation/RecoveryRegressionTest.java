@@ -119,7 +119,17 @@ class RecoveryRegressionTest {
     }
 
     @Test
-    void replacesFormerPrimaryWithOwnVersionOfCommittedTick() {
+void auditsOneShardAtATimeOnOneMachine() {
+try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 1)) {
+script.runUntil("an audit", () -> !script.cluster.selfAuditedShards.isEmpty());
+
+assertEquals(1, script.cluster.selfAuditedShards.size());
+script.finishRuns();
+}
+}
+
+@Test
+void replacesFormerPrimaryWithOwnVersionOfCommittedTick() {
         assertTrue(
                 LongStream.range(0, 200).anyMatch(RecoveryRegressionTest::isolatePrimaryAfterBitFlip),
                 "No isolated primary executed a tick with the flipped bit");

@@ -98,11 +98,12 @@ final class Auditor {
 
     private void auditNextShard() {
         List<Assignments.Shard> shards = planning.assignments().shards;
-        for (int count = 0; count < shards.size() && auditor == null; count++) {
+        for (int count = 0; count < shards.size(); count++) {
             Member candidate = findCandidate(shards.get(nextShard));
             nextShard = (nextShard + 1) % shards.size();
             if (candidate != null) {
                 startAudit(candidate);
+return;
             }
         }
     }
