@@ -57,7 +57,7 @@ public final class ModelBuilder {
     }
 
     public Field addField(String name, FieldType type) {
-        return register("field", name, fields, index -> new Field(index, name, type, List.of()));
+        return registerDeclaration("field", name, fields, index -> new Field(index, name, type, List.of()));
     }
 
     /** Declares a field that holds the index of one of 1 to 65,536 labels and is exported as that label. */
@@ -66,18 +66,18 @@ public final class ModelBuilder {
             throw new InvalidInputException("Field '" + name + "' requires 1..65536 labels, found " + labels.size());
         }
         FieldType type = labels.size() <= 1 << 8 ? FieldType.UINT8 : FieldType.UINT16;
-        return register("field", name, fields, index -> new Field(index, name, type, List.copyOf(labels)));
+        return registerDeclaration("field", name, fields, index -> new Field(index, name, type, List.copyOf(labels)));
     }
 
     /** Declares a timer together with the field {@code name} that holds its due tick. */
     public Timer addTimer(String name) {
         int fieldIndex = addField(name, FieldType.INT32).index();
-        return register("timer", name, timers, index -> new Timer(index, name, fieldIndex));
+        return registerDeclaration("timer", name, timers, index -> new Timer(index, name, fieldIndex));
     }
 
     /** Declares a timer outside the digest and the export, for due ticks that follow from parameters or fields. */
     public Timer addDerivedTimer(String name) {
-        return register("timer", name, timers, index -> new Timer(index, name, -1));
+        return registerDeclaration("timer", name, timers, index -> new Timer(index, name, -1));
     }
 
     /** Starts the declaration of a signal type whose payload has {@code payloadBytes}, possibly 0. */
@@ -87,20 +87,20 @@ public final class ModelBuilder {
 
     /** Declares a counter that restarts at 0 in every tick. */
     public Counter addCounter(String name) {
-        return register("counter", name, counters, index -> new Counter(index, name, false));
+        return registerDeclaration("counter", name, counters, index -> new Counter(index, name, false));
     }
 
     /** Declares a counter that carries its value forward. */
     public Counter addGauge(String name) {
-        return register("counter", name, counters, index -> new Counter(index, name, true));
+        return registerDeclaration("counter", name, counters, index -> new Counter(index, name, true));
     }
 
     public Aggregate addAggregate(String name, Reduction reduction) {
-        return register("aggregate", name, aggregates, index -> new Aggregate(index, name, reduction));
+        return registerDeclaration("aggregate", name, aggregates, index -> new Aggregate(index, name, reduction));
     }
 
     public Trigger addTrigger(String name, TriggerRule rule) {
-        return register("trigger", name, triggers, index -> new Trigger(index, name, rule));
+        return registerDeclaration("trigger", name, triggers, index -> new Trigger(index, name, rule));
     }
 
     public Sample addSample(String name, long count, Predicate<VertexView> predicate) {
@@ -116,12 +116,12 @@ public final class ModelBuilder {
         if (count < 0) {
             throw new InvalidInputException("Sample '" + name + "' requires count >= 0, found " + count);
         }
-        return register("sample", name, samples, index -> new Sample(index, name, count, predicate, key));
+        return registerDeclaration("sample", name, samples, index -> new Sample(index, name, count, predicate, key));
     }
 
     /** Declares the random values of one purpose. Use a separate stream for each decision. */
     public RandomStream addRandomStream(String name) {
-        return register(
+        return registerDeclaration(
                 "random stream",
                 name,
                 randomStreams,
@@ -131,7 +131,7 @@ public final class ModelBuilder {
     /** Declares an output table. {@code name} becomes a file name: up to 100 letters, digits, '_' and '-'. */
     public RowTable addRowTable(String name, String idColumnName, List<Column> columns) {
         checkTable(name, Stream.concat(Stream.of(idColumnName), columns.stream().map(Column::name)));
-        return register(
+        return registerDeclaration(
                 "table", name, rowTables, index -> new RowTable(index, name, idColumnName, List.copyOf(columns)));
     }
 
@@ -148,7 +148,7 @@ public final class ModelBuilder {
                         "Table '" + name + "' cannot group by the real attribute '" + attribute.name() + "'");
             }
         }
-        return register(
+        return registerDeclaration(
                 "table",
                 name,
                 counterTables,
@@ -156,10 +156,10 @@ public final class ModelBuilder {
     }
 
     SignalType registerSignalType(String name, IntFunction<SignalType> factory) {
-        return register("signal type", name, signalTypes, factory);
+        return registerDeclaration("signal type", name, signalTypes, factory);
     }
 
-    ModelDefinition build(VertexProgram program) {
+    ModelDefinition buildDefinition(VertexProgram program) {
         return new ModelDefinition(
                 program,
                 List.copyOf(fields),
@@ -175,7 +175,7 @@ public final class ModelBuilder {
                 List.copyOf(requiredVertexIds));
     }
 
-    private <T> T register(String kind, String name, List<T> declarations, IntFunction<T> factory) {
+    private <T> T registerDeclaration(String kind, String name, List<T> declarations, IntFunction<T> factory) {
         String qualifiedName = kind + " '" + name + "'";
         if (name.isEmpty() || !declaredNames.add(qualifiedName)) {
             throw new InvalidInputException(

@@ -23,7 +23,7 @@ public record ModelDefinition(
     /** Configures {@code model}. {@code parameters} is the scenario's {@code [model]} table. */
     public static ModelDefinition configure(Model model, Parameter parameters, GraphSchema graph, long seed) {
         var builder = new ModelBuilder(parameters, graph, seed);
-        return builder.build(model.configure(builder));
+        return builder.buildDefinition(model.configure(builder));
     }
 
     /** Throws {@link InvalidInputException} unless the graph has each id of {@link ModelBuilder#requireVertexId}. */

@@ -100,15 +100,15 @@ public record SignalType(
                             + " overflows 64 bits");
                 }
             }
-            return build(combiners.length, true, List.of(combiners));
+            return buildType(combiners.length, true, List.of(combiners));
         }
 
         /** Declares a type whose signals are read individually, each with its source id and {@code wordCount} words. */
         public SignalType buildUncombined(int wordCount) {
-            return build(wordCount, false, List.of());
+            return buildType(wordCount, false, List.of());
         }
 
-        private SignalType build(int wordCount, boolean combined, List<Combiner> combiners) {
+        private SignalType buildType(int wordCount, boolean combined, List<Combiner> combiners) {
             int payloadWordCount = Math.ceilDiv(payloadBytes, Long.BYTES);
             if (payloadBytes < 0 || wordCount < 0 || Math.max(payloadWordCount, wordCount) > MAX_WORD_COUNT) {
                 throw createError("payloadBytes=" + payloadBytes + " and wordCount=" + wordCount

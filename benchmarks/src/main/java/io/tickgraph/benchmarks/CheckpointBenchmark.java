@@ -46,9 +46,9 @@ public record CheckpointBenchmark(Disk disk, ShardProgram program, MemorySegment
         Path directory = Files.createTempDirectory("tickgraph-checkpoints");
         var disk = new LocalDisk(directory);
         try (var run = new LocalRun(program, shardFiles, 1)) {
-            new CheckpointBenchmark(disk, program, shardFiles.getFirst(), run).measureTicks(scenario.getTickCount());
+            new CheckpointBenchmark(disk, program, shardFiles.getFirst(), run).measureTicks(scenario.getFinalTick());
         } finally {
-            disk.delete("files");
+            disk.deletePath("files");
             Files.delete(directory);
         }
     }
@@ -70,11 +70,11 @@ public record CheckpointBenchmark(Disk disk, ShardProgram program, MemorySegment
 
     private String measureCheckpoint(int tick, String path, boolean isDelta) throws IOException {
         double startMillis = getCpuMillis();
-        try (DiskFile file = disk.create(TEMPORARY_PATH)) {
+        try (DiskFile file = disk.createFile(TEMPORARY_PATH)) {
             boolean isComplete = writeCheckpoint(tick, file, isDelta);
             double writeMillis = getCpuMillis() - startMillis;
             if (isComplete) {
-                disk.rename(TEMPORARY_PATH, isDelta ? StoredCheckpoint.getDeltaPath(path) : path);
+                disk.renamePath(TEMPORARY_PATH, isDelta ? StoredCheckpoint.getDeltaPath(path) : path);
             }
             return String.format(
                     Locale.ROOT,
@@ -90,10 +90,11 @@ public record CheckpointBenchmark(Disk disk, ShardProgram program, MemorySegment
         OutputStream output = DiskStreams.openOutput(file);
         try (StateCapture state = run.getExecutor(0).captureState(false)) {
             if (isDelta) {
-                DeltaFile.seal(file, tick, DeltaFile.write(output, header, state::writeTo, disk, BASE_PATH, _ -> {}));
+                DeltaFile.sealFile(
+                        file, tick, DeltaFile.writeDelta(output, header, state::writeTo, disk, BASE_PATH, _ -> {}));
             } else {
-                CheckpointFile.write(output, header, state::writeTo);
-                CheckpointFile.seal(file);
+                CheckpointFile.writeCheckpoint(output, header, state::writeTo);
+                CheckpointFile.sealFile(file);
             }
             return true;
         } catch (DeltaFile.UnusableBaseException _) {

@@ -88,7 +88,8 @@ public final class EngineBenchmark implements Callable<Integer> {
     private List<MemorySegment> loadShardFiles(GraphManifest manifest, Arena arena) throws IOException {
         try (Arena mappings = Arena.ofShared()) {
             return LocalRun.mapShardFiles(graphDirectory, manifest, mappings).parallelStream()
-                    .map(file -> HugePageMemory.allocate(arena, file.byteSize()).copyFrom(file))
+                    .map(file -> HugePageMemory.allocateSegment(arena, file.byteSize())
+                            .copyFrom(file))
                     .toList();
         }
     }

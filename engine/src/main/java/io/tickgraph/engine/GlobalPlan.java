@@ -27,7 +27,7 @@ public interface GlobalPlan {
     /**
      * Returns the globals after {@code tick}. {@code contributions} has an element per executed shard, in any order.
      */
-    long[] advance(int tick, long[] globals, List<long[]> contributions);
+    long[] advanceGlobals(int tick, long[] globals, List<long[]> contributions);
 
     List<String> getCounterNames();
 
@@ -35,5 +35,5 @@ public interface GlobalPlan {
     long[] getCounters(long[] globals);
 
     /** Returns the stored form, which {@link Engine#decodeGlobalPlan} reads. */
-    byte[] encode();
+    byte[] encodePlan();
 }

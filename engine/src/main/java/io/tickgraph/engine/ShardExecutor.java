@@ -11,7 +11,7 @@ public interface ShardExecutor extends AutoCloseable {
     /**
      * Executes {@code tick}; tick 0 initializes the state. The ticks in which the shard sleeps are skipped.
      *
-     * @param globals the result of {@link GlobalPlan#advance} for {@code tick - 1}, after any setup rounds
+     * @param globals the result of {@link GlobalPlan#advanceGlobals} for {@code tick - 1}, after any setup rounds
      * @param inbox the batches that other shards sent in {@code tick - 1}
      * @throws ModelException if model code throws; the executor is then unusable
      */

@@ -4,7 +4,7 @@ package io.tickgraph.engine;
  * Everything that one tick of one shard produces. Each component is a pure function of state, inbox and globals.
  *
  * @param digest the shard's term of the state digest after the tick
- * @param contributions the shard's input to {@link GlobalPlan#advance}
+ * @param contributions the shard's input to {@link GlobalPlan#advanceGlobals}
  * @param nextWakeTick the first later tick with a local signal, active vertex or timer, or {@link #NEVER}
  * @param output the encoded output rows of the tick; empty if there are none
  */

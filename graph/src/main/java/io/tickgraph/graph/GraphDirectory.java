@@ -31,7 +31,7 @@ public final class GraphDirectory {
                 path);
         try {
             InputChecks.checkRange("the file size", Files.size(path), 1, MAX_MANIFEST_BYTES);
-            return GraphManifest.parse(Files.readString(path));
+            return GraphManifest.parseJson(Files.readString(path));
         } catch (IOException exception) {
             throw new InvalidInputException("Cannot read " + path + ": " + exception, exception);
         } catch (InvalidInputException exception) {

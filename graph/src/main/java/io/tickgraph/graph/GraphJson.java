@@ -24,7 +24,7 @@ public final class GraphJson {
     private GraphJson() {}
 
     /** Parses {@code json}; {@code description} names the document in the {@link InvalidInputException}. */
-    public static <T> T parse(String json, Class<T> type, String description) {
+    public static <T> T parseJson(String json, Class<T> type, String description) {
         try {
             T value = MAPPER.readValue(json, type);
             InputChecks.checkInput(value != null, "Invalid %s: expected a JSON object, found null", description);

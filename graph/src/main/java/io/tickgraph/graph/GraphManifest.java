@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 
 /**
- * The description of a graph. Create one with {@link #assemble} or {@link #parse}.
+ * The description of a graph. Create one with {@link #assembleFromShards} or {@link #parseJson}.
  *
  * @param graphId the SHA-256 of the schema and all shard entries; identifies the graph with its sharding
  * @param contentHash a fingerprint of vertices, edges and attributes that depends on neither sharding nor row order
@@ -36,7 +36,7 @@ public record GraphManifest(
     }
 
     /** Derives the manifest from the statistics of all shards, in shard order. */
-    public static GraphManifest assemble(GraphSchema schema, List<ShardStatistics> shards) {
+    public static GraphManifest assembleFromShards(GraphSchema schema, List<ShardStatistics> shards) {
         checkRange("The graph's shard count", shards.size(), 1, MAX_SHARD_COUNT);
         for (int shard = 0; shard < shards.size(); shard++) {
             checkEqual("The shard index of a manifest entry", shards.get(shard).shard(), shard);
@@ -61,18 +61,18 @@ public record GraphManifest(
     }
 
     /** Parses and validates a manifest; throws {@link io.tickgraph.api.InvalidInputException} if it is malformed. */
-    public static GraphManifest parse(String json) {
+    public static GraphManifest parseJson(String json) {
         JsonNode version =
-                GraphJson.parse(json, JsonNode.class, "graph manifest").path("format_version");
+                GraphJson.parseJson(json, JsonNode.class, "graph manifest").path("format_version");
         checkInput(version.isInt(), "Invalid graph manifest: format_version is missing or not an integer");
         checkInput(
                 version.intValue() == FORMAT_VERSION,
                 "The graph has format_version %d, but this version of tickgraph reads only %d",
                 version.intValue(),
                 FORMAT_VERSION);
-        GraphManifest manifest = GraphJson.parse(json, GraphManifest.class, "graph manifest");
+        GraphManifest manifest = GraphJson.parseJson(json, GraphManifest.class, "graph manifest");
         checkInput(
-                manifest.equals(assemble(manifest.schema, manifest.shards)),
+                manifest.equals(assembleFromShards(manifest.schema, manifest.shards)),
                 "Invalid graph manifest: graph_id or the totals do not match the schema and the shard entries. "
                         + "Restore the file, or generate or import the graph again.");
         return manifest;

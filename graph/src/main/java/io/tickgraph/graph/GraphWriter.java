@@ -69,7 +69,7 @@ public final class GraphWriter {
         return replaceGraph(
                 directory,
                 shardCount,
-                () -> GraphManifest.assemble(
+                () -> GraphManifest.assembleFromShards(
                         schema,
                         ShardTasks.mapShards(shardCount, threadCount, shard -> stageShard(directory, shard, source))));
     }

@@ -17,7 +17,7 @@ public final class OutEdgeCursor {
     }
 
     /** Positions the cursor before the first edge of {@code vertex}. */
-    public void reset(int vertex) {
+    public void resetToVertex(int vertex) {
         this.vertex = vertex;
         rowOffset = shard.getRowOffset(vertex);
         localStart = shard.getLocalEdgeStart(vertex);
@@ -28,7 +28,7 @@ public final class OutEdgeCursor {
     }
 
     /** Advances to the next edge; returns false if there is none. */
-    public boolean next() {
+    public boolean advanceEdge() {
         boolean hasCutEdge = nextCutEdge < cutEnd;
         if (nextLocalEdge < localEnd
                 && (!hasCutEdge || getLocalTargetId(nextLocalEdge) < shard.getOutgoingTargetId(nextCutEdge))) {

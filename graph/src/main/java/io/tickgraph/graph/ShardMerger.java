@@ -63,7 +63,7 @@ public final class ShardMerger {
                 writer.setVertexAttribute(
                         index, source, shard.getVertexAttribute(index).getLong(vertex));
             }
-            for (edges.reset(vertex); edges.next(); ) {
+            for (edges.resetToVertex(vertex); edges.advanceEdge(); ) {
                 // An undirected edge is in the rows of both endpoints, and the writer derives the reverse direction.
                 if (schema.directed() || vertexIds[source] <= edges.getTargetId()) {
                     Arrays.setAll(

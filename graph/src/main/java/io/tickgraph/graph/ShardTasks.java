@@ -15,7 +15,7 @@ public final class ShardTasks {
     /** A computation on one shard. */
     @FunctionalInterface
     public interface Task<T> {
-        T apply(int shard) throws IOException;
+        T processShard(int shard) throws IOException;
     }
 
     private ShardTasks() {}
@@ -25,7 +25,7 @@ public final class ShardTasks {
         ExecutorService executor = Executors.newFixedThreadPool(threadCount);
         try {
             List<Future<T>> futures = IntStream.range(0, shardCount)
-                    .mapToObj(shard -> executor.submit(() -> task.apply(shard)))
+                    .mapToObj(shard -> executor.submit(() -> task.processShard(shard)))
                     .toList();
             var results = new ArrayList<T>();
             for (Future<T> future : futures) {

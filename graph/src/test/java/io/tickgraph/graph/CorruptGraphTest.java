@@ -67,7 +67,7 @@ class CorruptGraphTest {
         for (int mutation = 0; mutation < MUTATION_COUNT; mutation++) {
             String json = mutateJson(new StringBuilder(manifest.toJson()), random);
             try {
-                assertEquals(manifest, GraphManifest.parse(json), json);
+                assertEquals(manifest, GraphManifest.parseJson(json), json);
             } catch (InvalidInputException expected) {
                 rejectedCount++;
             }
@@ -77,11 +77,11 @@ class CorruptGraphTest {
 
     @Test
     void namesTheCauseOfAnInvalidManifest() {
-        assertRejected("format_version 2", () -> GraphManifest.parse("{\"format_version\": 2, \"new_key\": 1}"));
-        assertRejected("line 2", () -> GraphManifest.parse("{\n,"));
-        assertRejected("graph manifest", () -> GraphManifest.parse(""));
-        assertRejected("graph manifest", () -> GraphManifest.parse("[".repeat(100_000)));
-        JSON_VALUES.forEach(json -> assertRejected("graph manifest", () -> GraphManifest.parse(json)));
+        assertRejected("format_version 2", () -> GraphManifest.parseJson("{\"format_version\": 2, \"new_key\": 1}"));
+        assertRejected("line 2", () -> GraphManifest.parseJson("{\n,"));
+        assertRejected("graph manifest", () -> GraphManifest.parseJson(""));
+        assertRejected("graph manifest", () -> GraphManifest.parseJson("[".repeat(100_000)));
+        JSON_VALUES.forEach(json -> assertRejected("graph manifest", () -> GraphManifest.parseJson(json)));
     }
 
     @Test
@@ -90,7 +90,7 @@ class CorruptGraphTest {
         GraphManifest second = RandomGraph.generateFromSeed(2).encodeShards(2).manifest();
         assertRejected(
                 "disagree on their cut edges",
-                () -> GraphManifest.assemble(
+                () -> GraphManifest.assembleFromShards(
                         first.schema(),
                         List.of(first.shards().getFirst(), second.shards().getLast())));
     }
@@ -131,8 +131,8 @@ class CorruptGraphTest {
         for (int vertex = 0; vertex < shard.getVertexCount(); vertex++) {
             assertEquals(vertex, shard.findVertex(shard.getVertexId(vertex)));
             Objects.checkIndex(shard.getVertexAttribute(1).getLong(vertex), 3);
-            cursor.reset(vertex);
-            while (cursor.next()) {
+            cursor.resetToVertex(vertex);
+            while (cursor.advanceEdge()) {
                 Objects.checkIndex(shard.getEdgeAttribute(0).getLong(cursor.getEdge()), 3);
                 if (cursor.isLocal()) {
                     Objects.checkIndex(cursor.getLocalTarget(), shard.getVertexCount());

@@ -18,8 +18,8 @@ public record EdgeRow(long sourceId, long targetId, List<Long> values) {
         for (GraphShard shard : shards) {
             var cursor = new OutEdgeCursor(shard);
             for (int vertex = 0; vertex < shard.getVertexCount(); vertex++) {
-                cursor.reset(vertex);
-                while (cursor.next()) {
+                cursor.resetToVertex(vertex);
+                while (cursor.advanceEdge()) {
                     edges.add(new EdgeRow(
                             shard.getVertexId(vertex),
                             cursor.getTargetId(),

@@ -91,6 +91,6 @@ record RandomGraph(GraphSchema schema, long[] ids, List<EdgeRow> rows) {
             statistics.add(writeShard(shard, shardCount, output));
             files.add(output.toByteArray());
         }
-        return new Encoded(GraphManifest.assemble(schema, statistics), files);
+        return new Encoded(GraphManifest.assembleFromShards(schema, statistics), files);
     }
 }

@@ -65,8 +65,8 @@ class ShardRoundTripTest {
         for (long id : graph.ids()) {
             GraphShard sender = shards.get(RandomGraph.assignShard(id, shardCount));
             var cursor = new OutEdgeCursor(sender);
-            cursor.reset(sender.findVertex(id));
-            while (cursor.next()) {
+            cursor.resetToVertex(sender.findVertex(id));
+            while (cursor.advanceEdge()) {
                 if (cursor.isLocal()) {
                     continue;
                 }
@@ -104,7 +104,7 @@ class ShardRoundTripTest {
         assertEquals(graph.rows().size(), manifest.edgeCount());
         assertEquals(cutEdgeCount / (double) graph.rows().size(), manifest.cutFraction());
         assertEquals(maxDegree, manifest.maxDegree());
-        assertEquals(manifest, GraphManifest.parse(manifest.toJson()));
+        assertEquals(manifest, GraphManifest.parseJson(manifest.toJson()));
 
         Collections.shuffle(graph.rows(), new Random(seed));
         assertEquals(manifest, graph.encodeShards(shardCount).manifest());

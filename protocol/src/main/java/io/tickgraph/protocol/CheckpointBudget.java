@@ -40,7 +40,7 @@ public final class CheckpointBudget {
     }
 
     /** Returns the nanoseconds for which the caller must wait before it writes {@code sizeBytes}. */
-    public synchronized long reserve(long sizeBytes, long nowNanos) {
+    public synchronized long reserveBytes(long sizeBytes, long nowNanos) {
         long delayNanos = Math.max(0, nextStartNanos - nowNanos);
         nextStartNanos = nowNanos + delayNanos + computeDurationNanos(sizeBytes);
         return delayNanos;

@@ -41,15 +41,16 @@ public final class TaskScope implements Environment {
     }
 
     /** Runs {@code operation} within the scope. A mapping that arrives after the scope is closed is unmapped. */
-    public <T> void await(Operation<T> operation, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    public <T> void startOperation(Operation<T> operation, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
         if (!isClosed) {
             pendingCount++;
-            operation.start(result -> complete(onSuccess, result), failure -> complete(onFailure, failure));
+            operation.start(
+                    result -> completeOperation(onSuccess, result), failure -> completeOperation(onFailure, failure));
         }
     }
 
     /** Returns a callback that runs {@code callback} unless the scope is closed by then. */
-    public Runnable guard(Runnable callback) {
+    public Runnable guardCallback(Runnable callback) {
         return () -> {
             if (!isClosed) {
                 callback.run();
@@ -57,7 +58,7 @@ public final class TaskScope implements Environment {
         };
     }
 
-    private <T> void complete(Consumer<T> callback, T value) {
+    private <T> void completeOperation(Consumer<T> callback, T value) {
         pendingCount--;
         if (!isClosed) {
             callback.accept(value);
@@ -73,12 +74,12 @@ public final class TaskScope implements Environment {
 
     @Override
     public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-        await((success, failure) -> parent.submit(lane, task, success, failure), onSuccess, onFailure);
+        startOperation((success, failure) -> parent.submit(lane, task, success, failure), onSuccess, onFailure);
     }
 
     @Override
     public void schedule(long delayNanos, Runnable callback) {
-        parent.schedule(delayNanos, guard(callback));
+        parent.schedule(delayNanos, guardCallback(callback));
     }
 
     @Override

@@ -19,7 +19,7 @@ class CheckpointBudgetTest {
     void limitsFirstSecondAfterIdleTimeToShareOfMachine(int workerCount) {
         budget.setSharingWorkerCount(workerCount, 0);
         long machineBytes = 0;
-        while (budget.reserve(WRITE_BYTES, 100 * SECOND_NANOS) <= SECOND_NANOS) {
+        while (budget.reserveBytes(WRITE_BYTES, 100 * SECOND_NANOS) <= SECOND_NANOS) {
             machineBytes += (long) WRITE_BYTES * workerCount;
         }
         assertTrue(

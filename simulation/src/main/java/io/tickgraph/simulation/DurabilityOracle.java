@@ -107,7 +107,7 @@ final class DurabilityOracle {
         try (var checkpoint = new StoredCheckpoint(
                 openSynced(host, inode),
                 delta.map(file -> openSynced(host, file)).orElse(null))) {
-            position = checkpoint.verify(runKey, shard);
+            position = checkpoint.verifyBlocks(runKey, shard);
             if (checkpoint.getLayout().hasDelta()) {
                 world.recordPath(
                         delta.isPresent() ? "observed: delta file" : "observed: delta downloaded with its base",

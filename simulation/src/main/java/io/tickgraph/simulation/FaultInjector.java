@@ -119,7 +119,7 @@ final class FaultInjector {
             case KILL -> stopHosts(List.of(host), Host::kill);
             case POWER_LOSS -> stopHosts(List.of(host), Host::cutPower);
             case ARMED_POWER_LOSS ->
-                toggle(isOn -> {
+                enableFault(isOn -> {
                     host.disk.operationsUntilPowerLoss = isOn ? world.random.nextInt(1, 40) : 0;
                     host.start();
                 });
@@ -135,42 +135,43 @@ final class FaultInjector {
             case ALL_REPLICAS_DESTROYED -> stopHosts(findReplicaHosts(), other -> replaceDisk(other, new TreeMap<>()));
             case PAUSE -> {
                 Optional<SimulatedProcess> process = Optional.ofNullable(host.process);
-                yield toggle(isOn -> process.ifPresent(running -> running.setPaused(isOn)));
+                yield enableFault(isOn -> process.ifPresent(running -> running.setPaused(isOn)));
             }
-            case PARTITION, ONE_WAY_PARTITION -> partition(host, kind == Kind.PARTITION);
+            case PARTITION, ONE_WAY_PARTITION -> partitionNetwork(host, kind == Kind.PARTITION);
             case LINK_CUT ->
-                network.cut(Stream.of(world.drawElement(cluster.workers))
+                network.cutRoutes(Stream.of(world.drawElement(cluster.workers))
                         .filter(other -> !other.equals(host))
                         .map(other -> new SimulatedNetwork.Route(host.name, other.name))
                         .toList());
-            case CONNECTION_RESET -> toggle(_ -> network.resetConnections(host.name));
+            case CONNECTION_RESET -> enableFault(_ -> network.resetConnections(host.name));
             case UNRELIABLE_NETWORK ->
-                toggle(isOn -> {
+                enableFault(isOn -> {
                     network.lossProbability = isOn ? world.random.nextDouble(0.15) : 0;
                     network.duplicateProbability = isOn ? world.random.nextDouble(0.3) : 0;
                     network.delayProbability = isOn ? world.random.nextDouble(0.2) : 0;
                 });
-            case CLOCK_JUMP -> toggle(_ -> host.wallClockOffsetMillis = world.random.nextInt());
+            case CLOCK_JUMP -> enableFault(_ -> host.wallClockOffsetMillis = world.random.nextInt());
             case FILE_DAMAGE -> stopHosts(List.of(host), this::damageFile);
-            case FULL_DISK -> toggle(isOn -> host.disk.isFull = isOn);
+            case FULL_DISK -> enableFault(isOn -> host.disk.isFull = isOn);
             case FAILED_FSYNC ->
-                toggle(isOn -> host.disk.syncFailureProbability = isOn ? world.random.nextDouble() : 0);
-            case SLOW_DISK -> toggle(isOn -> host.diskSlowness = isOn ? 500 : 1);
-            case SLOW_CPU -> toggle(isOn -> host.computeSlowness = isOn ? 8 : 1);
-            case CONGESTED_NETWORK -> toggle(isOn -> network.nanosPerBatchByte = isOn ? world.drawNanos(0.1, 10) : 0);
-            case STATE_BIT_FLIP -> toggle(_ -> flipStateBit());
+                enableFault(isOn -> host.disk.syncFailureProbability = isOn ? world.random.nextDouble() : 0);
+            case SLOW_DISK -> enableFault(isOn -> host.diskSlowness = isOn ? 500 : 1);
+            case SLOW_CPU -> enableFault(isOn -> host.computeSlowness = isOn ? 8 : 1);
+            case CONGESTED_NETWORK ->
+                enableFault(isOn -> network.nanosPerBatchByte = isOn ? world.drawNanos(0.1, 10) : 0);
+            case STATE_BIT_FLIP -> enableFault(_ -> flipStateBit());
             case SMALL_HEAP ->
-                toggle(isOn -> {
+                enableFault(isOn -> {
                     host.heapBytes = isOn ? world.random.nextLong(10_000) : SimulatedCluster.AMPLE_MEMORY_BYTES;
                     host.kill();
                     host.start();
                 });
-            case USER_PAUSE -> toggle(isOn -> client.pausesRun = isOn);
-            case DRAIN -> toggle(isOn -> cluster.commitLog.applyDirectly(new Command.SetDrained(host.name, isOn)));
+            case USER_PAUSE -> enableFault(isOn -> client.pausesRun = isOn);
+            case DRAIN -> enableFault(isOn -> cluster.commitLog.applyDirectly(new Command.SetDrained(host.name, isOn)));
         };
     }
 
-    private static Runnable toggle(Consumer<Boolean> setFault) {
+    private static Runnable enableFault(Consumer<Boolean> setFault) {
         setFault.accept(true);
         return () -> setFault.accept(false);
     }
@@ -216,7 +217,7 @@ final class FaultInjector {
                 .toList();
     }
 
-    private Runnable partition(Host host, boolean isTwoWay) {
+    private Runnable partitionNetwork(Host host, boolean isTwoWay) {
         double sideFraction = world.random.nextBoolean() ? 0 : 0.4;
         List<Host> side = cluster.getHosts().stream()
                 .filter(other -> other.equals(host) || world.drawChance(sideFraction))
@@ -233,7 +234,7 @@ final class FaultInjector {
                 }
             }
         }
-        return cluster.network.cut(routes);
+        return cluster.network.cutRoutes(routes);
     }
 
     /** Only {@code verify = "all"} promises to catch a flip before its commit, and a recurring fault fails the run. */

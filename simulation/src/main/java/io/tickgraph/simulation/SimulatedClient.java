@@ -108,10 +108,10 @@ final class SimulatedClient {
         if (state.graphs().isEmpty()) {
             uploadGraph(service, 0);
         } else if (run == null) {
-            submit(service, RUN_REQUEST, Optional.empty());
+            submitRun(service, RUN_REQUEST, Optional.empty());
         } else if (run.lifecycle().isPausedByUser() != pausesRun
                 && !run.lifecycle().phase().isTerminal()) {
-            service.propose(new Command.SetPaused(run.id(), pausesRun), _ -> {});
+            service.proposeCommand(new Command.SetPaused(run.id(), pausesRun), _ -> {});
         } else if (exceedsToleratedLosses()
                 && isGraphLost()
                 && state.runs().stream()
@@ -128,11 +128,11 @@ final class SimulatedClient {
         if (forkTick >= 0
                 && run.getCommittedTick() >= forkTick
                 && state.findRunByRequest(FORK_REQUEST).isEmpty()) {
-            submit(service, FORK_REQUEST, Optional.of(new Command.ForkPoint(run.id(), forkTick)));
+            submitRun(service, FORK_REQUEST, Optional.of(new Command.ForkPoint(run.id(), forkTick)));
         } else if (exportTick >= 0
                 && run.getCommittedTick() >= exportTick
                 && run.archive().findSnapshot(exportTick).isEmpty()) {
-            service.propose(Command.Recompute.createForSnapshot(run.id(), exportTick), _ -> {});
+            service.proposeCommand(Command.Recompute.createForSnapshot(run.id(), exportTick), _ -> {});
         }
     }
 
@@ -159,15 +159,15 @@ final class SimulatedClient {
     private void uploadGraph(ClusterService service, int shard) {
         if (shard < workload.shardFiles.size()) {
             service.getBlobNode()
-                    .store(
+                    .storeBlob(
                             output -> output.write(workload.shardFiles.get(shard)),
                             _ -> uploadGraph(service, shard + 1),
                             _ -> {});
             return;
         }
-        service.getBlobCatalog().replicate(workload.graph.shards(), isReplicated -> {
+        service.getBlobCatalog().replicateBlobs(workload.graph.shards(), isReplicated -> {
             if (isReplicated) {
-                service.propose(new Command.RegisterGraph(workload.graph), _ -> {});
+                service.proposeCommand(new Command.RegisterGraph(workload.graph), _ -> {});
             }
         });
     }
@@ -177,8 +177,8 @@ final class SimulatedClient {
                 cluster.workers.stream().map(host -> host.machine).distinct().count();
     }
 
-    private void submit(ClusterService service, String requestId, Optional<Command.ForkPoint> forkPoint) {
+    private void submitRun(ClusterService service, String requestId, Optional<Command.ForkPoint> forkPoint) {
         int machineCount = countWorkerMachines();
-        service.propose(new Command.SubmitRun(requestId, 0, workload.spec, machineCount, forkPoint), _ -> {});
+        service.proposeCommand(new Command.SubmitRun(requestId, 0, workload.spec, machineCount, forkPoint), _ -> {});
     }
 }

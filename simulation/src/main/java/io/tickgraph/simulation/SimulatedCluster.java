@@ -1,14 +1,12 @@
 package io.tickgraph.simulation;
 
-import io.tickgraph.protocol.message.Job;
-import java.util.Set;
-import java.util.TreeSet;
 import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.protocol.Node;
 import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.coordinator.Coordinator;
 import io.tickgraph.protocol.coordinator.CoordinatorSettings;
+import io.tickgraph.protocol.message.Job;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.message.Report;
@@ -17,7 +15,9 @@ import io.tickgraph.protocol.worker.WorkerSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
@@ -34,7 +34,7 @@ final class SimulatedCluster implements AutoCloseable {
     final SimulatedCommitLog commitLog;
     final PromiseChecker checker;
     final Set<Integer> selfAuditedShards = new TreeSet<>();
-int minRelayWorkerCount;
+    int minRelayWorkerCount;
 
     long checkpointBytesPerSecond = WorkerSettings.DEFAULT_CHECKPOINT_BYTES_PER_SECOND;
 
@@ -54,9 +54,9 @@ int minRelayWorkerCount;
                     && bundle.relayVersion() == Order.Release.NO_RELAY) {
                 world.recordPath("observed: frames relayed", host.name);
             } else if (message instanceof Order.JobRequest request && request.job() instanceof Job.Replay) {
-world.recordPath("observed: primary audits itself", request.shards());
-selfAuditedShards.addAll(request.shards());
-} else if (message instanceof PeerMessage.RejectCursor) {
+                world.recordPath("observed: primary audits itself", request.shards());
+                selfAuditedShards.addAll(request.shards());
+            } else if (message instanceof PeerMessage.RejectCursor) {
                 world.recordPath("recovery: forked replica rejected", message);
             }
         });
@@ -115,7 +115,7 @@ selfAuditedShards.addAll(request.shards());
     void callCoordinator(Consumer<ClusterService> action) {
         SimulatedProcess process = world.drawElement(coordinators).process;
         if (process != null) {
-            process.deliver(() -> action.accept((ClusterService) process.node));
+            process.deliverEvent(() -> action.accept((ClusterService) process.node));
         }
     }
 

@@ -55,7 +55,7 @@ final class SimulatedCommitLog {
 
     /** Applies an operator's command, which the operator would repeat until it succeeds. */
     void applyDirectly(Command command) {
-        apply(MACHINE.encodeCommand(command));
+        applyCommand(MACHINE.encodeCommand(command));
     }
 
     private void holdElection() {
@@ -64,7 +64,7 @@ final class SimulatedCommitLog {
         if (!candidates.contains(leaderName)) {
             leaderName = candidates.isEmpty() ? "" : world.drawElement(candidates);
         }
-        replicate();
+        replicateState();
         world.queue.schedule(ELECTION_INTERVAL_NANOS, this::holdElection);
     }
 
@@ -86,15 +86,15 @@ final class SimulatedCommitLog {
         return !network.isCut(first, second) && !network.isCut(second, first);
     }
 
-    private void apply(byte[] encoded) {
+    private void applyCommand(byte[] encoded) {
         ClusterState before = state;
         Command command = MACHINE.decodeCommand(encoded);
         state = MACHINE.apply(before, command);
         observer.handleCommand(before, command, state);
-        replicate();
+        replicateState();
     }
 
-    private void replicate() {
+    private void replicateState() {
         ClusterState replicated = state;
         for (View view : views.values()) {
             if (view.reachesLeader()) {
@@ -141,9 +141,9 @@ final class SimulatedCommitLog {
         public void propose(Command command, Consumer<Optional<ClusterState>> callback) {
             byte[] encoded = MACHINE.encodeCommand(command);
             if (world.drawChance(network.duplicateProbability)) {
-                world.queue.schedule(world.drawNanos(1, 5000), () -> apply(encoded));
+                world.queue.schedule(world.drawNanos(1, 5000), () -> applyCommand(encoded));
             }
-            callLeader(() -> apply(encoded), callback);
+            callLeader(() -> applyCommand(encoded), callback);
         }
 
         @Override

@@ -108,7 +108,7 @@ final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public DiskFile create(String path) throws IOException {
+    public DiskFile createFile(String path) throws IOException {
         countModification();
         if (isFull && world.random.nextBoolean()) {
             throw new IOException("No space left on device");
@@ -119,12 +119,12 @@ final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public DiskFile open(String path) throws IOException {
+    public DiskFile openFile(String path) throws IOException {
         return openInode(getInode(path));
     }
 
     @Override
-    public MappedFile map(String path) throws IOException {
+    public MappedFile mapFile(String path) throws IOException {
         Inode inode = getInode(path);
         Arena arena = Arena.ofConfined();
         MemorySegment segment = arena.allocate(inode.sizeBytes, 64)
@@ -146,7 +146,7 @@ final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public List<String> list(String directory) {
+    public List<String> listDirectory(String directory) {
         int start = directory.length() + 1;
         return selectTree(files, directory).keySet().stream()
                 .map(path -> path.substring(start, (path + "/").indexOf('/', start)))
@@ -156,7 +156,7 @@ final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public void rename(String sourcePath, String targetPath) throws IOException {
+    public void renamePath(String sourcePath, String targetPath) throws IOException {
         countModification();
         Inode inode = getInode(sourcePath);
         world.blobContents.putIfAbsent(targetPath, Arrays.copyOf(inode.content, inode.sizeBytes));
@@ -165,7 +165,7 @@ final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public void delete(String path) {
+    public void deletePath(String path) {
         countModification();
         files.remove(path);
         selectTree(files, path).clear();
@@ -200,7 +200,7 @@ final class SimulatedDisk implements Disk {
             private boolean isClosed;
 
             @Override
-            public void append(ByteBuffer source) throws IOException {
+            public void appendBytes(ByteBuffer source) throws IOException {
                 countModification();
                 boolean lacksSpace = isFull || source.remaining() > getFreeBytes();
                 inode.append(source, lacksSpace ? world.random.nextInt(source.remaining() + 1) : source.remaining());
@@ -210,7 +210,7 @@ final class SimulatedDisk implements Disk {
             }
 
             @Override
-            public void read(long offset, ByteBuffer target) throws IOException {
+            public void readBytes(long offset, ByteBuffer target) throws IOException {
                 world.checkInvariant(!isClosed, () -> "A closed file was read");
                 if (offset + target.remaining() > inode.sizeBytes) {
                     throw new EOFException();
@@ -224,7 +224,7 @@ final class SimulatedDisk implements Disk {
             }
 
             @Override
-            public void sync() throws IOException {
+            public void syncContent() throws IOException {
                 countModification();
                 if (inode.sizeBytes > inode.syncedBytes && world.drawChance(syncFailureProbability)) {
                     inode.hasFailedSync = true;

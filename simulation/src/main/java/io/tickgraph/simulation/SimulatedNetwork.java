@@ -40,7 +40,7 @@ final class SimulatedNetwork {
     }
 
     /** Cuts {@code routes}, and returns the action that heals them. */
-    Runnable cut(List<Route> routes) {
+    Runnable cutRoutes(List<Route> routes) {
         routes.forEach(route -> cutCounts.merge(route, 1, Integer::sum));
         return () -> routes.forEach(route -> cutCounts.merge(route, -1, Integer::sum));
     }
@@ -70,7 +70,7 @@ final class SimulatedNetwork {
         Runnable delivery = () -> {
             SimulatedProcess process = receiver.process;
             if (process != null) {
-                process.deliver(() -> process.node.handleMessage(sender.name, Messages.CODEC.decode(encoded)));
+                process.deliverEvent(() -> process.node.handleMessage(sender.name, Messages.CODEC.decode(encoded)));
             }
         };
         long[] arrivals = lastArrivalNanos.computeIfAbsent(

@@ -48,7 +48,7 @@ final class SimulatedProcess implements Environment {
     }
 
     /** Runs {@code event} on the event loop: now, when the process resumes, or never. */
-    void deliver(Runnable event) {
+    void deliverEvent(Runnable event) {
         if (isRunning()) {
             event.run();
         } else if (!isTerminated) {
@@ -60,7 +60,7 @@ final class SimulatedProcess implements Environment {
         isPaused = value;
         List<Runnable> events = List.copyOf(deferredEvents);
         deferredEvents.clear();
-        events.forEach(this::deliver);
+        events.forEach(this::deliverEvent);
     }
 
     void terminate(boolean closesConnections) {
@@ -83,7 +83,7 @@ final class SimulatedProcess implements Environment {
 
     @Override
     public void schedule(long delayNanos, Runnable callback) {
-        world.queue.schedule(delayNanos, () -> deliver(callback));
+        world.queue.schedule(delayNanos, () -> deliverEvent(callback));
     }
 
     @Override

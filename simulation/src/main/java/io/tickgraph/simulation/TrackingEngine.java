@@ -13,7 +13,7 @@ import java.util.function.UnaryOperator;
 record TrackingEngine(Engine engine, Set<Runnable> closers) implements Engine {
     @Override
     public ShardProgram loadProgram(String scenarioJson, String graphManifestJson, byte[] modelJar) {
-        return intercept(
+        return interceptMethod(
                 ShardProgram.class,
                 engine.loadProgram(scenarioJson, graphManifestJson, modelJar),
                 "createExecutor",
@@ -28,10 +28,10 @@ record TrackingEngine(Engine engine, Set<Runnable> closers) implements Engine {
     private ShardExecutor trackExecutor(ShardExecutor executor) {
         Runnable closer = executor::close;
         closers.add(closer);
-        return intercept(ShardExecutor.class, executor, "close", _ -> closers.remove(closer));
+        return interceptMethod(ShardExecutor.class, executor, "close", _ -> closers.remove(closer));
     }
 
-    private static <T> T intercept(Class<T> type, T target, String methodName, UnaryOperator<Object> afterCall) {
+    private static <T> T interceptMethod(Class<T> type, T target, String methodName, UnaryOperator<Object> afterCall) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
                     try {

@@ -119,17 +119,17 @@ class RecoveryRegressionTest {
     }
 
     @Test
-void auditsOneShardAtATimeOnOneMachine() {
-try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 1)) {
-script.runUntil("an audit", () -> !script.cluster.selfAuditedShards.isEmpty());
+    void auditsOneShardAtATimeOnOneMachine() {
+        try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 1)) {
+            script.runUntil("an audit", () -> !script.cluster.selfAuditedShards.isEmpty());
 
-assertEquals(1, script.cluster.selfAuditedShards.size());
-script.finishRuns();
-}
-}
+            assertEquals(1, script.cluster.selfAuditedShards.size());
+            script.finishRuns();
+        }
+    }
 
-@Test
-void replacesFormerPrimaryWithOwnVersionOfCommittedTick() {
+    @Test
+    void replacesFormerPrimaryWithOwnVersionOfCommittedTick() {
         assertTrue(
                 LongStream.range(0, 200).anyMatch(RecoveryRegressionTest::isolatePrimaryAfterBitFlip),
                 "No isolated primary executed a tick with the flipped bit");
@@ -147,7 +147,7 @@ void replacesFormerPrimaryWithOwnVersionOfCommittedTick() {
                 }
             }
             script.runFor(5 * MILLISECOND_NANOS);
-            Runnable heal = script.cluster.network.cut(script.cluster.getHosts().stream()
+            Runnable heal = script.cluster.network.cutRoutes(script.cluster.getHosts().stream()
                     .map(host -> new SimulatedNetwork.Route(primary, host.name))
                     .toList());
             script.runFor(6 * SECOND_NANOS);

@@ -23,7 +23,7 @@ class StoredHistoryTest {
             String sha256 = findSegment(client).orElseThrow().blob().sha256();
             for (Host coordinator : cluster.coordinators) {
                 assertTrue(
-                        coordinator.disk.list("blobs").stream().anyMatch(name -> name.startsWith(sha256)),
+                        coordinator.disk.listDirectory("blobs").stream().anyMatch(name -> name.startsWith(sha256)),
                         coordinator.name);
             }
         }

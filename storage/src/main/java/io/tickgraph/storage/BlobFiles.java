@@ -36,12 +36,12 @@ public final class BlobFiles {
     /** Deletes the temporary files of earlier processes and returns the stored blobs, without verifying them. */
     public List<BlobRef> recoverBlobs() throws IOException {
         List<BlobRef> blobs = new ArrayList<>();
-        for (String name : disk.list(DIRECTORY)) {
+        for (String name : disk.listDirectory(DIRECTORY)) {
             Matcher matcher = FILE_NAME.matcher(name);
             if (matcher.matches()) {
                 blobs.add(new BlobRef(matcher.group(1), Long.parseLong(matcher.group(2))));
             } else if (name.endsWith(TEMPORARY_SUFFIX) && !name.startsWith(temporaryPrefix)) {
-                disk.delete(DIRECTORY + "/" + name);
+                disk.deletePath(DIRECTORY + "/" + name);
             }
         }
         if (!blobs.isEmpty()) {
@@ -56,15 +56,15 @@ public final class BlobFiles {
                 disk, DIRECTORY + "/" + temporaryPrefix + writerCount.incrementAndGet() + TEMPORARY_SUFFIX);
     }
 
-    /** Durably renames the file of {@code writer}, whose {@link BlobWriter#finish} returned {@code blob}. */
-    public void publish(BlobWriter writer, BlobRef blob) throws IOException {
-        disk.rename(writer.getPath(), getPath(blob));
+    /** Durably renames the file of {@code writer}, whose {@link BlobWriter#finishFile} returned {@code blob}. */
+    public void publishBlob(BlobWriter writer, BlobRef blob) throws IOException {
+        disk.renamePath(writer.getPath(), getPath(blob));
         disk.syncDirectory(DIRECTORY);
     }
 
     /** Reads the whole file and returns whether its size and hash match {@code blob}. */
     public boolean verifyContent(BlobRef blob) throws IOException {
-        try (DiskFile file = disk.open(getPath(blob))) {
+        try (DiskFile file = disk.openFile(getPath(blob))) {
             if (file.getSizeBytes() != blob.sizeBytes()) {
                 return false;
             }
@@ -72,7 +72,7 @@ public final class BlobFiles {
             byte[] buffer = new byte[(int) Math.min(READ_BUFFER_BYTES, blob.sizeBytes())];
             for (long offset = 0; offset < blob.sizeBytes(); offset += buffer.length) {
                 int length = (int) Math.min(buffer.length, blob.sizeBytes() - offset);
-                file.read(offset, ByteBuffer.wrap(buffer, 0, length));
+                file.readBytes(offset, ByteBuffer.wrap(buffer, 0, length));
                 digest.update(buffer, 0, length);
             }
             return HexFormat.of().formatHex(digest.digest()).equals(blob.sha256());
@@ -80,9 +80,9 @@ public final class BlobFiles {
     }
 
     public byte[] readChunk(BlobRef blob, long offset, int sizeBytes) throws IOException {
-        try (DiskFile file = disk.open(getPath(blob))) {
+        try (DiskFile file = disk.openFile(getPath(blob))) {
             byte[] chunk = new byte[sizeBytes];
-            file.read(offset, ByteBuffer.wrap(chunk));
+            file.readBytes(offset, ByteBuffer.wrap(chunk));
             return chunk;
         }
     }

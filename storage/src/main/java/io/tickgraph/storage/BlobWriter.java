@@ -21,7 +21,7 @@ public final class BlobWriter extends OutputStream {
     BlobWriter(Disk disk, String path) throws IOException {
         this.disk = disk;
         this.path = path;
-        file = disk.create(path);
+        file = disk.createFile(path);
     }
 
     @Override
@@ -31,27 +31,27 @@ public final class BlobWriter extends OutputStream {
 
     @Override
     public void write(byte[] source, int offset, int length) throws IOException {
-        file.append(ByteBuffer.wrap(source, offset, length));
+        file.appendBytes(ByteBuffer.wrap(source, offset, length));
         digest.update(source, offset, length);
         sizeBytes += length;
         if (sizeBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
-            file.sync();
+            file.syncContent();
             syncedBytes = sizeBytes;
         }
     }
 
-    /** Makes the content durable and returns its reference. {@link BlobFiles#publish} or {@link #discard} follows. */
-    public BlobRef finish() throws IOException {
+    /** Makes the content durable and returns its reference. {@link BlobFiles#publishBlob} or {@link #discardFile} follows. */
+    public BlobRef finishFile() throws IOException {
         try (file) {
-            file.sync();
+            file.syncContent();
         }
         return new BlobRef(HexFormat.of().formatHex(digest.digest()), sizeBytes);
     }
 
     /** Deletes the temporary file, if it still exists. */
-    public void discard() throws IOException {
+    public void discardFile() throws IOException {
         try (file) {
-            disk.delete(path);
+            disk.deletePath(path);
         }
     }
 

@@ -22,7 +22,7 @@ final class BlockOutputStream extends ChunkedOutputStream {
     }
 
     /** Writes the buffered data and the end marker. */
-    void finish() throws IOException {
+    void finishBlocks() throws IOException {
         if (chunk.position() > HEADER_BYTES) {
             writeChunk();
         }

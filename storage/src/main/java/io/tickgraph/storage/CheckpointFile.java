@@ -47,11 +47,11 @@ public final class CheckpointFile {
         void writeTo(OutputStream output) throws IOException;
     }
 
-    public static void write(OutputStream target, Header header, StateWriter state) throws IOException {
-        write(target, MAGIC, header, state);
+    public static void writeCheckpoint(OutputStream target, Header header, StateWriter state) throws IOException {
+        writeCheckpoint(target, MAGIC, header, state);
     }
 
-    static void write(OutputStream target, int magic, Header header, StateWriter state) throws IOException {
+    static void writeCheckpoint(OutputStream target, int magic, Header header, StateWriter state) throws IOException {
         var blocks = new BlockOutputStream(target);
         byte[] encodedHeader = CODEC.encode(header);
         var output = new DataOutputStream(blocks);
@@ -60,15 +60,15 @@ public final class CheckpointFile {
         output.writeInt(encodedHeader.length);
         output.write(encodedHeader);
         state.writeTo(blocks);
-        blocks.finish();
+        blocks.finishBlocks();
     }
 
     /** Reads the header, and checks that the file belongs to {@code shard} of the run with {@code runKey}. */
-    public static Reader open(InputStream source, long runKey, int shard) throws IOException {
-        return open(source, MAGIC, runKey, shard);
+    public static Reader openReader(InputStream source, long runKey, int shard) throws IOException {
+        return openReader(source, MAGIC, runKey, shard);
     }
 
-    static Reader open(InputStream source, int magic, long runKey, int shard) throws IOException {
+    static Reader openReader(InputStream source, int magic, long runKey, int shard) throws IOException {
         var input = new DataInputStream(new BlockInputStream(source));
         int actualMagic = input.readInt();
         int version = input.readInt();
@@ -96,9 +96,9 @@ public final class CheckpointFile {
     }
 
     /** Appends the marker without which a file is no checkpoint, once its tick is committed, and syncs the file. */
-    public static CheckpointLayout seal(DiskFile file) throws IOException {
-        file.append(ByteBuffer.wrap(new byte[] {COMMIT_MARKER}));
-        file.sync();
+    public static CheckpointLayout sealFile(DiskFile file) throws IOException {
+        file.appendBytes(ByteBuffer.wrap(new byte[] {COMMIT_MARKER}));
+        file.syncContent();
         return readLayout(file, file.getSizeBytes());
     }
 
@@ -112,15 +112,15 @@ public final class CheckpointFile {
             throw new IOException("A checkpoint has the invalid sizeBytes=" + sizeBytes);
         }
         ByteBuffer checksums = ByteBuffer.allocate(Long.BYTES);
-        file.read(Integer.BYTES, checksums.slice(0, Integer.BYTES));
-        file.read(sizeBytes - 1 - Integer.BYTES, checksums.slice(Integer.BYTES, Integer.BYTES));
+        file.readBytes(Integer.BYTES, checksums.slice(0, Integer.BYTES));
+        file.readBytes(sizeBytes - 1 - Integer.BYTES, checksums.slice(Integer.BYTES, Integer.BYTES));
         return new CheckpointLayout(new CheckpointLayout.Base(sizeBytes, checksums.getLong()), sizeBytes);
     }
 
     /** Verifies every block of a sealed file, and returns its position. */
-    public static LogPosition verify(DiskFile file, long runKey, int shard) throws IOException {
+    public static LogPosition verifyBlocks(DiskFile file, long runKey, int shard) throws IOException {
         InputStream source = DiskStreams.openInput(file);
-        Reader reader = open(source, runKey, shard);
+        Reader reader = openReader(source, runKey, shard);
         reader.state().transferTo(OutputStream.nullOutputStream());
         if (source.read() != COMMIT_MARKER) {
             throw new IOException("The checkpoint for shard=" + shard + " has no commit marker");

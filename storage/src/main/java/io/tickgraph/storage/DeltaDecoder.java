@@ -37,7 +37,7 @@ final class DeltaDecoder extends ChunkedInputStream {
         delta.readFully(edits.array(), 0, edits.limit());
         int offset = 0;
         while (edits.hasRemaining()) {
-            offset += Varints.read(edits);
+            offset += Varints.readInt(edits);
             int runBytes = Byte.toUnsignedInt(edits.get());
             edits.get(chunkArray, offset, runBytes);
             offset += runBytes;

@@ -87,7 +87,7 @@ final class DeltaEncoder extends ChunkedOutputStream {
             while (end + Long.BYTES <= limit && chunk.getLong(end) != baseWindow.getLong(end)) {
                 end += Long.BYTES;
             }
-            Varints.write(edits, equalBytes);
+            Varints.writeInt(edits, equalBytes);
             edits.put((byte) (end - start)).put(chunkArray, start, end - start);
         }
         edits.putInt(0, edits.position() - Integer.BYTES);

@@ -34,7 +34,7 @@ public record DeltaFile(DiskFile file, long offset, int tick, CheckpointLayout l
     }
 
     /** Writes how {@code state} differs from the base of the checkpoint at {@code path}, and returns that base. */
-    public static CheckpointLayout.Base write(
+    public static CheckpointLayout.Base writeDelta(
             OutputStream target,
             CheckpointFile.Header header,
             CheckpointFile.StateWriter state,
@@ -48,7 +48,7 @@ public record DeltaFile(DiskFile file, long offset, int tick, CheckpointLayout l
                     current.openBase(header.runKey(), header.shard()).state();
             isBaseOpen = true;
             CheckpointLayout.Base base = current.getLayout().base();
-            CheckpointFile.write(target, MAGIC, header, blocks -> {
+            CheckpointFile.writeCheckpoint(target, MAGIC, header, blocks -> {
                 var encoder = new DeltaEncoder(baseState, base.sizeBytes(), blocks, pacer);
                 state.writeTo(encoder);
                 encoder.checkComplete();
@@ -60,14 +60,14 @@ public record DeltaFile(DiskFile file, long offset, int tick, CheckpointLayout l
     }
 
     /** Appends the trailer without which a file is no delta, once {@code tick} is committed, and syncs the file. */
-    public static CheckpointLayout seal(DiskFile file, int tick, CheckpointLayout.Base base) throws IOException {
-        file.append(ByteBuffer.allocate(TRAILER_BYTES)
+    public static CheckpointLayout sealFile(DiskFile file, int tick, CheckpointLayout.Base base) throws IOException {
+        file.appendBytes(ByteBuffer.allocate(TRAILER_BYTES)
                 .putInt(tick)
                 .putLong(base.sizeBytes())
                 .putLong(base.checksums())
                 .put(COMMIT_MARKER)
                 .flip());
-        file.sync();
+        file.syncContent();
         return new CheckpointLayout(base, base.sizeBytes() + file.getSizeBytes());
     }
 
@@ -75,7 +75,7 @@ public record DeltaFile(DiskFile file, long offset, int tick, CheckpointLayout l
     public static DeltaFile openSeparate(DiskFile file) throws IOException {
         long sizeBytes = file.getSizeBytes();
         ByteBuffer trailer = ByteBuffer.allocate(TRAILER_BYTES);
-        file.read(Math.max(0, sizeBytes - TRAILER_BYTES), trailer);
+        file.readBytes(Math.max(0, sizeBytes - TRAILER_BYTES), trailer);
         int tick = trailer.rewind().getInt();
         var base = new CheckpointLayout.Base(trailer.getLong(), trailer.getLong());
         if (trailer.get() != COMMIT_MARKER) {
@@ -95,7 +95,7 @@ public record DeltaFile(DiskFile file, long offset, int tick, CheckpointLayout l
     }
 
     /** Verifies every block, and returns the position. */
-    public LogPosition verify(long runKey, int shard) throws IOException {
+    public LogPosition verifyBlocks(long runKey, int shard) throws IOException {
         CheckpointFile.Reader reader = openBlocks(runKey, shard);
         reader.state().transferTo(OutputStream.nullOutputStream());
         return reader.header().position();
@@ -114,7 +114,8 @@ public record DeltaFile(DiskFile file, long offset, int tick, CheckpointLayout l
     }
 
     private CheckpointFile.Reader openBlocks(long runKey, int shard) throws IOException {
-        CheckpointFile.Reader reader = CheckpointFile.open(DiskStreams.openInput(file, offset), MAGIC, runKey, shard);
+        CheckpointFile.Reader reader =
+                CheckpointFile.openReader(DiskStreams.openInput(file, offset), MAGIC, runKey, shard);
         if (reader.header().position().tick() != tick) {
             throw new IOException("The delta for shard=" + shard + " does not match tick=" + tick + " of its trailer");
         }

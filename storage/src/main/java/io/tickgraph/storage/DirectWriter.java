@@ -20,8 +20,10 @@ final class DirectWriter implements Closeable {
     static final int ALIGNMENT_BYTES = 64 << 10;
 
     private static final int BUFFER_BYTES = 4 << 20;
-    private static final ThreadLocal<ByteBuffer> BUFFERS = ThreadLocal.withInitial(() ->
-            HugePageMemory.allocate(Arena.ofAuto(), BUFFER_BYTES).asByteBuffer().alignedSlice(ALIGNMENT_BYTES));
+    private static final ThreadLocal<ByteBuffer> BUFFERS =
+            ThreadLocal.withInitial(() -> HugePageMemory.allocateSegment(Arena.ofAuto(), BUFFER_BYTES)
+                    .asByteBuffer()
+                    .alignedSlice(ALIGNMENT_BYTES));
 
     private final FileChannel channel;
 

@@ -6,32 +6,32 @@ import java.util.List;
 /**
  * The data directory of one process. Paths are relative and use {@code /}. Methods block and are thread-safe.
  *
- * <p>File content survives a power loss only after {@link DiskFile#sync}; a creation, rename or deletion only after
+ * <p>File content survives a power loss only after {@link DiskFile#syncContent}; a creation, rename or deletion only after
  * {@link #syncDirectory}.
  */
 public interface Disk {
     /** Creates an empty file, replacing any other at {@code path}. Missing parent directories are created durably. */
-    DiskFile create(String path) throws IOException;
+    DiskFile createFile(String path) throws IOException;
 
-    /** Like {@link #create}, for a file that is seldom read: large appends may bypass the page cache. */
+    /** Like {@link #createFile}, for a file that is seldom read: large appends may bypass the page cache. */
     default DiskFile createUncached(String path) throws IOException {
-        return create(path);
+        return createFile(path);
     }
 
     /** Opens an existing file for reading and syncing. */
-    DiskFile open(String path) throws IOException;
+    DiskFile openFile(String path) throws IOException;
 
     /** Maps a file that no longer changes into native memory, aligned to at least 64 bytes. */
-    MappedFile map(String path) throws IOException;
+    MappedFile mapFile(String path) throws IOException;
 
     /** Returns the sorted names of the entries of {@code directory}; empty if it does not exist. */
-    List<String> list(String directory) throws IOException;
+    List<String> listDirectory(String directory) throws IOException;
 
     /** Renames atomically, replacing {@code targetPath}. */
-    void rename(String sourcePath, String targetPath) throws IOException;
+    void renamePath(String sourcePath, String targetPath) throws IOException;
 
     /** Deletes a file or a directory tree, if it exists. Open and mapped files stay readable. */
-    void delete(String path) throws IOException;
+    void deletePath(String path) throws IOException;
 
     void syncDirectory(String directory) throws IOException;
 

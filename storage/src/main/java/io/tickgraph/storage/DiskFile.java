@@ -7,13 +7,13 @@ import java.nio.ByteBuffer;
 /** An append-only file. Reads may run concurrently with each other and with one writer. */
 public interface DiskFile extends Closeable {
     /** Appends all remaining bytes of {@code source}. After a failure, any prefix of them may have been written. */
-    void append(ByteBuffer source) throws IOException;
+    void appendBytes(ByteBuffer source) throws IOException;
 
     /** Fills {@code target} from {@code offset}, or throws {@link java.io.EOFException}. */
-    void read(long offset, ByteBuffer target) throws IOException;
+    void readBytes(long offset, ByteBuffer target) throws IOException;
 
     long getSizeBytes() throws IOException;
 
     /** Makes the content durable. After a failure, unsynced content may be lost even if a later call succeeds. */
-    void sync() throws IOException;
+    void syncContent() throws IOException;
 }

@@ -11,7 +11,7 @@ public final class DiskStreams {
     private DiskStreams() {}
 
     private interface RangeReader {
-        void read(long offset, ByteBuffer target) throws IOException;
+        void readBytes(long offset, ByteBuffer target) throws IOException;
     }
 
     public static OutputStream openOutput(DiskFile file) {
@@ -23,7 +23,7 @@ public final class DiskStreams {
 
             @Override
             public void write(byte[] source, int offset, int length) throws IOException {
-                file.append(ByteBuffer.wrap(source, offset, length));
+                file.appendBytes(ByteBuffer.wrap(source, offset, length));
             }
         };
     }
@@ -34,7 +34,7 @@ public final class DiskStreams {
 
     static InputStream openInput(DiskFile file, long startOffset) throws IOException {
         return createInput(
-                (offset, target) -> file.read(startOffset + offset, target), file.getSizeBytes() - startOffset);
+                (offset, target) -> file.readBytes(startOffset + offset, target), file.getSizeBytes() - startOffset);
     }
 
     public static InputStream openInput(MappedFile file) {
@@ -61,7 +61,7 @@ public final class DiskStreams {
                     return -1;
                 }
                 int readBytes = (int) Math.min(length, sizeBytes - position);
-                file.read(position, ByteBuffer.wrap(target, offset, readBytes));
+                file.readBytes(position, ByteBuffer.wrap(target, offset, readBytes));
                 position += readBytes;
                 return readBytes;
             }

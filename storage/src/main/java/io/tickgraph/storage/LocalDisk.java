@@ -51,7 +51,7 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
-    public DiskFile create(String path) throws IOException {
+    public DiskFile createFile(String path) throws IOException {
         return createFile(path, false);
     }
 
@@ -73,7 +73,7 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
-    public DiskFile open(String path) throws IOException {
+    public DiskFile openFile(String path) throws IOException {
         Path file = resolvePath(path);
         return new LocalFile(file, FileChannel.open(file, READ), null, _ -> {
             throw new IOException("Cannot append to path=" + file + ", which is open for reading");
@@ -81,7 +81,7 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
-    public MappedFile map(String path) throws IOException {
+    public MappedFile mapFile(String path) throws IOException {
         try (FileChannel channel = FileChannel.open(resolvePath(path), READ)) {
             Arena arena = Arena.ofShared();
             return new LocalMapping(arena, channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
@@ -89,7 +89,7 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
-    public List<String> list(String directory) throws IOException {
+    public List<String> listDirectory(String directory) throws IOException {
         return listEntries(resolvePath(directory)).stream()
                 .map(entry -> entry.getFileName().toString())
                 .sorted()
@@ -97,7 +97,7 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
-    public void rename(String sourcePath, String targetPath) throws IOException {
+    public void renamePath(String sourcePath, String targetPath) throws IOException {
         Path source = resolvePath(sourcePath);
         Path target = resolvePath(targetPath);
         createDirectories(Objects.requireNonNull(target.getParent()));
@@ -106,7 +106,7 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
-    public void delete(String path) throws IOException {
+    public void deletePath(String path) throws IOException {
         deleteTree(resolvePath(path));
     }
 
@@ -178,7 +178,7 @@ public final class LocalDisk implements Disk {
             Path path, FileChannel channel, @Nullable DirectWriter directWriter, DiskQuota.Account account)
             implements DiskFile {
         @Override
-        public void append(ByteBuffer source) throws IOException {
+        public void appendBytes(ByteBuffer source) throws IOException {
             account.reserveBytes(source.remaining());
             if (directWriter != null && source.remaining() >= MIN_DIRECT_APPEND_BYTES) {
                 int unalignedBytes = Math.floorMod(-channel.position(), DirectWriter.ALIGNMENT_BYTES);
@@ -196,7 +196,7 @@ public final class LocalDisk implements Disk {
         }
 
         @Override
-        public void read(long offset, ByteBuffer target) throws IOException {
+        public void readBytes(long offset, ByteBuffer target) throws IOException {
             long endOffset = offset + target.remaining();
             while (target.hasRemaining()) {
                 int readBytes = channel.read(sliceTransfer(target), endOffset - target.remaining());
@@ -213,7 +213,7 @@ public final class LocalDisk implements Disk {
         }
 
         @Override
-        public void sync() throws IOException {
+        public void syncContent() throws IOException {
             channel.force(false); // fdatasync also persists the file size.
         }
 

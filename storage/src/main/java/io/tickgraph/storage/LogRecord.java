@@ -77,7 +77,7 @@ public record LogRecord(byte[] bytes) {
             buffer.putLong(global);
         }
         for (int batchBytes : batchSizes) {
-            Varints.write(buffer, batchBytes);
+            Varints.writeInt(buffer, batchBytes);
         }
         return new Inputs(globals, bytes, buffer.position(), batchSizes);
     }
@@ -105,7 +105,7 @@ public record LogRecord(byte[] bytes) {
         var globals = new long[buffer.getInt()];
         var batchSizes = new int[buffer.getInt()];
         Arrays.setAll(globals, _ -> buffer.getLong());
-        Arrays.setAll(batchSizes, _ -> Varints.read(buffer));
+        Arrays.setAll(batchSizes, _ -> Varints.readInt(buffer));
         return new Inputs(globals, bytes, buffer.position(), batchSizes);
     }
 

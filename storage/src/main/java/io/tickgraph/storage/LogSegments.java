@@ -22,7 +22,7 @@ public final class LogSegments {
         ByteBuffer sizeField = ByteBuffer.allocate(Integer.BYTES);
         long offset = 0;
         while (fileBytes - offset >= LogRecord.HEADER_BYTES) {
-            file.read(offset + LogRecord.SIZE_OFFSET, sizeField.clear());
+            file.readBytes(offset + LogRecord.SIZE_OFFSET, sizeField.clear());
             int sizeBytes = sizeField.getInt(0);
             if (sizeBytes < LogRecord.HEADER_BYTES || sizeBytes > fileBytes - offset) {
                 break;
@@ -47,7 +47,7 @@ public final class LogSegments {
 
     private static LogRecord readUnchecked(DiskFile file, long offset, int sizeBytes) throws IOException {
         ByteBuffer buffer = ByteBuffer.allocate(sizeBytes);
-        file.read(offset, buffer);
+        file.readBytes(offset, buffer);
         return new LogRecord(buffer.array());
     }
 }

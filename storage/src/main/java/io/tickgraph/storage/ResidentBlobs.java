@@ -28,7 +28,7 @@ public final class ResidentBlobs {
 
         Copy(BlobRef blob) {
             this.blob = blob;
-            segment = HugePageMemory.allocate(arena, blob.sizeBytes());
+            segment = HugePageMemory.allocateSegment(arena, blob.sizeBytes());
         }
 
         @Override
@@ -49,7 +49,7 @@ public final class ResidentBlobs {
     }
 
     /** Returns the content of a stored blob, which the caller closes once. Throws if the file is missing or corrupt. */
-    public MappedFile load(BlobRef blob) throws IOException {
+    public MappedFile loadBlob(BlobRef blob) throws IOException {
         synchronized (this) {
             Copy shared = copies.get(blob);
             if (shared != null) {
@@ -70,8 +70,8 @@ public final class ResidentBlobs {
         return copy;
     }
 
-    /** Makes the next {@link #load} read the file again, because the copy in memory is suspect. */
-    public synchronized void invalidate(BlobRef blob) {
+    /** Makes the next {@link #loadBlob} read the file again, because the copy in memory is suspect. */
+    public synchronized void invalidateCopy(BlobRef blob) {
         copies.remove(blob);
     }
 
@@ -84,11 +84,11 @@ public final class ResidentBlobs {
 
     private void readVerified(BlobRef blob, MemorySegment target) throws IOException {
         MessageDigest digest = BlobFiles.createDigest();
-        try (DiskFile file = disk.open(BlobFiles.getPath(blob))) {
+        try (DiskFile file = disk.openFile(BlobFiles.getPath(blob))) {
             for (long offset = 0; offset < blob.sizeBytes(); offset += READ_BYTES) {
                 ByteBuffer range = target.asSlice(offset, Math.min(READ_BYTES, blob.sizeBytes() - offset))
                         .asByteBuffer();
-                file.read(offset, range);
+                file.readBytes(offset, range);
                 digest.update(range.clear());
             }
         }

@@ -40,7 +40,7 @@ public final class StoredCheckpoint implements Closeable {
 
     /** Opens the checkpoint whose main file is at {@code path}. */
     public static StoredCheckpoint open(Disk disk, String path) throws IOException {
-        DiskFile mainFile = disk.open(path);
+        DiskFile mainFile = disk.openFile(path);
         DiskFile deltaFile = null;
         try {
             deltaFile = openDeltaFile(disk, path);
@@ -61,7 +61,7 @@ public final class StoredCheckpoint implements Closeable {
     public static void deleteDeltaFile(Disk disk, String directory, String path) throws IOException {
         try (DiskFile file = openDeltaFile(disk, path)) {
             if (file != null) {
-                disk.delete(getDeltaPath(path));
+                disk.deletePath(getDeltaPath(path));
                 disk.syncDirectory(directory);
             }
         }
@@ -83,28 +83,28 @@ public final class StoredCheckpoint implements Closeable {
     }
 
     /** Verifies every block, and returns the position. */
-    public LogPosition verify(long runKey, int shard) throws IOException {
-        LogPosition basePosition = CheckpointFile.verify(mainFile, runKey, shard);
-        return delta == null ? basePosition : delta.verify(runKey, shard);
+    public LogPosition verifyBlocks(long runKey, int shard) throws IOException {
+        LogPosition basePosition = CheckpointFile.verifyBlocks(mainFile, runKey, shard);
+        return delta == null ? basePosition : delta.verifyBlocks(runKey, shard);
     }
 
     /** Fills {@code target} from {@code offset} of the layout. */
-    public void read(long offset, byte[] target) throws IOException {
+    public void readBytes(long offset, byte[] target) throws IOException {
         long baseBytes = layout.base().sizeBytes();
         int bytesFromBase = delta == null ? target.length : Math.clamp(baseBytes - offset, 0, target.length);
         if (bytesFromBase > 0) {
-            mainFile.read(offset, ByteBuffer.wrap(target, 0, bytesFromBase));
+            mainFile.readBytes(offset, ByteBuffer.wrap(target, 0, bytesFromBase));
         }
         if (delta != null && bytesFromBase < target.length) {
             long deltaOffset = delta.offset() + offset + bytesFromBase - baseBytes;
-            delta.file().read(deltaOffset, ByteBuffer.wrap(target, bytesFromBase, target.length - bytesFromBase));
+            delta.file().readBytes(deltaOffset, ByteBuffer.wrap(target, bytesFromBase, target.length - bytesFromBase));
         }
     }
 
-    public void sync() throws IOException {
-        mainFile.sync();
+    public void syncFiles() throws IOException {
+        mainFile.syncContent();
         if (deltaFile != null) {
-            deltaFile.sync();
+            deltaFile.syncContent();
         }
     }
 
@@ -116,12 +116,12 @@ public final class StoredCheckpoint implements Closeable {
     }
 
     CheckpointFile.Reader openBase(long runKey, int shard) throws IOException {
-        return CheckpointFile.open(DiskStreams.openInput(mainFile), runKey, shard);
+        return CheckpointFile.openReader(DiskStreams.openInput(mainFile), runKey, shard);
     }
 
     private static @Nullable DiskFile openDeltaFile(Disk disk, String path) throws IOException {
         try {
-            return disk.open(getDeltaPath(path));
+            return disk.openFile(getDeltaPath(path));
         } catch (NoSuchFileException _) {
             return null;
         }

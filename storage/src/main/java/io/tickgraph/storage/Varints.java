@@ -10,7 +10,7 @@ public final class Varints {
         return (Integer.SIZE - Integer.numberOfLeadingZeros(value | 1) + 6) / 7;
     }
 
-    public static void write(ByteBuffer target, int value) {
+    public static void writeInt(ByteBuffer target, int value) {
         int remaining = value;
         while ((remaining & ~0x7F) != 0) {
             target.put((byte) (remaining | 0x80));
@@ -19,7 +19,7 @@ public final class Varints {
         target.put((byte) remaining);
     }
 
-    public static int read(ByteBuffer source) {
+    public static int readInt(ByteBuffer source) {
         int value = 0;
         for (int shift = 0; ; shift += 7) {
             byte next = source.get();

@@ -27,18 +27,18 @@ class LocalDiskTest {
         byte[] content = new byte[2_500_000];
         new Random(1).nextBytes(content);
         writeFile(disk, "a/b/file", content);
-        try (DiskFile file = disk.open("a/b/file");
-                MappedFile mapping = disk.map("a/b/file")) {
+        try (DiskFile file = disk.openFile("a/b/file");
+                MappedFile mapping = disk.mapFile("a/b/file")) {
             writeFile(disk, "a/b/file", new byte[1]);
-            disk.delete("a");
+            disk.deletePath("a");
             ByteBuffer tail = ByteBuffer.allocate(content.length - 7);
-            file.read(7, tail);
-            file.sync();
+            file.readBytes(7, tail);
+            file.syncContent();
             assertEquals(ByteBuffer.wrap(content).position(7), tail.flip());
             assertArrayEquals(content, mapping.getSegment().toArray(ValueLayout.JAVA_BYTE));
-            assertThrows(EOFException.class, () -> file.read(8, tail));
+            assertThrows(EOFException.class, () -> file.readBytes(8, tail));
         }
-        assertEquals(List.of(), disk.list("a"));
+        assertEquals(List.of(), disk.listDirectory("a"));
     }
 
     @Test
@@ -50,15 +50,15 @@ class LocalDiskTest {
             int sizeBytes = 0;
             for (int appendBytes : appendSizes) {
                 ByteBuffer source = ByteBuffer.wrap(content, sizeBytes, appendBytes);
-                file.append(source);
+                file.appendBytes(source);
                 sizeBytes += appendBytes;
                 assertFalse(source.hasRemaining());
                 assertEquals(sizeBytes, file.getSizeBytes());
                 ByteBuffer actual = ByteBuffer.allocate(sizeBytes);
-                file.read(0, actual);
+                file.readBytes(0, actual);
                 assertEquals(ByteBuffer.wrap(content, 0, sizeBytes), actual.flip());
             }
-            file.sync();
+            file.syncContent();
         }
         assertArrayEquals(content, Files.readAllBytes(directory.resolve("log")));
     }
@@ -70,24 +70,24 @@ class LocalDiskTest {
         writeFile(disk, "a/second", new byte[50]);
         assertEquals(10, disk.getFreeBytes());
         assertThrows(IOException.class, () -> writeFile(disk, "a/third", new byte[11]));
-        disk.rename("a/second", "a/first");
-        disk.rename("a", "b");
-        assertEquals(List.of("first", "third"), disk.list("b"));
+        disk.renamePath("a/second", "a/first");
+        disk.renamePath("a", "b");
+        assertEquals(List.of("first", "third"), disk.listDirectory("b"));
         assertEquals(50, disk.getFreeBytes());
-        disk.delete("b");
+        disk.deletePath("b");
         assertEquals(100, disk.getFreeBytes());
     }
 
     @Test
     void rejectsPathOutsideItsDirectory() throws IOException {
         var disk = new LocalDisk(directory.resolve("data"));
-        assertThrows(IOException.class, () -> disk.create("../outside"));
+        assertThrows(IOException.class, () -> disk.createFile("../outside"));
         assertFalse(Files.exists(directory.resolve("outside")));
     }
 
     private static void writeFile(Disk disk, String path, byte[] content) throws IOException {
-        try (DiskFile file = disk.create(path)) {
-            file.append(ByteBuffer.wrap(content));
+        try (DiskFile file = disk.createFile(path)) {
+            file.appendBytes(ByteBuffer.wrap(content));
         }
     }
 }

@@ -148,7 +148,7 @@ class RecordCodecTest {
         ByteBuffer expected = ByteBuffer.allocate(source.length);
         for (int sizeBytes : new int[] {0, 5, 1023, 1024, 0, 70_000, 127, 128}) {
             builder.addSizedRange(source, 7, sizeBytes);
-            Varints.write(expected, sizeBytes);
+            Varints.writeInt(expected, sizeBytes);
             expected.put(source, 7, sizeBytes);
         }
         var value = new RangePayload(builder.build());

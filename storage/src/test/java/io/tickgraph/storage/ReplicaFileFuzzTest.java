@@ -45,9 +45,9 @@ class ReplicaFileFuzzTest {
     void refusesEveryMutatedCheckpoint() throws IOException {
         var position = new LogPosition(3, 4);
         var header = new CheckpointFile.Header(RUN_KEY, 0, position, 0, BatchSet.createEmpty(2), List.of());
-        try (DiskFile file = new LocalDisk(directory).create("checkpoint")) {
-            CheckpointFile.write(DiskStreams.openOutput(file), header, output -> output.write(new byte[100]));
-            CheckpointFile.seal(file);
+        try (DiskFile file = new LocalDisk(directory).createFile("checkpoint")) {
+            CheckpointFile.writeCheckpoint(DiskStreams.openOutput(file), header, output -> output.write(new byte[100]));
+            CheckpointFile.sealFile(file);
         }
         byte[] intact = Files.readAllBytes(directory.resolve("checkpoint"));
         assertEquals(position, verifyCheckpoint(intact));
@@ -65,13 +65,13 @@ class ReplicaFileFuzzTest {
 
     private LogPosition verifyCheckpoint(byte[] content) throws IOException {
         try (DiskFile file = openContent(content)) {
-            return CheckpointFile.verify(file, RUN_KEY, 0);
+            return CheckpointFile.verifyBlocks(file, RUN_KEY, 0);
         }
     }
 
     private DiskFile openContent(byte[] content) throws IOException {
         Files.write(directory.resolve("input"), content);
-        return new LocalDisk(directory).open("input");
+        return new LocalDisk(directory).openFile("input");
     }
 
     private static List<byte[]> listMutations(byte[] intact) {

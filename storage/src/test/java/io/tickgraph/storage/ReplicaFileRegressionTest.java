@@ -19,7 +19,7 @@ class ReplicaFileRegressionTest {
     @Test
     void refusesValidRecordAtOffsetOfAnother() throws IOException {
         Files.write(directory.resolve("log"), encodeRecord(0));
-        try (DiskFile file = new LocalDisk(directory).open("log")) {
+        try (DiskFile file = new LocalDisk(directory).openFile("log")) {
             LogSegments.ScannedRecord scanned =
                     LogSegments.scanRecords(file, RUN_KEY).getFirst();
             assertEquals(

@@ -20,18 +20,18 @@ class ResidentBlobsTest {
         var files = new BlobFiles(disk, 1);
         BlobWriter writer = files.createWriter();
         writer.write(content);
-        BlobRef blob = writer.finish();
-        files.publish(writer, blob);
+        BlobRef blob = writer.finishFile();
+        files.publishBlob(writer, blob);
         var blobs = new ResidentBlobs(disk);
 
         MemorySegment segment;
-        try (MappedFile copy = blobs.load(blob)) {
+        try (MappedFile copy = blobs.loadBlob(blob)) {
             segment = copy.getSegment();
             Files.write(directory.resolve(BlobFiles.getPath(blob)), new byte[content.length]);
-            blobs.load(blob).close();
+            blobs.loadBlob(blob).close();
             assertArrayEquals(content, segment.toArray(ValueLayout.JAVA_BYTE));
         }
         assertFalse(segment.scope().isAlive());
-        assertThrows(IOException.class, () -> blobs.load(blob));
+        assertThrows(IOException.class, () -> blobs.loadBlob(blob));
     }
 }

@@ -46,7 +46,7 @@ class StoredCheckpointTest {
 
             var downloaded = new byte[(int) layout.sizeBytes()];
             try (StoredCheckpoint checkpoint = StoredCheckpoint.open(new LocalDisk(directory), PATH)) {
-                checkpoint.read(0, downloaded);
+                checkpoint.readBytes(0, downloaded);
             }
             Files.write(directory.resolve(PATH), downloaded);
             Files.delete(directory.resolve(DELTA_PATH));
@@ -61,8 +61,8 @@ class StoredCheckpointTest {
     @Test
     void refusesCheckpointWithoutCommitMarker() throws IOException {
         List<byte[]> frames = createFrames(1000);
-        try (DiskFile file = new LocalDisk(directory).create(PATH)) {
-            CheckpointFile.write(
+        try (DiskFile file = new LocalDisk(directory).createFile(PATH)) {
+            CheckpointFile.writeCheckpoint(
                     DiskStreams.openOutput(file), createHeader(1), output -> output.write(encodeCapture(frames)));
         }
         assertThrows(IOException.class, () -> assertCheckpoint(1, frames));
@@ -108,7 +108,7 @@ class StoredCheckpointTest {
 
     private void assertCheckpoint(int expectedTick, List<byte[]> expectedFrames) throws IOException {
         try (StoredCheckpoint checkpoint = StoredCheckpoint.open(new LocalDisk(directory), PATH)) {
-            assertEquals(expectedTick, checkpoint.verify(1, 0).tick());
+            assertEquals(expectedTick, checkpoint.verifyBlocks(1, 0).tick());
             assertArrayEquals(
                     encodeCapture(expectedFrames),
                     checkpoint.openReader(1, 0).state().readAllBytes());
@@ -116,23 +116,23 @@ class StoredCheckpointTest {
     }
 
     private void writeBase(int tick, List<byte[]> frames) throws IOException {
-        try (DiskFile file = new LocalDisk(directory).create(PATH)) {
-            CheckpointFile.write(
+        try (DiskFile file = new LocalDisk(directory).createFile(PATH)) {
+            CheckpointFile.writeCheckpoint(
                     DiskStreams.openOutput(file), createHeader(tick), output -> output.write(encodeCapture(frames)));
-            CheckpointFile.seal(file);
+            CheckpointFile.sealFile(file);
         }
     }
 
     private CheckpointLayout writeDelta(int tick, List<byte[]> frames) throws IOException {
         var disk = new LocalDisk(directory);
         CheckpointFile.StateWriter state = output -> output.write(encodeCapture(frames));
-        try (DiskFile file = disk.create("temporary")) {
-            return DeltaFile.seal(
+        try (DiskFile file = disk.createFile("temporary")) {
+            return DeltaFile.sealFile(
                     file,
                     tick,
-                    DeltaFile.write(DiskStreams.openOutput(file), createHeader(tick), state, disk, PATH, _ -> {}));
+                    DeltaFile.writeDelta(DiskStreams.openOutput(file), createHeader(tick), state, disk, PATH, _ -> {}));
         } finally {
-            disk.rename("temporary", DELTA_PATH);
+            disk.renamePath("temporary", DELTA_PATH);
         }
     }
 

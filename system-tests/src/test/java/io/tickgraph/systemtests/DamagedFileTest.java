@@ -100,12 +100,12 @@ class DamagedFileTest extends SystemTestBase {
         for (String worker : cluster.listWorkers()) {
             var disk = new LocalDisk(run.getReplicaDirectory(worker));
             try (var original = StoredCheckpoint.open(disk, "checkpoint-0");
-                    var file = disk.create("checkpoint-0")) {
-                CheckpointFile.write(
+                    var file = disk.createFile("checkpoint-0")) {
+                CheckpointFile.writeCheckpoint(
                         DiskStreams.openOutput(file),
                         original.openReader(runKey, 0).header(),
                         state -> state.write(new byte[1000]));
-                CheckpointFile.seal(file);
+                CheckpointFile.sealFile(file);
             }
         }
 

@@ -38,7 +38,7 @@ class LocalRunTest extends SystemTestBase {
                                 .findFirst(),
                         Optional::isPresent)
                 .orElseThrow();
-        try (var client = new ClusterClient(ClusterFile.read(clusterFile), Polling.TIMEOUT)) {
+        try (var client = new ClusterClient(ClusterFile.readFile(clusterFile), Polling.TIMEOUT)) {
             Polling.waitUntil("a commit", () -> client.listRuns().stream().anyMatch(run -> run.committedTick() > 0));
         }
         List<ProcessHandle> children = listClusterProcesses(interrupted);

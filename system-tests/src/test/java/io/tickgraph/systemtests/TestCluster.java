@@ -60,7 +60,7 @@ final class TestCluster {
     }
 
     String readClusterId() {
-        return Long.toString(ClusterConfig.read(directory.resolve(ClusterConfig.FILE_NAME))
+        return Long.toString(ClusterConfig.readFile(directory.resolve(ClusterConfig.FILE_NAME))
                 .credentials()
                 .clusterId());
     }
@@ -230,7 +230,7 @@ final class TestCluster {
     }
 
     ClusterFile readClusterFile() {
-        return ClusterFile.read(directory.resolve(ClusterFile.FILE_NAME));
+        return ClusterFile.readFile(directory.resolve(ClusterFile.FILE_NAME));
     }
 
     boolean isCreated() {

@@ -14,7 +14,7 @@ public final class Backoff {
         maxDelayMillis = maxDelay.toMillis();
     }
 
-    public void sleep() throws InterruptedIOException {
+    public void sleepBeforeRetry() throws InterruptedIOException {
         try {
             Thread.sleep(delayMillis);
         } catch (InterruptedException exception) {

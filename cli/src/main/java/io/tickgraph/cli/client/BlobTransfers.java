@@ -41,14 +41,14 @@ final class BlobTransfers {
 
     Set<BlobRef> findMissing(List<BlobRef> blobs) throws IOException {
         BodyPublisher body = BodyPublishers.ofByteArray(ApiJson.MAPPER.writeValueAsBytes(new BlobList(blobs)));
-        byte[] response = session.execute(endpoint -> endpoint.send("POST", BLOBS_PATH + "missing", body));
+        byte[] response = session.executeCall(endpoint -> endpoint.sendRequest("POST", BLOBS_PATH + "missing", body));
         return Set.copyOf(Endpoint.parseJson(response, BlobList.class).blobs());
     }
 
     void uploadIfMissing(BlobRef blob, byte[] content) throws IOException {
         if (!findMissing(List.of(blob)).isEmpty()) {
-            session.execute(
-                    endpoint -> endpoint.send("PUT", BLOBS_PATH + blob.sha256(), BodyPublishers.ofByteArray(content)));
+            session.executeCall(endpoint ->
+                    endpoint.sendRequest("PUT", BLOBS_PATH + blob.sha256(), BodyPublishers.ofByteArray(content)));
         }
     }
 
@@ -59,7 +59,7 @@ final class BlobTransfers {
                 shards,
                 graph.shards()::get,
                 listener,
-                shard -> endpoint -> endpoint.send(
+                shard -> endpoint -> endpoint.sendRequest(
                         "PUT",
                         BLOBS_PATH + graph.shards().get(shard).sha256() + "?list=" + graph.id() + "&index=" + shard
                                 + "&count=" + graph.shards().size(),
@@ -67,7 +67,7 @@ final class BlobTransfers {
     }
 
     byte[] downloadBytes(BlobRef blob) throws IOException {
-        return session.execute(endpoint -> endpoint.send("GET", getDownloadPath(blob)));
+        return session.executeCall(endpoint -> endpoint.sendRequest("GET", getDownloadPath(blob)));
     }
 
     void downloadAll(List<BlobRef> blobs, Path directory, TransferListener listener) throws IOException {
@@ -76,7 +76,7 @@ final class BlobTransfers {
                 blob -> blob,
                 listener,
                 blob -> endpoint -> verifyContent(
-                        endpoint.download(getDownloadPath(blob), directory.resolve(blob.sha256())), blob));
+                        endpoint.downloadFile(getDownloadPath(blob), directory.resolve(blob.sha256())), blob));
     }
 
     private static Path verifyContent(Path file, BlobRef blob) throws IOException {
@@ -108,7 +108,7 @@ final class BlobTransfers {
         runConcurrently(streamCount, streamIndex -> () -> {
             FailoverSession streamSession = session.createSibling(streamIndex, PROBE_TIMEOUT);
             for (T item = pendingItems.poll(); item != null; item = pendingItems.poll()) {
-                streamSession.execute(createCall.apply(item));
+                streamSession.executeCall(createCall.apply(item));
                 progress.addBytes(getBlob.apply(item).sizeBytes());
             }
             return streamIndex;

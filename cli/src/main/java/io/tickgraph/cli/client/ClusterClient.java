@@ -64,7 +64,7 @@ public final class ClusterClient implements AutoCloseable {
 
     @FunctionalInterface
     private interface Upload<T> {
-        T execute() throws IOException;
+        T executeUpload() throws IOException;
     }
 
     public ClusterClient(ClusterFile cluster) {
@@ -123,7 +123,8 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     public GraphManifest getGraphManifest(String graphId) throws IOException {
-        return GraphManifest.parse(new String(send("GET", GRAPHS_PATH + "/" + encodeSegment(graphId)), UTF_8));
+        return GraphManifest.parseJson(
+                new String(sendRequest("GET", GRAPHS_PATH + "/" + encodeSegment(graphId)), UTF_8));
     }
 
     /** Deletes a graph that no run uses. */
@@ -190,7 +191,7 @@ public final class ClusterClient implements AutoCloseable {
             if (condition.test(status) || status.state().isTerminal()) {
                 return status;
             }
-            backoff.sleep();
+            backoff.sleepBeforeRetry();
         }
     }
 
@@ -223,17 +224,17 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     public RunStatus cancelRun(long runId) throws IOException {
-        return Endpoint.parseJson(send("POST", getRunPath(runId, "/cancel")), RunStatus.class);
+        return Endpoint.parseJson(sendRequest("POST", getRunPath(runId, "/cancel")), RunStatus.class);
     }
 
     public void deleteRun(long runId) throws IOException {
-        send("DELETE", getRunPath(runId, ""));
+        sendRequest("DELETE", getRunPath(runId, ""));
     }
 
     /** Starts the recomputation of a snapshot if necessary. The caller repeats the call until the result is ready. */
     public SnapshotStatus requestSnapshot(long runId, int tick) throws IOException {
         SnapshotStatus snapshot =
-                Endpoint.parseJson(send("POST", getRunPath(runId, "/snapshots/" + tick)), SnapshotStatus.class);
+                Endpoint.parseJson(sendRequest("POST", getRunPath(runId, "/snapshots/" + tick)), SnapshotStatus.class);
         failOverIfDelayed(snapshot.reason());
         return snapshot;
     }
@@ -288,7 +289,7 @@ public final class ClusterClient implements AutoCloseable {
 
     private boolean isRegistered(String graphId) throws IOException {
         try {
-            send("GET", GRAPHS_PATH + "/" + graphId);
+            sendRequest("GET", GRAPHS_PATH + "/" + graphId);
             return true;
         } catch (NotFoundException exception) {
             return false;
@@ -313,7 +314,7 @@ public final class ClusterClient implements AutoCloseable {
     private static <T> T repeatUpload(Upload<T> upload) throws IOException {
         for (int attempt = 1; ; attempt++) {
             try {
-                return upload.execute();
+                return upload.executeUpload();
             } catch (MissingBlobException exception) {
                 if (attempt == MAX_UPLOAD_ATTEMPTS) {
                     throw exception;
@@ -324,23 +325,23 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Sends a change with the current commit-log sequence, so that an abandoned attempt cannot undo a later change. */
     private byte[] sendFenced(String method, String path, BodyPublisher body) throws IOException {
-        return session.execute(endpoint -> {
-            Readiness readiness = Endpoint.parseJson(endpoint.send("GET", "/health/ready"), Readiness.class);
-            return endpoint.send(method, path + "?sequence=" + readiness.sequence(), body);
+        return session.executeCall(endpoint -> {
+            Readiness readiness = Endpoint.parseJson(endpoint.sendRequest("GET", "/health/ready"), Readiness.class);
+            return endpoint.sendRequest(method, path + "?sequence=" + readiness.sequence(), body);
         });
     }
 
     private <T> T getJson(String path, Class<T> type) throws IOException {
-        return Endpoint.parseJson(send("GET", path), type);
+        return Endpoint.parseJson(sendRequest("GET", path), type);
     }
 
     private <T> T postJson(String path, String json, Class<T> type) throws IOException {
         BodyPublisher body = BodyPublishers.ofString(json);
-        return Endpoint.parseJson(session.execute(endpoint -> endpoint.send("POST", path, body)), type);
+        return Endpoint.parseJson(session.executeCall(endpoint -> endpoint.sendRequest("POST", path, body)), type);
     }
 
-    private byte[] send(String method, String path) throws IOException {
-        return session.execute(endpoint -> endpoint.send(method, path));
+    private byte[] sendRequest(String method, String path) throws IOException {
+        return session.executeCall(endpoint -> endpoint.sendRequest(method, path));
     }
 
     private static String getRunPath(long runId, String suffix) {

@@ -50,17 +50,17 @@ record Endpoint(HttpClient httpClient, String baseUrl, String token, Duration pr
                 .readValue(body);
     }
 
-    byte[] send(String method, String path) throws IOException {
-        return send(method, path, BodyPublishers.noBody());
+    byte[] sendRequest(String method, String path) throws IOException {
+        return sendRequest(method, path, BodyPublishers.noBody());
     }
 
-    byte[] send(String method, String path, BodyPublisher body) throws IOException {
-        return exchange(createRequest(path).method(method, body).build(), BodyHandlers.ofByteArray());
+    byte[] sendRequest(String method, String path, BodyPublisher body) throws IOException {
+        return exchangeWithProbes(createRequest(path).method(method, body).build(), BodyHandlers.ofByteArray());
     }
 
     /** Replaces the content of {@code file} with the body of a successful response, and returns {@code file}. */
-    Path download(String path, Path file) throws IOException {
-        exchange(
+    Path downloadFile(String path, Path file) throws IOException {
+        exchangeWithProbes(
                 createRequest(path).build(),
                 response -> response.statusCode() != 200
                         ? BodySubscribers.ofByteArray()
@@ -78,7 +78,7 @@ record Endpoint(HttpClient httpClient, String baseUrl, String token, Duration pr
         return HttpRequest.newBuilder(URI.create(baseUrl).resolve(path)).header("Authorization", "Bearer " + token);
     }
 
-    private byte[] exchange(HttpRequest request, BodyHandler<byte[]> handler) throws IOException {
+    private byte[] exchangeWithProbes(HttpRequest request, BodyHandler<byte[]> handler) throws IOException {
         CompletableFuture<HttpResponse<byte[]>> response = httpClient.sendAsync(request, handler);
         try {
             while (!awaitCompletion(response, PROBE_INTERVAL_MILLIS)) {

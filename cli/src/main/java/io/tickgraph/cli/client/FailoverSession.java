@@ -57,7 +57,7 @@ final class FailoverSession {
      * Throws {@link ClusterUnavailableException} once all attempts have failed for the retry timeout. Throws {@link
      * MissingBlobException} only after trying every coordinator, since one may be partitioned from the blob's holders.
      */
-    <T> T execute(Call<T> call) throws IOException {
+    <T> T executeCall(Call<T> call) throws IOException {
         var backoff = new Backoff(MAX_RETRY_DELAY);
         Map<String, String> failuresByUrl = new TreeMap<>();
         Duration probeTimeout = initialProbeTimeout;
@@ -91,7 +91,7 @@ final class FailoverSession {
             }
             // The timeout grows because the cause may be a slow network or an overloaded machine.
             probeTimeout = Collections.min(List.of(MAX_PROBE_TIMEOUT, initialProbeTimeout.plus(elapsed.dividedBy(4))));
-            backoff.sleep();
+            backoff.sleepBeforeRetry();
         }
     }
 }

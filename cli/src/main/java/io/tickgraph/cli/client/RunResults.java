@@ -113,7 +113,7 @@ public final class RunResults {
                         && model.counterTables().isEmpty()
                 ? lastTick
                 : writeTables(outputDirectory, lastTick, listener, waitListener);
-        ManifestFile.write(outputDirectory, scenario, graph, lastTick, finalDigest);
+        ManifestFile.writeManifest(outputDirectory, scenario, graph, lastTick, finalDigest);
         return new Extent(lastTick, lastOutputTick);
     }
 
@@ -133,7 +133,7 @@ public final class RunResults {
                     StateFile.mergeCaptures(file, getModelAt(tick), extractCaptures(downloads, snapshot.shards()));
                     return;
                 }
-                backoff.sleep();
+                backoff.sleepBeforeRetry();
             }
         }
     }
@@ -183,7 +183,7 @@ public final class RunResults {
                     nextTick++;
                 }
             }
-            writer.commit();
+            writer.commitFile();
         }
         return digest;
     }
@@ -207,7 +207,7 @@ public final class RunResults {
                     reader.readPart(content, getModelAt(part.firstTick()), Math.min(lastOutputTick, part.lastTick()));
                 }
             }
-            tables.commit(lastOutputTick);
+            tables.commitFiles(lastOutputTick);
             return lastOutputTick;
         }
     }
@@ -227,7 +227,7 @@ public final class RunResults {
             if (!outputs.reason().isEmpty() && reportedReasons.add(outputs.reason())) {
                 waitListener.accept(outputs.reason());
             }
-            backoff.sleep();
+            backoff.sleepBeforeRetry();
         }
     }
 
@@ -238,7 +238,7 @@ public final class RunResults {
             Path capture = downloads.getPath(blob).resolveSibling("capture-" + captures.size());
             try (InputStream content = downloads.openBlob(blob)) {
                 Files.copy(
-                        CheckpointFile.open(content, CheckpointFile.SNAPSHOT_RUN_KEY, captures.size())
+                        CheckpointFile.openReader(content, CheckpointFile.SNAPSHOT_RUN_KEY, captures.size())
                                 .state(),
                         capture);
             }

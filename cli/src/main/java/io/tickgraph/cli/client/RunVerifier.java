@@ -34,7 +34,7 @@ public final class RunVerifier {
                 for (CommittedTick actual : results.readTickPage(nextTick, lastTick)) {
                     ModelDefinition model = results.getModelAt(nextTick);
                     if (results.isFirstTickOfFork(nextTick)) {
-                        reference.continueAs(model);
+                        reference.continueAsFork(model);
                     }
                     TickSummary summary = reference.executeTick();
                     var expected = new CommittedTick(

@@ -15,6 +15,6 @@ final class ConfigOption {
     private Path path;
 
     ClusterConfig readConfig() {
-        return ClusterConfig.read(Files.isDirectory(path) ? path.resolve(ClusterConfig.FILE_NAME) : path);
+        return ClusterConfig.readFile(Files.isDirectory(path) ? path.resolve(ClusterConfig.FILE_NAME) : path);
     }
 }

@@ -30,7 +30,8 @@ public final class CoordinatorCommand extends ProcessCommand {
     void runProcess(ClusterConfig config) throws IOException, InterruptedException {
         CoordinatorEndpoint endpoint = name == null ? LocalHost.findCoordinator(config) : findNamedEndpoint(config);
         ServerProcess.runCoordinator(
-                createOptions(config, endpoint.name(), endpoint.host(), endpoint.transportPort()), endpoint.port());
+                createOptions(config, endpoint.name(), endpoint.host(), endpoint.computeTransportPort()),
+                endpoint.port());
     }
 
     private CoordinatorEndpoint findNamedEndpoint(ClusterConfig config) {

@@ -27,7 +27,7 @@ public final class LocalCluster {
     private final Path directory;
 
     private interface LockedAction<T> {
-        T run(Path realDirectory) throws IOException, InterruptedException;
+        T runAction(Path realDirectory) throws IOException, InterruptedException;
     }
 
     public LocalCluster(Path directory) {
@@ -38,9 +38,9 @@ public final class LocalCluster {
         return directory.resolve(ClusterFile.FILE_NAME);
     }
 
-    /** Calls {@link #start(LocalClusterOptions, List)} for all processes. */
-    public ClusterFile start(LocalClusterOptions options) throws IOException {
-        return start(options, List.of());
+    /** Calls {@link #startCluster(LocalClusterOptions, List)} for all processes. */
+    public ClusterFile startCluster(LocalClusterOptions options) throws IOException {
+        return startCluster(options, List.of());
     }
 
     /**
@@ -49,7 +49,7 @@ public final class LocalCluster {
      *
      * @param processNames the processes to launch; empty for all
      */
-    public ClusterFile start(LocalClusterOptions options, List<String> processNames) throws IOException {
+    public ClusterFile startCluster(LocalClusterOptions options, List<String> processNames) throws IOException {
         if (!processNames.isEmpty()) {
             checkExists();
         }
@@ -59,7 +59,7 @@ public final class LocalCluster {
                 ClusterFile clusterFile = launcher.launchProcesses(options, processNames);
                 if (!launcher.isBootstrapped()) {
                     try {
-                        launcher.bootstrap(START_TIMEOUT, () -> checkProcessesAlive(clusterFile));
+                        launcher.createCommitLog(START_TIMEOUT, () -> checkProcessesAlive(clusterFile));
                         waitUntilReady();
                     } catch (IOException | RuntimeException exception) {
                         stopProcesses(realDirectory);
@@ -73,7 +73,7 @@ public final class LocalCluster {
 
     /** Waits until every coordinator answers and sees every worker. Fails at once if a process has exited. */
     public void waitUntilReady() throws IOException {
-        ClusterFile clusterFile = ClusterFile.read(getClusterFilePath());
+        ClusterFile clusterFile = ClusterFile.readFile(getClusterFilePath());
         boolean isReady = waitUntil(START_TIMEOUT, () -> {
             checkProcessesAlive(clusterFile);
             return ReadinessProbe.findUnreadyReason(clusterFile).isEmpty();
@@ -85,7 +85,7 @@ public final class LocalCluster {
     }
 
     /** Stops all processes and waits for their exit. The data stays. */
-    public void stop() throws IOException {
+    public void stopCluster() throws IOException {
         if (Files.isDirectory(directory)) {
             runLocked(LocalCluster::stopProcesses);
         }
@@ -109,7 +109,7 @@ public final class LocalCluster {
         try (FileChannel lockFile = FileChannel.open(
                         directory.resolve("launcher.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 FileLock _ = lockFile.lock()) {
-            return action.run(directory.toRealPath());
+            return action.runAction(directory.toRealPath());
         } catch (InterruptedException exception) {
             throw Backoff.convertInterrupt(exception);
         }
@@ -147,7 +147,7 @@ public final class LocalCluster {
             if (System.nanoTime() - startNanos > timeout.toNanos()) {
                 return false;
             }
-            backoff.sleep();
+            backoff.sleepBeforeRetry();
         }
         return true;
     }

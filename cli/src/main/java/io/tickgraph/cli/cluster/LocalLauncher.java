@@ -65,27 +65,27 @@ final class LocalLauncher implements AutoCloseable {
             }
         }
         JsonFiles.writeRecord(layoutFile, layout);
-        ClusterConfig config = runningProcesses.isEmpty() ? reservePorts(layout) : ClusterConfig.read(configFile);
+        ClusterConfig config = runningProcesses.isEmpty() ? reservePorts(layout) : ClusterConfig.readFile(configFile);
         var entries = new ArrayList<ClusterFile.ProcessEntry>();
         for (LocalProcess process : layout.listProcesses(directory)) {
             entries.add(process.toEntry(
                     launchedNames.contains(process.name())
-                            ? process.launch().pid()
+                            ? process.launchProcess().pid()
                             : Objects.requireNonNull(pids.get(process.name()))));
         }
         ClusterFile result = config.toClusterFile(entries);
-        result.write(clusterFile);
+        result.writeFile(clusterFile);
         return result;
     }
 
     boolean isBootstrapped() {
-        return LocalLayout.read(layoutFile).bootstrapped();
+        return LocalLayout.readFile(layoutFile).bootstrapped();
     }
 
-    void bootstrap(Duration timeout, Runnable onPoll) throws IOException, InterruptedException {
-        ClusterConfig config = ClusterConfig.read(configFile);
+    void createCommitLog(Duration timeout, Runnable onPoll) throws IOException, InterruptedException {
+        ClusterConfig config = ClusterConfig.readFile(configFile);
         CommitLogBootstrap.createCommitLog(config.mapVoterAddresses(), config.credentials(), timeout, onPoll);
-        JsonFiles.writeRecord(layoutFile, LocalLayout.read(layoutFile).markBootstrapped());
+        JsonFiles.writeRecord(layoutFile, LocalLayout.readFile(layoutFile).markBootstrapped());
     }
 
     @Override
@@ -105,7 +105,7 @@ final class LocalLauncher implements AutoCloseable {
 
     private LocalLayout readLayout(LocalClusterOptions options) {
         if (Files.exists(layoutFile)) {
-            return LocalLayout.read(layoutFile);
+            return LocalLayout.readFile(layoutFile);
         }
         if (Files.exists(configFile) || Files.exists(clusterFile)) {
             throw new InvalidInputException(directory + " holds a cluster's files but no " + LocalLayout.FILE_NAME
@@ -117,7 +117,7 @@ final class LocalLauncher implements AutoCloseable {
     private Map<String, Long> readPids() {
         var pids = new HashMap<String, Long>();
         if (Files.exists(clusterFile)) {
-            ClusterFile.read(clusterFile).processes().forEach(process -> pids.put(process.name(), process.pid()));
+            ClusterFile.readFile(clusterFile).processes().forEach(process -> pids.put(process.name(), process.pid()));
         }
         return pids;
     }
@@ -126,7 +126,7 @@ final class LocalLauncher implements AutoCloseable {
     private ClusterConfig reservePorts(LocalLayout layout) throws IOException, InterruptedException {
         ClusterCredentials credentials;
         if (layout.bootstrapped() || Files.exists(configFile)) {
-            ClusterConfig config = ClusterConfig.read(configFile);
+            ClusterConfig config = ClusterConfig.readFile(configFile);
             int firstPort = config.coordinators().getFirst().port();
             reservedPorts = PortBlock.tryReserve(firstPort).orElse(null);
             if (reservedPorts == null) {
@@ -141,7 +141,7 @@ final class LocalLauncher implements AutoCloseable {
         } else {
             credentials = ClusterCredentials.generate(List.of());
         }
-        reservedPorts = PortBlock.reserve();
+        reservedPorts = PortBlock.reserveBlock();
         int firstPort = reservedPorts.getFirstPort();
         List<CoordinatorEndpoint> coordinators = IntStream.range(0, layout.coordinatorCount())
                 .mapToObj(index -> new CoordinatorEndpoint(
@@ -151,7 +151,7 @@ final class LocalLauncher implements AutoCloseable {
                         true))
                 .toList();
         var config = new ClusterConfig(credentials, coordinators);
-        config.write(configFile);
+        config.writeFile(configFile);
         return config;
     }
 }

@@ -28,7 +28,7 @@ record LocalLayout(boolean bootstrapped, int coordinatorCount, List<LocalWorker>
     /** {@code machineNumber} counts from 1. */
     record LocalWorker(String name, int machineNumber, WorkerOptions options) {}
 
-    static LocalLayout read(Path file) {
+    static LocalLayout readFile(Path file) {
         return JsonFiles.readRecord(file, LocalLayout.class, "bootstrapped", "coordinator_count", "workers");
     }
 

@@ -63,7 +63,7 @@ record LocalProcess(
         return handlesByName;
     }
 
-    ProcessHandle launch() throws IOException {
+    ProcessHandle launchProcess() throws IOException {
         var command = new ArrayList<String>();
         if (Files.isExecutable(SETSID_PATH)) {
             command.add(SETSID_PATH.toString()); // In its own session, the process outlives the terminal.

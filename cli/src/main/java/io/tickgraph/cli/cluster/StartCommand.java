@@ -77,7 +77,7 @@ final class StartCommand implements Callable<Integer> {
         var workerOptions =
                 new WorkerOptions(threadCount, memoryBytes, diskBytes, checkpointBytesPerSecond, allowsFaultInjection);
         var cluster = new LocalCluster(directory);
-        ClusterFile clusterFile = cluster.start(
+        ClusterFile clusterFile = cluster.startCluster(
                 new LocalClusterOptions(coordinatorCount, machineCount, workersPerMachine, workerOptions),
                 processNames);
         System.err.println(

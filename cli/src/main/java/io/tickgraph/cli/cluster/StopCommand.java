@@ -21,7 +21,7 @@ final class StopCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         var cluster = new LocalCluster(directory);
         cluster.checkExists();
-        cluster.stop();
+        cluster.stopCluster();
         System.err.println("The cluster in " + directory + " is stopped.");
         return 0;
     }

@@ -57,7 +57,7 @@ public final class DemoCommand implements Callable<Integer> {
         System.out.println(
                 "1. Starting a local cluster: 1 coordinator and " + WORKER_COUNT + " workers, each its own process");
         try (var cluster =
-                TemporaryCluster.start(directory, TemporaryCluster.SINGLE_WORKER.withMachines(WORKER_COUNT))) {
+                TemporaryCluster.startCluster(directory, TemporaryCluster.SINGLE_WORKER.withMachines(WORKER_COUNT))) {
             cluster.deleteOnClose();
             ClusterClient client = cluster.getClient();
 

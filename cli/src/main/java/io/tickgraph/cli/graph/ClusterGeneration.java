@@ -46,7 +46,7 @@ final class ClusterGeneration {
                     // All holders of a shard have just failed; the next request generates it again.
                 }
             }
-            backoff.sleep();
+            backoff.sleepBeforeRetry();
         }
     }
 }

@@ -44,7 +44,7 @@ public final class ClusterOptions {
 
     /** Reads {@code path}, which is a cluster file or its directory. */
     public static ClusterFile readClusterFile(Path path) {
-        return ClusterFile.read(Files.isDirectory(path) ? path.resolve(ClusterFile.FILE_NAME) : path);
+        return ClusterFile.readFile(Files.isDirectory(path) ? path.resolve(ClusterFile.FILE_NAME) : path);
     }
 
     private Optional<Path> findPath() {

@@ -51,7 +51,7 @@ public final class DrainCommand extends ClientCommand {
             if (worker.shardCount() == 0 && worker.replicaCount() == 0 && worker.blobsReplicated()) {
                 return;
             }
-            backoff.sleep();
+            backoff.sleepBeforeRetry();
         }
     }
 }

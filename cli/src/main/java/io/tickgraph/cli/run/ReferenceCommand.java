@@ -48,7 +48,7 @@ public final class ReferenceCommand implements Callable<Integer> {
                     graph,
                     exportTicks,
                     outputDirectory,
-                    summary -> progress.setProgress(summary.tick(), scenario.getTickCount()));
+                    summary -> progress.setProgress(summary.tick(), scenario.getFinalTick()));
         }
         errorOutput.printf(
                 Locale.ROOT,

@@ -113,7 +113,7 @@ public final class RunCommand implements Callable<Integer> {
         String scenarioName = String.valueOf(inputs.scenarioFile.getFileName()).replaceFirst("\\.toml$", "");
         Path directory = Objects.requireNonNullElse(outputDirectory, Path.of(scenarioName + "-results"));
         String inputHash = DigestUtils.sha256Hex(graph.graphId() + scenario.toJson());
-        try (var local = TemporaryCluster.start(
+        try (var local = TemporaryCluster.startCluster(
                 directory.resolve(".cluster-" + inputHash.substring(0, 16)), TemporaryCluster.SINGLE_WORKER)) {
             RunStatus submitted = submitRun(local.getClient(), scenario, inputHash);
             if (submitted.committedTick() >= 0) {

@@ -42,7 +42,7 @@ public final class RunWatcher {
                     progressBar.printMessage(formatState(status));
                 }
                 observer.handleStatus(status, progressBar);
-                backoff.sleep();
+                backoff.sleepBeforeRetry();
                 try {
                     status = client.getRun(status.runId());
                 } catch (ClusterUnavailableException exception) {

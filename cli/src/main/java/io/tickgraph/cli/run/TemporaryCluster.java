@@ -46,7 +46,7 @@ public final class TemporaryCluster implements AutoCloseable {
     }
 
     /** Creates a cluster in {@code directory}, or restarts the one that an interrupted command left there. */
-    public static TemporaryCluster start(Path directory, LocalClusterOptions options) throws IOException {
+    public static TemporaryCluster startCluster(Path directory, LocalClusterOptions options) throws IOException {
         Files.createDirectories(directory);
         FileChannel lockFile = FileChannel.open(
                 directory.resolve("command.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -58,7 +58,7 @@ public final class TemporaryCluster implements AutoCloseable {
         var temporary = new TemporaryCluster(directory, lockFile, options);
         Runtime.getRuntime().addShutdownHook(new Thread(temporary::close, "stop-local-cluster"));
         try {
-            temporary.cluster.stop(); // The processes of a killed command may still be exiting.
+            temporary.cluster.stopCluster(); // The processes of a killed command may still be exiting.
             temporary.startProcesses();
         } catch (IOException | RuntimeException exception) {
             temporary.close();
@@ -104,7 +104,7 @@ public final class TemporaryCluster implements AutoCloseable {
             return;
         }
         try (lockFile) {
-            cluster.stop();
+            cluster.stopCluster();
             stopWatchdog();
             if (client != null) {
                 client.close();
@@ -118,7 +118,7 @@ public final class TemporaryCluster implements AutoCloseable {
     }
 
     private synchronized void startProcesses() throws IOException {
-        clusterFile = cluster.start(options);
+        clusterFile = cluster.startCluster(options);
         stopWatchdog();
         List<String> command = new ArrayList<>(List.of("sh", "-c", WATCHDOG_SCRIPT, "tickgraph-watchdog"));
         getProcesses().forEach(process -> command.add(Long.toString(process.pid())));

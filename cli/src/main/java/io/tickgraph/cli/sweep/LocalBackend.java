@@ -83,7 +83,7 @@ final class LocalBackend implements RunBackend, AutoCloseable {
                 var ticks = new TicksWriter(task.directory(), SweepModels.listNames(model.counters()));
                 var tables = new OutputTables(task.directory(), model, scenario.getOutputFormats())) {
             tables.addAncestor(initialModel);
-            for (int tick = 0; tick <= scenario.getTickCount(); tick++) {
+            for (int tick = 0; tick <= scenario.getFinalTick(); tick++) {
                 if (Thread.interrupted()) {
                     throw new InterruptedIOException("Interrupted before tick " + tick);
                 }
@@ -101,12 +101,12 @@ final class LocalBackend implements RunBackend, AutoCloseable {
                     run.continueAsFork(engine.createProgram(model, graph));
                 }
             }
-            ticks.commit();
-            tables.commit(scenario.getTickCount());
+            ticks.commitFile();
+            tables.commitFiles(scenario.getFinalTick());
         } catch (ModelException exception) {
             throw new IOException(exception.getMessage(), exception);
         }
-        ManifestFile.write(task.directory(), scenario, graph, scenario.getTickCount(), digest);
+        ManifestFile.writeManifest(task.directory(), scenario, graph, scenario.getFinalTick(), digest);
     }
 
     @Override

@@ -45,7 +45,7 @@ final class RunStore {
         if (!Files.exists(path)) {
             try (var file = new PendingFile(path)) {
                 Files.writeString(file.getPartialPath(), HexFormat.of().toHexDigits(new SecureRandom().nextLong()));
-                file.commit();
+                file.commitFile();
             }
         }
         return Files.readString(path).strip();

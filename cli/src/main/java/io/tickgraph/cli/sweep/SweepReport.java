@@ -50,7 +50,7 @@ final class SweepReport {
         if (curveCount > MAX_CURVE_COUNT) {
             return new int[0];
         }
-        int lastTick = sweep.groups().getFirst().parent().getTickCount();
+        int lastTick = sweep.groups().getFirst().parent().getFinalTick();
         int stride = Math.max(
                 1,
                 Math.ceilDiv(
@@ -78,7 +78,7 @@ final class SweepReport {
         html.append("</body></html>\n");
         try (var file = new PendingFile(path)) {
             Files.writeString(file.getPartialPath(), html);
-            file.commit();
+            file.commitFile();
         }
     }
 
@@ -90,7 +90,7 @@ final class SweepReport {
                         Locale.ROOT,
                         "%,d runs of %,d ticks on %,d vertices and %,d edges. Replicates per scenario: %,d, with seeds from %d.",
                         sweep.countRuns(),
-                        scenario.getTickCount(),
+                        scenario.getFinalTick(),
                         graph.vertexCount(),
                         graph.edgeCount(),
                         sweep.replicateCount(),
@@ -106,7 +106,7 @@ final class SweepReport {
                     "p",
                     "Charts are omitted, because the sweep has more than " + MAX_CURVE_COUNT
                             + " curves. Select fewer counters with report_counters.");
-        } else if (plottedTicks.length <= scenario.getTickCount()) {
+        } else if (plottedTicks.length <= scenario.getFinalTick()) {
             appendElement("p", "Charts show one tick in " + plottedTicks[1] + "; tables use every tick.");
         }
     }

@@ -176,7 +176,7 @@ final class SweepScheduler {
                 .distinct()
                 .toArray();
         IntStream.Builder matchingTicks = IntStream.builder();
-        TicksReader.readTicks(parent.directory(), counters, parent.scenario().getTickCount(), (tick, _, values) -> {
+        TicksReader.readTicks(parent.directory(), counters, parent.scenario().getFinalTick(), (tick, _, values) -> {
             if (Arrays.stream(indexes).mapToLong(index -> values[index]).sum() >= rule.threshold()) {
                 matchingTicks.add(tick);
             }

@@ -78,9 +78,9 @@ final class SweepTables {
                             writeGroup(sweep.groups().get(index), runs.get(index), ticksCsv, runsCsv, summaryCsv));
                 }
             }
-            ticksFile.commit();
-            runsFile.commit();
-            summaryFile.commit();
+            ticksFile.commitFile();
+            runsFile.commitFile();
+            summaryFile.commitFile();
         }
         return summaries;
     }
@@ -130,7 +130,7 @@ final class SweepTables {
                 .toArray();
         for (SweepRun run : runs) {
             TicksReader.readTicks(
-                    run.directory(), counters, variant.scenario().getTickCount(), (tick, digest, values) -> {
+                    run.directory(), counters, variant.scenario().getFinalTick(), (tick, digest, values) -> {
                         writeRunKey(csv, keyFields, run);
                         csv.writeLong(tick);
                         csv.writeEncoded(digest);

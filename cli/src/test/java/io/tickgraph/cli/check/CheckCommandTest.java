@@ -62,7 +62,7 @@ class CheckCommandTest {
                         .collect(Collectors.joining("\r\n", "tick,digest,updated\r\n", "\r\n\r\n")));
         Path cluster = directory.resolve("cluster.json");
         new ClusterFile(List.of(startCoordinator(0), startCoordinator(lagTicks)), "token", null, List.of())
-                .write(cluster);
+                .writeFile(cluster);
 
         assertEquals(
                 expectedStatus,

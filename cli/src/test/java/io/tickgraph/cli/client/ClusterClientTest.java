@@ -67,9 +67,11 @@ class ClusterClientTest {
                     Duration.ofSeconds(50),
                     Duration.ofSeconds(2),
                     0);
-            assertEquals("answer", new String(session.execute(endpoint -> endpoint.send("GET", "/")), UTF_8));
+            assertEquals(
+                    "answer", new String(session.executeCall(endpoint -> endpoint.sendRequest("GET", "/")), UTF_8));
             assertTrue(failedRequestCount.getAndSet(0) > 0);
-            assertEquals("answer", new String(session.execute(endpoint -> endpoint.send("GET", "/")), UTF_8));
+            assertEquals(
+                    "answer", new String(session.executeCall(endpoint -> endpoint.sendRequest("GET", "/")), UTF_8));
             assertEquals(0, failedRequestCount.get());
         }
     }

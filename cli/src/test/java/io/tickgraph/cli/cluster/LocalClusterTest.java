@@ -30,30 +30,30 @@ class LocalClusterTest {
 
     @AfterEach
     void stopCluster() throws IOException {
-        new LocalCluster(directory).stop();
+        new LocalCluster(directory).stopCluster();
     }
 
     @Test
     void launchesOnlyStoppedAndAddedProcesses() throws Exception {
         var cluster = new LocalCluster(directory);
-        ClusterFile first = cluster.start(SMALL);
-        assertEquals(first, cluster.start(LocalClusterOptions.DEFAULTS));
-        assertThrows(InvalidInputException.class, () -> cluster.start(SMALL, List.of("worker-9")));
-        assertThrows(InvalidInputException.class, () -> cluster.start(SMALL.withCoordinators(4)));
+        ClusterFile first = cluster.startCluster(SMALL);
+        assertEquals(first, cluster.startCluster(LocalClusterOptions.DEFAULTS));
+        assertThrows(InvalidInputException.class, () -> cluster.startCluster(SMALL, List.of("worker-9")));
+        assertThrows(InvalidInputException.class, () -> cluster.startCluster(SMALL.withCoordinators(4)));
 
         ClusterFile.ProcessEntry worker = first.processes().getLast();
         CompletableFuture<ProcessHandle> exit =
                 ProcessHandle.of(worker.pid()).orElseThrow().onExit();
         Files.move(Path.of(worker.dataDirectory()), directory.resolve("removed-disk"));
         exit.get(1, TimeUnit.MINUTES);
-        ClusterFile second = cluster.start(
+        ClusterFile second = cluster.startCluster(
                 SMALL.withMachines(2).withWorkerOptions(new WorkerOptions(1, 1L << 30, null, null, false)));
         cluster.waitUntilReady();
-        assertEquals(second, ClusterFile.read(cluster.getClusterFilePath()));
+        assertEquals(second, ClusterFile.readFile(cluster.getClusterFilePath()));
         assertEquals(first.processes().getFirst(), second.processes().getFirst());
         assertNotEquals(worker.pid(), second.processes().get(1).pid());
         List<LocalLayout.LocalWorker> workers =
-                LocalLayout.read(directory.resolve(LocalLayout.FILE_NAME)).workers();
+                LocalLayout.readFile(directory.resolve(LocalLayout.FILE_NAME)).workers();
         assertEquals(WorkerOptions.DEFAULTS, workers.getFirst().options());
         assertEquals(1L << 30, workers.getLast().options().memoryBytes());
     }
@@ -61,12 +61,12 @@ class LocalClusterTest {
     @Test
     void restartsOnOtherPortsIfItsPortsAreTaken() throws Exception {
         var cluster = new LocalCluster(directory);
-        ClusterFile first = cluster.start(SMALL);
-        cluster.stop();
+        ClusterFile first = cluster.startCluster(SMALL);
+        cluster.stopCluster();
         assertEquals(Map.of(), LocalProcess.findRunningProcesses(directory.toRealPath()));
         int apiPort = URI.create(first.apiUrls().getFirst()).getPort();
         try (var _ = new ServerSocket(apiPort, 1, InetAddress.getLoopbackAddress())) {
-            ClusterFile second = cluster.start(LocalClusterOptions.DEFAULTS);
+            ClusterFile second = cluster.startCluster(LocalClusterOptions.DEFAULTS);
             cluster.waitUntilReady();
             assertNotEquals(first.apiUrls(), second.apiUrls());
             assertEquals(first.token(), second.token());

@@ -41,7 +41,7 @@ class ClusterGenerationTest {
 
     @AfterEach
     void stopCluster() throws IOException {
-        new LocalCluster(directory.resolve("cluster")).stop();
+        new LocalCluster(directory.resolve("cluster")).stopCluster();
     }
 
     @Test
@@ -108,7 +108,7 @@ class ClusterGenerationTest {
 
     private ClusterFile startCluster(LocalClusterOptions options) throws Exception {
         var cluster = new LocalCluster(directory.resolve("cluster"));
-        ClusterFile file = cluster.start(options);
+        ClusterFile file = cluster.startCluster(options);
         cluster.waitUntilReady();
         return file;
     }

@@ -103,7 +103,7 @@ class ClusterCommandsTest {
     @Test
     void controlsRunThatWasSubmittedWithOnlyManifest() throws Exception {
         String run = submitEndlessRun();
-        try (var client = new ClusterClient(ClusterFile.read(directory.resolve("cluster/cluster.json")))) {
+        try (var client = new ClusterClient(ClusterFile.readFile(directory.resolve("cluster/cluster.json")))) {
             long runId = Long.parseLong(run);
             client.waitUntil(runId, status -> status.committedTick() > 0);
 
@@ -130,7 +130,7 @@ class ClusterCommandsTest {
     @Test
     void drainsWorkerWithShardsAndResults() throws Exception {
         long runId = Long.parseLong(submitEndlessRun());
-        try (var client = new ClusterClient(ClusterFile.read(directory.resolve("cluster/cluster.json")))) {
+        try (var client = new ClusterClient(ClusterFile.readFile(directory.resolve("cluster/cluster.json")))) {
             client.waitUntil(runId, status -> status.committedTick() > 0);
             String worker = client.getShards(runId).getFirst().worker();
             cli.assertSuccess("drain " + worker + CLUSTER);

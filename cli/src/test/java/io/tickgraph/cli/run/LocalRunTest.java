@@ -44,7 +44,7 @@ class LocalRunTest {
             while (first.process().isAlive() && !first.readErrors().contains("upload")) {
                 Thread.sleep(10);
             }
-            cluster = ClusterFile.read(
+            cluster = ClusterFile.readFile(
                     directory.resolve("actual", listOutputNames().getFirst(), "cluster", ClusterFile.FILE_NAME));
             try (var client = new ClusterClient(cluster)) {
                 while (client.listRuns().stream().noneMatch(run -> run.committedTick() > 0)) {

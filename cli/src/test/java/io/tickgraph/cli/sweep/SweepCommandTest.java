@@ -88,7 +88,7 @@ class SweepCommandTest {
                 && report.contains("No replicate reached"));
         assertFalse(report.contains("<script") || report.contains("NaN"));
 
-        try (var cluster = TemporaryCluster.start(directory, TemporaryCluster.SINGLE_WORKER)) {
+        try (var cluster = TemporaryCluster.startCluster(directory, TemporaryCluster.SINGLE_WORKER)) {
             runner.assertSuccess(COMMAND + "remote --cluster cluster --delete-runs");
             assertEquals(List.of(), cluster.getClient().listRuns());
             assertEquals(List.of(), cluster.getClient().listGraphs());
@@ -130,7 +130,7 @@ class SweepCommandTest {
     @Test
     void attachesToItsRunsOnAClusterAndReplacesCancelledOnes() throws Exception {
         writeSweep("set.ticks = 1000000000");
-        try (var cluster = TemporaryCluster.start(directory, TemporaryCluster.SINGLE_WORKER)) {
+        try (var cluster = TemporaryCluster.startCluster(directory, TemporaryCluster.SINGLE_WORKER)) {
             for (int expectedRunCount = 1; expectedRunCount <= 2; expectedRunCount++) {
                 CommandRunner.Execution execution = runner.startCommand(COMMAND + "results --cluster cluster");
                 while (execution.process().isAlive()

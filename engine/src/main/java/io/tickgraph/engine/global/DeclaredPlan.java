@@ -49,8 +49,8 @@ public final class DeclaredPlan implements GlobalPlan {
         return new DeclaredPlan(PlanDeclarations.extractFrom(model));
     }
 
-    public static DeclaredPlan decode(byte[] encoded) {
-        return new DeclaredPlan(PlanDeclarations.decode(encoded));
+    public static DeclaredPlan decodePlan(byte[] encoded) {
+        return new DeclaredPlan(PlanDeclarations.decodeDeclarations(encoded));
     }
 
     /** Returns the contributions of a shard that contributes nothing. A counter's element is at its index. */
@@ -111,7 +111,7 @@ public final class DeclaredPlan implements GlobalPlan {
 
     @Override
     public long[] inheritGlobals(GlobalPlan parent, long[] parentGlobals, int tick) {
-        DeclaredPlan parentPlan = decode(parent.encode());
+        DeclaredPlan parentPlan = decodePlan(parent.encodePlan());
         parentPlan.checkLength(parentGlobals);
         long[] globals = createInitialGlobals();
         joinByName(
@@ -168,7 +168,7 @@ public final class DeclaredPlan implements GlobalPlan {
     }
 
     @Override
-    public long[] advance(int tick, long[] globals, List<long[]> contributions) {
+    public long[] advanceGlobals(int tick, long[] globals, List<long[]> contributions) {
         long[] next = createView(tick, globals).globals();
         next[forkFlagOffset] = 0;
         for (Counter counter : declarations.counters()) {
@@ -205,8 +205,8 @@ public final class DeclaredPlan implements GlobalPlan {
     }
 
     @Override
-    public byte[] encode() {
-        return declarations.encode();
+    public byte[] encodePlan() {
+        return declarations.encodeDeclarations();
     }
 
     int getVisibleOffset(Aggregate aggregate) {

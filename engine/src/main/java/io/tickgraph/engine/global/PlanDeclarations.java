@@ -26,7 +26,7 @@ record PlanDeclarations(
                 model.samples().stream().map(Sample::count).toList());
     }
 
-    static PlanDeclarations decode(byte[] encoded) {
+    static PlanDeclarations decodeDeclarations(byte[] encoded) {
         var input = new ByteReader(encoded);
         input.readVersion("global plan", FORMAT_VERSION);
         List<Counter> counters =
@@ -39,7 +39,7 @@ record PlanDeclarations(
                 input.readList(_ -> input.readVarint()));
     }
 
-    byte[] encode() {
+    byte[] encodeDeclarations() {
         var output = new ByteWriter();
         output.writeVarint(FORMAT_VERSION);
         output.writeList(counters, counter -> {

@@ -44,7 +44,7 @@ public final class LocalRun implements AutoCloseable {
         nextWakeTicks = new int[executors.length];
         digests = new long[executors.length];
         // Like a coordinator, evaluate the stored form of the plan.
-        plan = DeclaredPlan.decode(program.getGlobalPlan().encode());
+        plan = DeclaredPlan.decodePlan(program.getGlobalPlan().encodePlan());
         globals = plan.createInitialGlobals();
         pool.runTasks(
                 executors.length, shard -> executors[shard] = program.createExecutor(shard, shardFiles.get(shard)));
@@ -175,7 +175,7 @@ public final class LocalRun implements AutoCloseable {
                 batchBytes += result.outbox().data().length;
             }
         }
-        globals = plan.advance(
+        globals = plan.advanceGlobals(
                 tick, globals, results.stream().map(TickResult::contributions).toList());
         return new TickTotals(
                 tick,

@@ -28,7 +28,7 @@ public final class HugePageMemory {
      * Returns memory that is freed with {@code arena}. The arena's own allocator touches pages before they can be
      * advised.
      */
-    public static MemorySegment allocate(Arena arena, long sizeBytes) {
+    public static MemorySegment allocateSegment(Arena arena, long sizeBytes) {
         if (!CLibrary.IS_LINUX || sizeBytes < HUGE_PAGE_BYTES) {
             return arena.allocate(sizeBytes, NativeMemory.CACHE_LINE_BYTES);
         }

@@ -72,7 +72,7 @@ public final class IndexSet {
     }
 
     /** Prefetches the whole set if {@code accessCount} scattered accesses would read most of its cache lines anyway. */
-    public void touchIfDense(int accessCount) {
+    public void prefetchIfDense(int accessCount) {
         int stride = NativeMemory.CACHE_LINE_BYTES / Long.BYTES;
         if (accessCount > words.length / stride) {
             long checksum = 0;

@@ -37,13 +37,13 @@ public final class NativeArena implements AutoCloseable {
 
     /** Returns the address of {@code sizeBytes} zero bytes. */
     public long allocateZeroed(long sizeBytes) {
-        long address = reallocate(0, sizeBytes);
+        long address = reallocateMemory(0, sizeBytes);
         UnsafeApi.setMemory(address, sizeBytes, (byte) 0);
         return address;
     }
 
     /** Resizes the block at {@code address}, or allocates one if it is 0. Added bytes are uninitialized. */
-    public synchronized long reallocate(long address, long sizeBytes) {
+    public synchronized long reallocateMemory(long address, long sizeBytes) {
         long previousBytes = blocks.get(address);
         long resized;
         if (isPooled(usesHugePages, Math.max(previousBytes, sizeBytes))) {
@@ -51,7 +51,7 @@ public final class NativeArena implements AutoCloseable {
                     ? POOL.allocateBlock(sizeBytes)
                     : UnsafeApi.allocateMemory(Math.max(1, sizeBytes));
             UnsafeApi.copyMemory(address, resized, Math.min(previousBytes, sizeBytes));
-            free(address);
+            freeMemory(address);
         } else {
             resized = UnsafeApi.reallocateMemory(address, Math.max(1, sizeBytes));
             blocks.remove(address);
@@ -61,7 +61,7 @@ public final class NativeArena implements AutoCloseable {
     }
 
     /** Frees the block at {@code address}; does nothing for 0. */
-    public synchronized void free(long address) {
+    public synchronized void freeMemory(long address) {
         if (blocks.containsKey(address)) {
             freeBlock(usesHugePages, address, blocks.remove(address));
         }

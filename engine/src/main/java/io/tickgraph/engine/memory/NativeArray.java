@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An off-heap array of unsigned integers of 1, 2, 4 or 8 bytes, initially zero. It takes no memory until
- * {@link #allocate}, which must precede any write. Indexes are not checked. The length is rounded up to a multiple of
+ * {@link #ensureAllocated}, which must precede any write. Indexes are not checked. The length is rounded up to a multiple of
  * 64.
  */
 public class NativeArray {
@@ -39,7 +39,7 @@ public class NativeArray {
     }
 
     /** Allocates the array unless it already is. */
-    public final void allocate() {
+    public final void ensureAllocated() {
         if (!isAllocated()) {
             // The padding covers the alignment and the 8-byte load of the last element.
             address = (arena.allocateZeroed(sizeBytes + 2 * NativeMemory.CACHE_LINE_BYTES)
@@ -66,8 +66,8 @@ public class NativeArray {
     }
 
     /** Reads the elements at {@code indexes[0..count)} in a minimal loop, as a prefetch, and returns a checksum. */
-    public final int touchElements(int[] indexes, int count) {
-        return NativeMemory.touchElements(address, strideBytes, indexes, count);
+    public final int prefetchElements(int[] indexes, int count) {
+        return NativeMemory.prefetchElements(address, strideBytes, indexes, count);
     }
 
     /** Stores the low bytes of {@code value}. */

@@ -21,7 +21,7 @@ public final class NativeBuffer {
     public long reserveBytes(long sizeBytes) {
         if (sizeBytes > capacityBytes) {
             long grownBytes = Math.max(sizeBytes, capacityBytes + capacityBytes / 2);
-            address = arena.reallocate(address, grownBytes);
+            address = arena.reallocateMemory(address, grownBytes);
             capacityBytes = grownBytes;
         }
         return address;
@@ -31,7 +31,7 @@ public final class NativeBuffer {
     public void shrinkCapacity(long usedBytes) {
         if (capacityBytes > 2 * usedBytes + MIN_SHRINKAGE_BYTES) {
             long shrunkBytes = usedBytes + usedBytes / 4;
-            address = arena.reallocate(address, shrunkBytes);
+            address = arena.reallocateMemory(address, shrunkBytes);
             capacityBytes = shrunkBytes;
         }
     }
@@ -39,7 +39,7 @@ public final class NativeBuffer {
     /** Discards the content, and frees the memory if it exceeds {@code retainedBytes}. */
     public void trimCapacity(long retainedBytes) {
         if (capacityBytes > retainedBytes) {
-            arena.free(address);
+            arena.freeMemory(address);
             address = 0;
             capacityBytes = 0;
         }

@@ -49,7 +49,7 @@ public final class NativeMemory {
     }
 
     /** Reads one byte per cache line of a range, as a prefetch. The caller must store the returned checksum. */
-    public static int touchRange(long address, int sizeBytes) {
+    public static int prefetchRange(long address, int sizeBytes) {
         int checksum = 0;
         for (int offset = 0; offset < sizeBytes; offset += CACHE_LINE_BYTES) {
             checksum += UnsafeApi.getByte(address + offset);
@@ -57,8 +57,8 @@ public final class NativeMemory {
         return checksum;
     }
 
-    /** Like {@link #touchRange}, for the first byte of the elements {@code indexes[0..count)} of an array. */
-    static int touchElements(long address, long strideBytes, int[] indexes, int count) {
+    /** Like {@link #prefetchRange}, for the first byte of the elements {@code indexes[0..count)} of an array. */
+    static int prefetchElements(long address, long strideBytes, int[] indexes, int count) {
         int checksum = 0;
         for (int position = 0; position < count; position++) {
             checksum += UnsafeApi.getByte(address + indexes[position] * strideBytes);

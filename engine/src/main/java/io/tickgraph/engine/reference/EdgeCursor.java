@@ -75,8 +75,8 @@ class EdgeCursor implements Edge {
         }
         FlatGraph.Section section = source.getSection();
         var edges = new OutEdgeCursor(section.file());
-        edges.reset(source.getIndexInFile());
-        for (int index = 0; edges.next(); index++) {
+        edges.resetToVertex(source.getIndexInFile());
+        for (int index = 0; edges.advanceEdge(); index++) {
             targets[index] = edges.isLocal()
                     ? section.start() + edges.getLocalTarget()
                     : section.cutTargets()[section.getCutIndex(edges.getEdge())];

@@ -67,8 +67,8 @@ final class FlatGraph {
         var section = new Section(file, starts[index], starts[index + 1], new int[file.getOutgoingEdgeCount() + 1]);
         var edges = new OutEdgeCursor(file);
         for (int vertex = 0; vertex < file.getVertexCount(); vertex++) {
-            edges.reset(vertex);
-            while (edges.next()) {
+            edges.resetToVertex(vertex);
+            while (edges.advanceEdge()) {
                 if (!edges.isLocal()) {
                     int target = graph.getShard(edges.getTargetShard()).findVertex(edges.getTargetId());
                     if (target < 0) {

@@ -31,7 +31,7 @@ public final class ReferenceEngine implements AutoCloseable {
         var flatGraph = new FlatGraph(graph);
         ranges = new VertexRanges(flatGraph.getVertexCount(), threadCount);
         try {
-            state = RunState.create(flatGraph, model, null, ranges, arena);
+            state = RunState.createState(flatGraph, model, null, ranges, arena);
             digest = computeFullDigest();
         } catch (RuntimeException exception) {
             ranges.close();
@@ -77,12 +77,12 @@ public final class ReferenceEngine implements AutoCloseable {
      *
      * @throws io.tickgraph.api.InvalidInputException if {@link ModelDefinition#checkForkOf} refuses the model
      */
-    public void continueAs(ModelDefinition forkModel) {
+    public void continueAsFork(ModelDefinition forkModel) {
         if (state.globals().getTickValues().tick() < 0) {
             throw new IllegalStateException("A fork requires that tick 0 has been executed");
         }
         forkModel.checkForkOf(state.model());
-        state = RunState.create(state.graph(), forkModel, state, ranges, arena);
+        state = RunState.createState(state.graph(), forkModel, state, ranges, arena);
         digest = computeFullDigest();
         startsFork = true;
     }

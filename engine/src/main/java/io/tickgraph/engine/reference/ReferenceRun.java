@@ -33,7 +33,7 @@ public final class ReferenceRun {
             Path outputDirectory,
             Consumer<TickSummary> tickListener)
             throws IOException {
-        int lastTick = scenario.getTickCount();
+        int lastTick = scenario.getFinalTick();
         for (int tick : exportTicks) {
             if (tick < 0 || tick > lastTick) {
                 throw new InvalidInputException("--export-tick must be in 0.." + lastTick + ", found " + tick);
@@ -52,13 +52,13 @@ public final class ReferenceRun {
                 engine.writeOutput(tables);
                 if (exportTicks.contains(summary.tick())) {
                     Path file = outputDirectory.resolve("state-" + summary.tick() + ".csv");
-                    StateFile.write(file, model.fields(), engine.listStateViews());
+                    StateFile.writeViews(file, model.fields(), engine.listStateViews());
                 }
                 tickListener.accept(summary);
             } while (summary.tick() < lastTick);
-            ticks.commit();
-            tables.commit(lastTick);
-            ManifestFile.write(outputDirectory, scenario, graph.getManifest(), lastTick, summary.digest());
+            ticks.commitFile();
+            tables.commitFiles(lastTick);
+            ManifestFile.writeManifest(outputDirectory, scenario, graph.getManifest(), lastTick, summary.digest());
             return summary;
         }
     }

@@ -22,7 +22,7 @@ record RunState(
         SampleCutoff[] samples) {
 
     /** Creates the state before tick 0, or that of a fork, which takes over the storage of {@code parent}. */
-    static RunState create(
+    static RunState createState(
             FlatGraph graph, ModelDefinition model, @Nullable RunState parent, VertexRanges ranges, Arena arena) {
         model.checkVertexIds(graph::containsId);
         int vertexCount = graph.getVertexCount();
@@ -47,7 +47,7 @@ record RunState(
                         : new Channel(type, graph, ranges, arena))
                 .toArray(Channel[]::new);
         SampleCutoff[] samples = model.samples().stream()
-                .map(sample -> SampleCutoff.compute(sample, graph, ranges))
+                .map(sample -> SampleCutoff.computeCutoff(sample, graph, ranges))
                 .toArray(SampleCutoff[]::new);
         Globals globals = parent != null ? parent.globals.createFork(model) : new Globals(model, -1);
         byte[][] wakeRequests = parent != null ? parent.wakeRequests : new byte[2][vertexCount];

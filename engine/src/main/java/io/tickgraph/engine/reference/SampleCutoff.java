@@ -8,7 +8,7 @@ import java.util.stream.LongStream;
 
 /** The size of a sample and the largest rank in it. */
 record SampleCutoff(long size, long maxRank) {
-    static SampleCutoff compute(Sample sample, FlatGraph graph, VertexRanges ranges) {
+    static SampleCutoff computeCutoff(Sample sample, FlatGraph graph, VertexRanges ranges) {
         List<long[]> candidates = ranges.mapRanges((_, start, end) -> {
             var cursor = new GraphCursor(graph);
             LongStream.Builder ranks = LongStream.builder();

@@ -19,7 +19,7 @@ public final class ManifestFile {
     private ManifestFile() {}
 
     /** {@code lastTick} is the last tick of the result files; it is below the scenario's for an unfinished run. */
-    public static void write(
+    public static void writeManifest(
             Path outputDirectory, Scenario scenario, GraphManifest graph, int lastTick, long finalDigest)
             throws IOException {
         var mapper = new ObjectMapper();
@@ -34,7 +34,7 @@ public final class ManifestFile {
                 .set("scenario", mapper.readTree(scenario.toJson()));
         try (var file = new PendingFile(outputDirectory.resolve("manifest.json"))) {
             Files.writeString(file.getPartialPath(), manifest.toPrettyString() + "\n");
-            file.commit();
+            file.commitFile();
         }
     }
 

@@ -109,7 +109,7 @@ public final class OutputTables implements OutputSink, AutoCloseable {
     }
 
     /** Writes the files for the ticks {@code 0..lastTick}, whose output must be complete. Call it once. */
-    public void commit(int lastTick) throws IOException {
+    public void commitFiles(int lastTick) throws IOException {
         var tables = new TreeMap<String, ResultTable>(counterTables);
         tables.putAll(rowTables);
         RowResultTable transitions = findReproductionSource();
@@ -152,7 +152,7 @@ public final class OutputTables implements OutputSink, AutoCloseable {
                 getDatabase().convertToParquet(csvFile.getPartialPath(), table.listColumns(), parquetFile);
             }
             if (formats.contains(OutputFormat.CSV)) {
-                csvFile.commit();
+                csvFile.commitFile();
             }
         }
     }

@@ -26,7 +26,7 @@ public final class PendingFile implements AutoCloseable {
         return partial;
     }
 
-    public void commit() throws IOException {
+    public void commitFile() throws IOException {
         // A user may delete the run from the cluster as soon as its results have been written.
         try (var channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
             channel.force(true);

@@ -114,7 +114,7 @@ final class ScratchDatabase implements AutoCloseable {
                             types,
                             quoteLiteral(file.getPartialPath())));
             executeSql("SET threads = " + threadCount);
-            file.commit();
+            file.commitFile();
         }
     }
 

@@ -21,11 +21,11 @@ public final class StateFile {
     private StateFile() {}
 
     /** Merges {@code views} into {@code file}: as Parquet if its extension is {@code .parquet}, otherwise as CSV. */
-    public static void write(Path file, List<Field> fields, List<? extends StateView> views) throws IOException {
+    public static void writeViews(Path file, List<Field> fields, List<? extends StateView> views) throws IOException {
         writeMerged(file, fields, views.stream().map(StateCursor::of).toList());
     }
 
-    /** Like {@link #write}, for files that each hold one shard's state capture with vertex ids. */
+    /** Like {@link #writeViews}, for files that each hold one shard's state capture with vertex ids. */
     public static void mergeCaptures(Path file, ModelDefinition model, List<Path> captureFiles) throws IOException {
         var inputs = new ArrayList<InputStream>();
         try {
@@ -51,7 +51,7 @@ public final class StateFile {
                 writeRows(csv, fields, cursors);
             }
             if (!isParquet) {
-                csvFile.commit();
+                csvFile.commitFile();
                 return;
             }
             try (var database = new ScratchDatabase(file.resolveSibling(""))) {

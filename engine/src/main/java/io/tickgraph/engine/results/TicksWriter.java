@@ -6,7 +6,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Writes {@code ticks.csv}. Until {@link #commit}, the rows are in {@code ticks.csv.partial}. */
+/** Writes {@code ticks.csv}. Until {@link #commitFile}, the rows are in {@code ticks.csv.partial}. */
 public final class TicksWriter implements AutoCloseable {
     private final PendingFile file;
     private final CsvWriter csv;
@@ -42,9 +42,9 @@ public final class TicksWriter implements AutoCloseable {
         csv.flush();
     }
 
-    public void commit() throws IOException {
+    public void commitFile() throws IOException {
         csv.close();
-        file.commit();
+        file.commitFile();
     }
 
     @Override

@@ -22,7 +22,7 @@ final class JsonNodes {
 
     private JsonNodes() {}
 
-    static Node parse(String text, IntFunction<String> lineToLocation) {
+    static Node parseJson(String text, IntFunction<String> lineToLocation) {
         try (JsonParser parser = FACTORY.createParser(text)) {
             try {
                 parser.nextToken();
@@ -42,8 +42,8 @@ final class JsonNodes {
         }
     }
 
-    /** Returns canonical JSON, which {@link #parse} accepts: ascending keys and no whitespace. */
-    static String format(Node root) {
+    /** Returns canonical JSON, which {@link #parseJson} accepts: ascending keys and no whitespace. */
+    static String formatJson(Node root) {
         var text = new StringWriter();
         try (JsonGenerator generator = FACTORY.createGenerator(text)) {
             writeValue(generator, root, 0);

@@ -11,7 +11,7 @@ import org.tomlj.Toml;
 record KeyOverride(List<String> keyPath, Node value) {
     private static final String LOCATION_PREFIX = "--set ";
 
-    static KeyOverride parse(String argument) {
+    static KeyOverride parseArgument(String argument) {
         String location = LOCATION_PREFIX + TrackedParameter.abbreviateText(argument);
         int separatorIndex = argument.indexOf('=');
         if (separatorIndex <= 0) {
@@ -44,7 +44,7 @@ record KeyOverride(List<String> keyPath, Node value) {
                 && (text.contains("#") || Toml.parse(document).hasErrors())) {
             return new Node.Scalar(text, location);
         }
-        var entries = TomlNodes.parse(document, _ -> location).entries();
+        var entries = TomlNodes.parseToml(document, _ -> location).entries();
         if (entries.size() != 1) {
             throw new InvalidInputException(location + ": expected a single TOML value");
         }

@@ -75,7 +75,7 @@ public final class Scenario {
     public static Scenario parseToml(
             String text, String sourceName, @Nullable Path baseDirectory, List<String> overrides) {
         checkLength(text, sourceName);
-        return new ScenarioResolver(TomlNodes.parse(text, line -> sourceName + ":" + line), List.of(), new byte[0])
+        return new ScenarioResolver(TomlNodes.parseToml(text, line -> sourceName + ":" + line), List.of(), new byte[0])
                 .resolveScenario(baseDirectory, overrides, baseDirectory == null ? null : WORKING_DIRECTORY);
     }
 
@@ -92,7 +92,7 @@ public final class Scenario {
     /** Like {@link #parseJson(String)} for a new run, in whose referenced files a misspelled key is an error. */
     public static Scenario parseJson(String json, String sourceName) {
         checkLength(json, sourceName);
-        if (!(JsonNodes.parse(json, _ -> sourceName) instanceof Node.Table table)) {
+        if (!(JsonNodes.parseJson(json, _ -> sourceName) instanceof Node.Table table)) {
             throw new InvalidInputException("scenario: expected a JSON object");
         }
         var stored = new TrackedParameter(table);
@@ -128,7 +128,7 @@ public final class Scenario {
     }
 
     /** Returns the last tick; tick 0 is the initial state. */
-    public int getTickCount() {
+    public int getFinalTick() {
         return tickCount;
     }
 
@@ -155,7 +155,7 @@ public final class Scenario {
     /** Returns the SHA-256 of the canonical {@code [model]} table, which covers the parameters and the jar. */
     public String computeModelHash() {
         Node model = Objects.requireNonNull(root.entries().get("model"));
-        return ScenarioFiles.computeSha256(JsonNodes.format(model).getBytes(StandardCharsets.UTF_8));
+        return ScenarioFiles.computeSha256(JsonNodes.formatJson(model).getBytes(StandardCharsets.UTF_8));
     }
 
     /** Returns the jar that {@code model.jar} named. It is empty for a built-in model and after {@link #parseJson}. */
@@ -218,7 +218,7 @@ public final class Scenario {
     }
 
     private String formatJson() {
-        String text = JsonNodes.format(root.withEntry(VERSION_KEY, createNode(FORMAT_VERSION))
+        String text = JsonNodes.formatJson(root.withEntry(VERSION_KEY, createNode(FORMAT_VERSION))
                 .withEntry(INLINED_PATHS_KEY, createNode(inlinedPaths))
                 .withEntry("seed", createNode(seed))
                 .withEntry("verify", createNode(verifyMode))

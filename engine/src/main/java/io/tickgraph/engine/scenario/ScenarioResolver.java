@@ -30,7 +30,7 @@ final class ScenarioResolver {
     /** A null directory refuses the file references of the scenario or of the overrides. */
     Scenario resolveScenario(@Nullable Path baseDirectory, List<String> overrides, @Nullable Path overrideDirectory) {
         List<KeyOverride> parsedOverrides =
-                overrides.stream().map(KeyOverride::parse).toList();
+                overrides.stream().map(KeyOverride::parseArgument).toList();
         var directories = new Directories(baseDirectory, overrideDirectory);
         // Files are inlined before each override, because it may address a key inside one.
         inlineModelFiles(directories);
@@ -98,9 +98,11 @@ final class ScenarioResolver {
         String name = file.toString().toLowerCase(Locale.ROOT);
         IntFunction<String> lineToLocation = line -> file + ":" + line;
         if (name.endsWith(".json")) {
-            return JsonNodes.parse(text, lineToLocation);
+            return JsonNodes.parseJson(text, lineToLocation);
         }
-        return name.endsWith(".toml") ? TomlNodes.parse(text, lineToLocation) : new Node.Scalar(text, file.toString());
+        return name.endsWith(".toml")
+                ? TomlNodes.parseToml(text, lineToLocation)
+                : new Node.Scalar(text, file.toString());
     }
 
     private record Directories(

@@ -39,7 +39,7 @@ public final class SweepFile {
 
     /** Paths in {@code file} are relative to its directory. Throws {@link InvalidInputException} with file and line. */
     public static Sweep readSweep(Path file) {
-        var root = new TrackedParameter(TomlNodes.parse(ScenarioFiles.readText(file), line -> file + ":" + line));
+        var root = new TrackedParameter(TomlNodes.parseToml(ScenarioFiles.readText(file), line -> file + ":" + line));
         return new SweepFile(file.resolveSibling("")).parseSweep(root);
     }
 
@@ -53,7 +53,7 @@ public final class SweepFile {
         checkLimit(root.get("replicates"), (long) replicateCount * variantCount, MAX_RUN_COUNT, "runs");
         var sweep = new Sweep(
                 replicateCount,
-                parseForkRule(root.get("fork"), base.getTickCount()),
+                parseForkRule(root.get("fork"), base.getFinalTick()),
                 groups,
                 listNames(root.get("report_counters")));
         root.checkAllKeysRead((_, _) -> false);

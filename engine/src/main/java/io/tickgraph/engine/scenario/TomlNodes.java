@@ -20,7 +20,7 @@ final class TomlNodes {
         this.lineToLocation = lineToLocation;
     }
 
-    static Node.Table parse(String text, IntFunction<String> lineToLocation) {
+    static Node.Table parseToml(String text, IntFunction<String> lineToLocation) {
         TomlParseResult result = Toml.parse(text);
         if (result.hasErrors()) {
             TomlParseError error = result.errors().getFirst();

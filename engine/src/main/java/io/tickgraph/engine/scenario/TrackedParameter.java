@@ -191,7 +191,7 @@ final class TrackedParameter implements Parameter {
             case Node.Table _ -> "a table";
             case Node.Array _ -> "an array";
             case Node.Scalar _ ->
-                (getKind() == Kind.STRING ? "the string " : "") + abbreviateText(JsonNodes.format(node));
+                (getKind() == Kind.STRING ? "the string " : "") + abbreviateText(JsonNodes.formatJson(node));
         };
         return createError("expected " + expected + ", found " + found);
     }

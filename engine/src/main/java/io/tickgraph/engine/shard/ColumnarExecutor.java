@@ -218,8 +218,8 @@ final class ColumnarExecutor implements ShardExecutor {
 
     private void updateStripe(int[] vertices, int count) {
         if (count < STRIPE_REGION_COUNT * IndexSet.REGION_SIZE / 2) {
-            state.touchVertices(vertices, count);
-            signals.touchVertices(vertices, count);
+            state.prefetchVertices(vertices, count);
+            signals.prefetchVertices(vertices, count);
         }
         // Short calls let the JIT compiler replace the loop's code without on-stack replacement.
         for (int start = 0; start < count; start += UPDATE_BATCH_SIZE) {

@@ -14,7 +14,7 @@ public final class ShardedEngine implements Engine {
 
     @Override
     public ShardProgram loadProgram(String scenarioJson, String graphManifestJson, byte[] modelJar) {
-        GraphManifest manifest = GraphManifest.parse(graphManifestJson);
+        GraphManifest manifest = GraphManifest.parseJson(graphManifestJson);
         return createProgram(ModelLoader.loadModel(Scenario.parseJson(scenarioJson), manifest, modelJar), manifest);
     }
 
@@ -25,6 +25,6 @@ public final class ShardedEngine implements Engine {
 
     @Override
     public GlobalPlan decodeGlobalPlan(byte[] encoded) {
-        return DeclaredPlan.decode(encoded);
+        return DeclaredPlan.decodePlan(encoded);
     }
 }

@@ -15,7 +15,7 @@ final class BoundaryEntries {
     /** The entry count of each destination until {@link #sortEntries}, then its exclusive end position. */
     private int[] ends = new int[0];
 
-    void reset(int shardCount) {
+    void resetEntries(int shardCount) {
         if (ends.length != shardCount) {
             ends = new int[shardCount];
         }

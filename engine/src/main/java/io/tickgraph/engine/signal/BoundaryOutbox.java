@@ -50,7 +50,7 @@ final class BoundaryOutbox {
                 && topology.getMaxDegree() >= FanInClasses.MIN_CLASS_SIZE;
     }
 
-    void clear() {
+    void clearSections() {
         Arrays.fill(entriesByRole, null);
     }
 
@@ -88,7 +88,7 @@ final class BoundaryOutbox {
                 batch.appendSourceOfEachTarget(workspace.boundarySenders);
             }
         }
-        entries.reset(graph.getShardCount());
+        entries.resetEntries(graph.getShardCount());
         entries.sortEntries(graph, workspace.boundaryEntries, workspace.boundarySenders);
         entriesByRole[role] = entries;
         return signalCount;

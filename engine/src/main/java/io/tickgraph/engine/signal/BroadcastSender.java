@@ -122,7 +122,7 @@ public final class BroadcastSender implements Sender {
 
     @Override
     public long finishTick(Workspace workspace) {
-        outbox.clear();
+        outbox.clearSections();
         signalCount = 0;
         needsNextTick = false;
         if (calls.getSize() > 0) {
@@ -142,7 +142,7 @@ public final class BroadcastSender implements Sender {
     public void encodeBatch(int destinationShard, ByteWriter output, Workspace workspace) {
         outbox.encodeBatch(destinationShard, output, workspace);
         if (destinationShard == graph.getShardCount() - 1) {
-            outbox.clear();
+            outbox.clearSections();
         }
     }
 
@@ -170,7 +170,7 @@ public final class BroadcastSender implements Sender {
         senders.clear();
         onceSenders.clear();
         finishTick(workspace);
-        outbox.clear();
+        outbox.clearSections();
     }
 
     private void appendCall(int vertex, int mode) {
@@ -257,7 +257,7 @@ public final class BroadcastSender implements Sender {
         int[] values = calls.getValues();
         int[] selected = vertices.resize(calls.getSize());
         int count = 0;
-        senders.touchIfDense(calls.getSize());
+        senders.prefetchIfDense(calls.getSize());
         for (int index = 0; index < calls.getSize(); index++) {
             int call = values[index];
             int weight = ((call & REPEATING) >>> 1) - senders.getBit(call >>> FLAG_BITS);

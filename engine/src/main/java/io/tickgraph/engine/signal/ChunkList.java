@@ -45,7 +45,7 @@ final class ChunkList {
         trimCapacity(RETAINED_BYTES);
     }
 
-    void free() {
+    void freeMemory() {
         trimCapacity(0);
     }
 
@@ -54,9 +54,9 @@ final class ChunkList {
         owners.shrinkCapacity((long) count * Integer.BYTES);
     }
 
-    void touchChunks(int start, int end) {
-        prefetchChecksum = NativeMemory.touchRange(getOwnerAddress(start), (end - start) * Integer.BYTES)
-                + NativeMemory.touchRange(getAddress(start), (int) ((end - start) * CHUNK_BYTES));
+    void prefetchChunks(int start, int end) {
+        prefetchChecksum = NativeMemory.prefetchRange(getOwnerAddress(start), (end - start) * Integer.BYTES)
+                + NativeMemory.prefetchRange(getAddress(start), (int) ((end - start) * CHUNK_BYTES));
     }
 
     /** Appends the rows that {@link RowBatch#locatePackedRows} found. */

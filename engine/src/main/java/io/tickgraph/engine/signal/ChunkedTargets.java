@@ -34,7 +34,7 @@ final class ChunkedTargets implements CachedTargets {
                 workspace.addedChunks.moveAllTo(chunks);
             }
             int end = Math.min(chunks.getCount(), start + BLOCK_CHUNK_COUNT);
-            chunks.touchChunks(start, end);
+            chunks.prefetchChunks(start, end);
             chunks.listFreeChunks(start, end, senders, workspace.freeChunks);
             fillFreeChunks(senders, addedSources, workspace);
             deliveredCount = Math.min(end, chunks.getCount());
@@ -46,7 +46,7 @@ final class ChunkedTargets implements CachedTargets {
 
     @Override
     public void clear() {
-        chunks.free();
+        chunks.freeMemory();
     }
 
     /** Overwrites the workspace's free chunks with added chunks, then with chunks from the end of the list. */

@@ -64,7 +64,7 @@ final class DeferredSignals {
             if (!hasSignals()) {
                 levelSums.clearCounts(null);
             }
-            levelSums.touchIfDense(sources.cache.getEntryCount());
+            levelSums.prefetchIfDense(sources.cache.getEntryCount());
             sources.cache.addLevels(sums);
             sources.payloads = payloads;
             sources.deferred = true;
@@ -99,7 +99,7 @@ final class DeferredSignals {
     }
 
     /** Discards the signals of the current delivery. */
-    void clear() {
+    void clearSignals() {
         localSources.prepared = false;
         localSources.deferred = false;
         remoteSources.prepared = false;

@@ -27,7 +27,7 @@ final class EdgeBatch extends RowBatch {
     long[] words = new long[0];
 
     /** Removes all rows and ensures capacity for {@code rowCapacity} rows of {@code wordCount} words. */
-    void reset(boolean remoteSources, int rowCapacity, int wordCount) {
+    void resetRows(boolean remoteSources, int rowCapacity, int wordCount) {
         remote = remoteSources;
         singleEdgeRows = false;
         rowCount = 0;
@@ -53,7 +53,7 @@ final class EdgeBatch extends RowBatch {
     /** Replaces the rows with the next of {@code senders} from {@code first}, and their words in {@code payloads}. */
     void selectSources(boolean remoteSources, IndexList senders, int first, NativeArray[] payloads) {
         int rowCapacity = remoteSources ? TARGET_GROUP_COUNT : TARGET_ROW_COUNT;
-        reset(remoteSources, rowCapacity, payloads.length);
+        resetRows(remoteSources, rowCapacity, payloads.length);
         appendSources(senders.getValues(), first, Math.min(rowCapacity, senders.getSize() - first));
         loadPayloads(payloads);
     }

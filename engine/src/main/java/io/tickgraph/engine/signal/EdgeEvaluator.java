@@ -59,14 +59,14 @@ final class EdgeEvaluator extends ShardEdge implements EdgeSignal {
     /** Delivers the signals of {@code workspace.edges}, without evaluating the edges into {@code skippedTargets}. */
     void deliverBatch(Workspace workspace, @Nullable IndexSet skippedTargets, Inbox inbox) {
         input = workspace.edges;
-        touchAttributes(input);
+        prefetchAttributes(input);
         positions = workspace.selectedPositions.resize(input.targetCount);
         int selectedCount = selectEdges(input.targets, input.targetCount, skippedTargets, positions);
         row = 0;
         wakeUnits = workspace.wakeUnits.resize(OUTPUT_ROW_COUNT);
         output = workspace.evaluatedEdges;
         for (int first = 0; first < selectedCount; first += OUTPUT_ROW_COUNT) {
-            output.reset(input.remote, OUTPUT_ROW_COUNT, unsetWords.length);
+            output.resetRows(input.remote, OUTPUT_ROW_COUNT, unsetWords.length);
             outputWords = output.words;
             try {
                 loop.evaluateEdges(this, first, Math.min(selectedCount, first + OUTPUT_ROW_COUNT));

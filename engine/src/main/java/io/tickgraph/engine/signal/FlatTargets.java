@@ -40,12 +40,12 @@ final class FlatTargets implements CachedTargets {
         EdgeBatch batch = workspace.edges;
         int previousCount = entryCount;
         entryCount = 0;
-        inbox.touchCounts(previousCount);
+        inbox.prefetchCounts(previousCount);
         for (int start = 0; start < previousCount; start += BLOCK_LENGTH) {
-            batch.reset(true, 0, 0);
+            batch.resetRows(true, 0, 0);
             batch.reserveTargets(BLOCK_LENGTH);
             int count = Math.min(BLOCK_LENGTH, previousCount - start);
-            prefetchChecksum = NativeMemory.touchRange(getAddress(start), count * Long.BYTES);
+            prefetchChecksum = NativeMemory.prefetchRange(getAddress(start), count * Long.BYTES);
             batch.targetCount = retainEntries(getAddress(start), count, senders, getAddress(entryCount), batch.targets);
             inbox.deliverBatch(batch);
             entryCount += batch.targetCount;
@@ -94,7 +94,7 @@ final class FlatTargets implements CachedTargets {
         }
         int[] values = groups.getValues();
         int groupCount = groups.getSize();
-        batch.reset(true, 0, 0);
+        batch.resetRows(true, 0, 0);
         batch.reserveTargets(groupCount);
         int[] targets = batch.targets;
         long table = singleTargets.getAddress(0);
@@ -118,7 +118,7 @@ final class FlatTargets implements CachedTargets {
     }
 
     private void findSingleTargets() {
-        singleTargets.allocate();
+        singleTargets.ensureAllocated();
         for (int group = 0; group < graph.getGroupCount(); group++) {
             int edge = graph.getIncomingEdgeStart(group);
             singleTargets.put(

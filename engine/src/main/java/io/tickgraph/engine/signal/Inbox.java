@@ -135,8 +135,8 @@ public final class Inbox {
     }
 
     /** Prefetches what {@code expectedCount} scattered signals would load. */
-    void touchCounts(int expectedCount) {
-        counts.touchIfDense(expectedCount);
+    void prefetchCounts(int expectedCount) {
+        counts.prefetchIfDense(expectedCount);
     }
 
     /** Delivers count-only signals to the targets of chunks. {@link #drainPaddingCount} must follow the last call. */
@@ -216,10 +216,10 @@ public final class Inbox {
     }
 
     /** Prefetches the signals of {@code count} vertices. */
-    void touchVertices(int[] vertices, int count) {
+    void prefetchVertices(int[] vertices, int count) {
         if (signalCount > 0) {
-            counts.prefetchChecksum =
-                    counts.touchCounts(vertices, count) + (lists == null ? 0 : lists.touchStarts(vertices, count));
+            counts.prefetchChecksum = counts.prefetchCounts(vertices, count)
+                    + (lists == null ? 0 : lists.prefetchStarts(vertices, count));
         }
     }
 

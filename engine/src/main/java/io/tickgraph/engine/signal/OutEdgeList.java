@@ -62,7 +62,7 @@ final class OutEdgeList extends ShardEdge {
         parallelIndexes.clear();
         targetIds.clear();
         long previousTargetId = -1;
-        for (cursor.reset(source); cursor.next(); ) {
+        for (cursor.resetToVertex(source); cursor.advanceEdge(); ) {
             long targetId = cursor.getTargetId();
             parallelIndexes.add(targetId == previousTargetId ? parallelIndexes.topInt() + 1 : 0);
             edges.add(cursor.getEdge());

@@ -48,7 +48,7 @@ final class RemoteRepeats {
     }
 
     /** Stops the broadcasts of every source shard that was not continued since the previous call. */
-    void stopSilentSources(IndexList scratch) {
+    void stopDiscontinuedSources(IndexList scratch) {
         repeatingSources.andNot(continuedSources);
         for (int source = repeatingSources.nextSetBit(0);
                 source >= 0;
@@ -71,7 +71,7 @@ final class RemoteRepeats {
     }
 
     void applyToggles() {
-        groups.touchIfDense(pendingToggles.getSize());
+        groups.prefetchIfDense(pendingToggles.getSize());
         groups.toggleAscending(pendingToggles.getValues(), pendingToggles.getSize());
         pendingToggles.resize(0);
     }
@@ -84,7 +84,7 @@ final class RemoteRepeats {
         groups.addAscending(startedGroups, count);
         for (int index = 0; index < count; index++) {
             for (int word = 0; word < payloads.length; word++) {
-                payloads[word].allocate();
+                payloads[word].ensureAllocated();
                 payloads[word].put(startedGroups[index], input.readFixed(format.getWordBytes(word)));
             }
         }

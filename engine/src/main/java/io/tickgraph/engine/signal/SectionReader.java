@@ -68,7 +68,7 @@ final class SectionReader {
 
     /** Replaces the rows of {@code batch} with one partial result, and returns the number of broadcasts in it. */
     int readPartialResult(ByteReader input, int sourceShard, EdgeBatch batch) {
-        batch.reset(true, 1, type.wordCount());
+        batch.resetRows(true, 1, type.wordCount());
         batch.appendSources(new int[] {readGroup(input, sourceShard)}, 0, 1);
         int multiplicity = input.readCount(getGroupCount(sourceShard));
         input.readWords(batch.words, 0, type.wordCount());

@@ -34,7 +34,7 @@ abstract class ShardEdge implements Edge {
     }
 
     /** Prefetches the attributes of the edges of {@code batch} that the model has read before. */
-    final void touchAttributes(EdgeBatch batch) {
+    final void prefetchAttributes(EdgeBatch batch) {
         for (Column column : usedColumns) {
             if (column != null) {
                 batch.touchEdgeValues(column);

@@ -144,9 +144,9 @@ public final class ShardSignals {
     }
 
     /** Prefetches the signals of {@code count} vertices. */
-    public void touchVertices(int[] vertices, int count) {
+    public void prefetchVertices(int[] vertices, int count) {
         for (Inbox inbox : inboxes) {
-            inbox.touchVertices(vertices, count);
+            inbox.prefetchVertices(vertices, count);
         }
     }
 

@@ -93,7 +93,7 @@ final class SignalChannel {
     /** Ends a delivery and returns the number of signals that it applied. */
     long finishDelivery(Workspace workspace) {
         repeats.applyToggles();
-        repeats.stopSilentSources(workspace.senders);
+        repeats.stopDiscontinuedSources(workspace.senders);
         IndexSet groups = repeats.getGroups();
         if (!onceGroups.isEmpty()) {
             onceGroups.addAll(groups);
@@ -128,13 +128,13 @@ final class SignalChannel {
 
     void clearDeferredSignals() {
         if (deferred != null) {
-            deferred.clear();
+            deferred.clearSignals();
         }
     }
 
     /** Applies the ticks in which the shard slept, in which no batch continued a repeating broadcast. */
     void skipTicks(Workspace workspace) {
-        repeats.stopSilentSources(workspace.senders);
+        repeats.stopDiscontinuedSources(workspace.senders);
     }
 
     /** Writes the state that is not in columns. */
@@ -212,7 +212,7 @@ final class SignalChannel {
         boolean remote = sourceShard != graph.getShardIndex();
         EdgeBatch batch = workspace.edges;
         for (int remaining = recordCount; remaining > 0; remaining -= batch.rowCount) {
-            batch.reset(remote, EdgeBatch.TARGET_ROW_COUNT, type.getPayloadWordCount());
+            batch.resetRows(remote, EdgeBatch.TARGET_ROW_COUNT, type.getPayloadWordCount());
             while (batch.rowCount < Math.min(remaining, EdgeBatch.TARGET_ROW_COUNT)) {
                 sections.readEdgeRecord(input, sourceShard, batch);
             }
@@ -248,7 +248,7 @@ final class SignalChannel {
         EdgeBatch batch = workspace.edges;
         for (int first = 0; first < senderCount; ) {
             if (!hasQueuedGroups) {
-                batch.reset(true, EdgeBatch.TARGET_GROUP_COUNT, type.getPayloadWordCount());
+                batch.resetRows(true, EdgeBatch.TARGET_GROUP_COUNT, type.getPayloadWordCount());
                 hasQueuedGroups = true;
             }
             int count = Math.min(EdgeBatch.TARGET_GROUP_COUNT - batch.rowCount, senderCount - first);

@@ -71,7 +71,7 @@ final class SignalCounts {
     }
 
     /** Prefetches all counts if {@code signalCount} signals would read most of their cache lines anyway. */
-    void touchIfDense(int signalCount) {
+    void prefetchIfDense(int signalCount) {
         if (signalCount > firstPaddingIndex / NativeMemory.CACHE_LINE_BYTES) {
             byte[] bytes = allocateCounts();
             int checksum = 0;
@@ -83,7 +83,7 @@ final class SignalCounts {
     }
 
     /** Prefetches the counts of {@code count} vertices and returns a checksum. */
-    int touchCounts(int[] vertices, int count) {
+    int prefetchCounts(int[] vertices, int count) {
         int checksum = 0;
         for (int index = 0; index < count; index++) {
             checksum += counts[vertices[index]];

@@ -79,7 +79,7 @@ final class SignalLists {
 
     /** Groups the signals of {@code recipients}, which {@code targets} lists, by a counting sort. */
     void groupByTarget(IndexSet recipients, IndexList targets, SignalCounts counts) {
-        starts.allocate();
+        starts.ensureAllocated();
         int end = 0;
         for (int index = 0; index < targets.getSize(); index++) {
             int target = targets.getValues()[index];
@@ -112,8 +112,8 @@ final class SignalLists {
     }
 
     /** Prefetches the start positions of {@code count} vertices and returns a checksum. */
-    int touchStarts(int[] vertices, int count) {
-        return starts.touchElements(vertices, count);
+    int prefetchStarts(int[] vertices, int count) {
+        return starts.prefetchElements(vertices, count);
     }
 
     void clear() {

@@ -35,7 +35,7 @@ final class WakeFilter {
 
     /** Adds the units that an edge function gave to each signal. The targets must be valid vertices. */
     void addUnits(int[] targets, int[] units, int signalCount) {
-        unitSums.allocate();
+        unitSums.ensureAllocated();
         for (int index = 0; index < signalCount; index++) {
             long address = unitSums.getAddress(targets[index]);
             UnsafeApi.putChar(

@@ -64,7 +64,7 @@ final class WakeLevelCache {
 
     /** Records that the first {@code count} of {@code sources} have a new payload. */
     void invalidateSources(int[] sources, int count) {
-        unchangedSenders.touchIfDense(count);
+        unchangedSenders.prefetchIfDense(count);
         for (int index = 0; index < count; index++) {
             unchangedSenders.remove(sources[index]);
         }
@@ -99,7 +99,7 @@ final class WakeLevelCache {
     /** Adds the level of each edge to its target's element of {@code sums}, with saturation. */
     void addLevels(byte[] sums) {
         for (int start = 0; start < getEntryCount(); start += BLOCK_LENGTH) {
-            addBlock(getEntryAddress(start), touchBlock(start), sums);
+            addBlock(getEntryAddress(start), prefetchBlock(start), sums);
         }
     }
 
@@ -112,10 +112,10 @@ final class WakeLevelCache {
         int count = 0;
         int next = start;
         for (; next < getEntryCount() && count < EdgeBatch.TARGET_ROW_COUNT; next += BLOCK_LENGTH) {
-            count = selectBlock(entries.getAddress(), next, next + touchBlock(next), readers, positions, count);
+            count = selectBlock(entries.getAddress(), next, next + prefetchBlock(next), readers, positions, count);
         }
         EdgeBatch batch = workspace.edges;
-        batch.reset(remote, count, payloads.length);
+        batch.resetRows(remote, count, payloads.length);
         for (int row = 0; row < count; row++) {
             int position = positions[row];
             long header = UnsafeApi.getLong(getHeaderAddress(position >>> chunkShift));
@@ -159,9 +159,9 @@ final class WakeLevelCache {
     }
 
     /** Prefetches the block of entries from {@code start} and returns its length. */
-    private int touchBlock(int start) {
+    private int prefetchBlock(int start) {
         int length = Math.min(BLOCK_LENGTH, getEntryCount() - start);
-        prefetchChecksum = NativeMemory.touchRange(getEntryAddress(start), length * Integer.BYTES);
+        prefetchChecksum = NativeMemory.prefetchRange(getEntryAddress(start), length * Integer.BYTES);
         return length;
     }
 

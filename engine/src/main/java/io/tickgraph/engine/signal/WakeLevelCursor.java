@@ -16,7 +16,7 @@ final class WakeLevelCursor extends ShardEdge {
 
     void setBatch(EdgeBatch edges) {
         batch = edges;
-        touchAttributes(edges);
+        prefetchAttributes(edges);
     }
 
     void moveTo(int rowIndex, int targetPosition, int edgeIndex) {

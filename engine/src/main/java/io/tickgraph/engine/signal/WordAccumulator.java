@@ -49,13 +49,13 @@ final class WordAccumulator {
 
     /** Combines word {@code wordIndex} of each row into the row's targets, which must be valid vertices. */
     void combineBatch(EdgeBatch batch, int wordIndex, int wordCount) {
-        values.allocate();
+        values.ensureAllocated();
         int[] targets = batch.targets;
         if (reduction == Reduction.SUM && values.getSizeShift() == NativeMemory.LONG_SHIFT) {
             addBatch(batch, wordIndex, wordCount, values.getAddress(0));
             return;
         }
-        prefetchChecksum += values.touchElements(targets, batch.targetCount);
+        prefetchChecksum += values.prefetchElements(targets, batch.targetCount);
         if (batch.singleEdgeRows || batch.remote) {
             // A loop per row would cost more than its few edges.
             int[] rows = batch.targetRows;
@@ -106,7 +106,7 @@ final class WordAccumulator {
     void pullWords(GraphShard graph, @Nullable IndexSet senders, NativeArray payloads, Workspace workspace) {
         int operandCount = BitUtil.findNextPositivePowerOfTwo(graph.getVertexCount());
         long operands = workspace.reserveOperands(operandCount);
-        values.allocate();
+        values.ensureAllocated();
         for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
             long mask = senders == null ? -1 : -senders.getBit(vertex);
             UnsafeApi.putLong(operands + (long) vertex * Long.BYTES, encodeWord(payloads.get(vertex)) & mask);

@@ -25,7 +25,8 @@ record CaptureHeader(
     private static final int MIN_GROUP_SHIFT = 9;
     private static final int MAX_GROUP_SHIFT = Character.SIZE;
 
-    static CaptureHeader create(int vertexCount, boolean hasVertexIds, int fieldCount, List<ColumnFormat> columns) {
+    static CaptureHeader createHeader(
+            int vertexCount, boolean hasVertexIds, int fieldCount, List<ColumnFormat> columns) {
         int rowBytes = Long.BYTES
                 + columns.stream().mapToInt(column -> 1 << column.sizeShift()).sum();
         int groupShift = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(TARGET_GROUP_BYTES / rowBytes);
@@ -37,7 +38,7 @@ record CaptureHeader(
                 columns);
     }
 
-    static CaptureHeader decode(byte[] block) throws IOException {
+    static CaptureHeader decodeHeader(byte[] block) throws IOException {
         try {
             var input = new ByteReader(block);
             ByteReader.checkFormat(input.readString().equals(MAGIC), "the magic string is missing");
@@ -58,7 +59,7 @@ record CaptureHeader(
         }
     }
 
-    byte[] encode() {
+    byte[] encodeHeader() {
         var output = new ByteWriter();
         output.writeString(MAGIC);
         IntStream.of(FORMAT_VERSION, vertexCount, groupShift, hasVertexIds ? 1 : 0, fieldCount)

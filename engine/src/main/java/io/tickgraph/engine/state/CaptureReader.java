@@ -16,7 +16,7 @@ public final class CaptureReader {
     /** Reads the header. The caller closes {@code input}. */
     public CaptureReader(InputStream input) throws IOException {
         blocks = new BlockReader(input);
-        header = CaptureHeader.decode(blocks.readBlock());
+        header = CaptureHeader.decodeHeader(blocks.readBlock());
         if (!header.hasVertexIds()) {
             throw new IOException("The state capture was taken with includeVertexIds=false");
         }

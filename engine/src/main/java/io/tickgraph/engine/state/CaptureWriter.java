@@ -16,7 +16,7 @@ record CaptureWriter(
     public long writeTo(OutputStream output) throws IOException {
         try (pages) {
             var blocks = new BlockWriter(output);
-            byte[] encodedHeader = header.encode();
+            byte[] encodedHeader = header.encodeHeader();
             blocks.writeBlock(encodedHeader, encodedHeader.length);
             ByteBuffer buffer = ByteBuffer.allocate(header.computeBufferBytes()).order(ByteOrder.LITTLE_ENDIAN);
             long[] vertexIds = new long[header.getRowCount(0)];

@@ -81,7 +81,7 @@ final class PreservedPages implements AutoCloseable {
                     address, column.getSizeShift(), header.getRowCount(vertex >>> groupShift), values);
         }
         if (blocks[page] != 0) {
-            arena.free(blocks[page]);
+            arena.freeMemory(blocks[page]);
             copiedBytes -= getPageBytes(column, vertex);
         }
         transferred[page] = true;
@@ -114,7 +114,8 @@ final class PreservedPages implements AutoCloseable {
             return true;
         }
         if (entryCount == 0 || (entryCount >= MIN_LOG_CAPACITY && Integer.bitCount(entryCount) == 1)) {
-            blocks[page] = arena.reallocate(blocks[page], Math.max(2 * entryCount, MIN_LOG_CAPACITY) * ENTRY_BYTES);
+            blocks[page] =
+                    arena.reallocateMemory(blocks[page], Math.max(2 * entryCount, MIN_LOG_CAPACITY) * ENTRY_BYTES);
         }
         long entry = blocks[page] + entryCount * ENTRY_BYTES;
         UnsafeApi.putLong(entry, column.get(vertex));
@@ -127,14 +128,14 @@ final class PreservedPages implements AutoCloseable {
     private void copyPage(StateColumn column, int vertex, int page) {
         int sizeShift = column.getSizeShift();
         long pageBytes = getPageBytes(column, vertex);
-        long copy = arena.reallocate(0, pageBytes);
+        long copy = arena.reallocateMemory(0, pageBytes);
         UnsafeApi.copyMemory(column.getAddress((vertex >>> groupShift) << groupShift), copy, pageBytes);
         for (int entryIndex = entryCounts[page] - 1; entryIndex >= 0; entryIndex--) {
             long entry = blocks[page] + entryIndex * ENTRY_BYTES;
             long row = UnsafeApi.getChar(entry + Long.BYTES);
             NativeMemory.putTruncated(copy + (row << sizeShift), sizeShift, UnsafeApi.getLong(entry));
         }
-        arena.free(blocks[page]);
+        arena.freeMemory(blocks[page]);
         blocks[page] = copy;
         entryCounts[page] = 0;
         copiedBytes += pageBytes;

@@ -50,7 +50,7 @@ final class RowGroup {
     void unpackPage(int page, StateColumn column, int firstVertex) {
         int bitWidth = bitWidths[page];
         if (bitWidth > 0) {
-            column.allocate();
+            column.ensureAllocated();
             int pageOffset = pageOffsets[page];
             for (int row = 0; row < rowCount; row++) {
                 column.put(firstVertex + row, PagePacker.unpackValue(buffer, pageOffset, bitWidth, row));

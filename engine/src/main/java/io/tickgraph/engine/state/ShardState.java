@@ -65,10 +65,10 @@ public final class ShardState {
     }
 
     /** Prefetches the values of {@code vertices[0..count)}, unless the state is too wide to be used in every update. */
-    public void touchVertices(int[] vertices, int count) {
+    public void prefetchVertices(int[] vertices, int count) {
         for (int index = 0; columns.size() <= MAX_PREFETCHED_COLUMN_COUNT && index < columns.size(); index++) {
             if (columns.get(index).isAllocated()) {
-                prefetchChecksum += columns.get(index).touchElements(vertices, count);
+                prefetchChecksum += columns.get(index).prefetchElements(vertices, count);
             }
         }
     }
@@ -97,7 +97,7 @@ public final class ShardState {
         if (preservedPages != null && !preservedPages.isClosed()) {
             throw new IllegalStateException("shard=" + graph.getShardIndex() + " already has an open capture");
         }
-        CaptureHeader header = CaptureHeader.create(
+        CaptureHeader header = CaptureHeader.createHeader(
                 graph.getVertexCount(),
                 includeVertexIds,
                 digestFieldCount,
@@ -117,7 +117,7 @@ public final class ShardState {
     /** Loads the columns of a capture into unmodified state, and returns its auxiliary state. */
     public byte[] restoreColumns(InputStream input) throws IOException {
         var blocks = new BlockReader(input);
-        CaptureHeader header = CaptureHeader.decode(blocks.readBlock());
+        CaptureHeader header = CaptureHeader.decodeHeader(blocks.readBlock());
         ByteReader.checkFormat(
                 header.vertexCount() == graph.getVertexCount() && header.fieldCount() <= fields.length,
                 "vertexCount=" + header.vertexCount() + " or fieldCount=" + header.fieldCount()

@@ -47,7 +47,7 @@ public class StateColumn extends NativeArray {
         if (preservedPages != null) {
             preservedPages.preserveValue(this, vertex);
         }
-        allocate();
+        ensureAllocated();
         writable = preservedPages == null;
         put(vertex, bits);
     }

@@ -50,7 +50,7 @@ final class ModelRun implements OutputSink {
     static ModelRun runScenario(Graph graph, Scenario scenario) {
         var run = new ModelRun(ModelLoader.loadModel(scenario, graph.getManifest(), scenario.getModelJar()));
         try (var engine = new ReferenceEngine(graph, run.model, 2)) {
-            for (int tick = 0; tick <= scenario.getTickCount(); tick++) {
+            for (int tick = 0; tick <= scenario.getFinalTick(); tick++) {
                 run.ticks.add(engine.executeTick());
                 engine.writeOutput(run);
             }

@@ -89,7 +89,7 @@ abstract class ModelTestBase {
     Graph generateRegionalGraph(int vertexCount) throws IOException {
         String unweighted =
                 GeneratorSpec.of(Profile.REGIONAL, vertexCount, SHARD_COUNT, 1).toJson();
-        new GraphGenerator(GeneratorSpec.parse(unweighted.replace("\"weighted\":false", "\"weighted\":true")))
+        new GraphGenerator(GeneratorSpec.parseJson(unweighted.replace("\"weighted\":false", "\"weighted\":true")))
                 .writeGraph(getGraphPath(graphs.size()));
         return openNextGraph();
     }

@@ -219,7 +219,7 @@ class ReferenceEngineTest {
         try (var engine = new ReferenceEngine(graph, modelFactory.apply(2))) {
             engine.executeTick();
             engine.executeTick();
-            engine.continueAs(modelFactory.apply(5));
+            engine.continueAsFork(modelFactory.apply(5));
             engine.executeTick();
             engine.executeTick();
         }

@@ -59,7 +59,7 @@ class SignalAuditDigestTest {
                 new ReferenceEngine(graph, ModelLoader.loadModel(scenario, graph.getManifest(), new byte[0]), 4)) {
             return Stream.generate(() ->
                             HexFormat.of().toHexDigits(engine.executeTick().digest()))
-                    .limit(scenario.getTickCount() + 1L)
+                    .limit(scenario.getFinalTick() + 1L)
                     .toList();
         }
     }

@@ -54,7 +54,7 @@ class ResultFilesTest {
     void uncommittedTicksLeaveTheExistingFileUnchanged() throws IOException {
         try (var writer = new TicksWriter(directory, List.of("a,b"))) {
             writer.writeTick(0, 255, new long[] {-1});
-            writer.commit();
+            writer.commitFile();
         }
         try (var writer = new TicksWriter(directory, List.of())) {
             writer.writeTick(0, 0, new long[0]);
@@ -75,8 +75,8 @@ class ResultFilesTest {
                 new long[] {1, 2, 0xFFFFFFFFL, -1, Double.doubleToLongBits(1e-5)},
                 new long[] {Long.MAX_VALUE, 0, 0, 0, 0});
         var second = new Rows(new long[] {5, 1, 7, 8, Double.doubleToLongBits(Double.POSITIVE_INFINITY)});
-        StateFile.write(directory.resolve("state.csv"), fields, List.of(second, new Rows(), first));
-        StateFile.write(directory.resolve("state.parquet"), fields, List.of(first, second));
+        StateFile.writeViews(directory.resolve("state.csv"), fields, List.of(second, new Rows(), first));
+        StateFile.writeViews(directory.resolve("state.parquet"), fields, List.of(first, second));
 
         var expected = List.of(
                 "id,state,signed,unsigned,real",
@@ -87,7 +87,7 @@ class ResultFilesTest {
         assertEquals(expected.subList(1, 4), readParquet(directory.resolve("state.parquet")));
         assertThrows(
                 IOException.class,
-                () -> StateFile.write(directory.resolve("twice.csv"), fields, List.of(first, first)));
+                () -> StateFile.writeViews(directory.resolve("twice.csv"), fields, List.of(first, first)));
         assertEquals(List.of("state.csv", "state.parquet"), listFileNames());
     }
 
@@ -102,7 +102,7 @@ class ResultFilesTest {
                     long infectorId = Math.floorMod(Hashing.mix64(row), 10_000);
                     tables.acceptRow(row / 10_000, TRANSITIONS, row % 10_000, new long[] {row % 5, infectorId});
                 }
-                tables.commit(29);
+                tables.commitFiles(29);
             }
         }
         for (String name : List.of("transitions.csv", "transitions.parquet", "rt.csv", "rt.parquet")) {
@@ -125,7 +125,7 @@ class ResultFilesTest {
             for (long value : new long[] {6, 5, 4, 3, 2, 1, 0, Column.NULL}) {
                 tables.acceptRow(0, table, 9, new long[] {value, Double.doubleToLongBits(-0.0)});
             }
-            tables.commit(0);
+            tables.commitFiles(0);
         }
         var csvFields = List.of("é'); --", "\"x\r\ny\"", "-1", "''=1", "'=1+1", "\"a,\"\"b\"\"\"", "\"\"", "");
         assertEquals(
@@ -149,7 +149,7 @@ class ResultFilesTest {
                 tables.acceptCounterDeltas(
                         (int) update[0], table, new long[] {update[1]}, new long[] {update[2], update[3]});
             }
-            tables.commit(2);
+            tables.commitFiles(2);
         }
         assertEquals(
                 List.of("tick,region,I,new_I", "0,west,5,5", "1,west,5,0", "2,east,1,1", "2,west,5,0"),
@@ -167,7 +167,7 @@ class ResultFilesTest {
                 long[] values = {STATES.indexOf(fields[2]), Long.parseLong(fields[3])};
                 tables.acceptRow(Integer.parseInt(fields[0]), TRANSITIONS, Long.parseLong(fields[1]), values);
             }
-            tables.commit(9);
+            tables.commitFiles(9);
         }
         assertEquals(
                 List.of(
@@ -184,7 +184,7 @@ class ResultFilesTest {
     @Test
     void tableWithoutRowsHasAHeader() throws IOException, SQLException {
         try (var tables = new OutputTables(directory, List.of(TRANSITIONS), List.of(), ALL_FORMATS)) {
-            tables.commit(3);
+            tables.commitFiles(3);
         }
         assertEquals("tick,pid,exit_state,contact_pid\n", Files.readString(directory.resolve("transitions.csv")));
         assertEquals(List.of(), readParquet(directory.resolve("rt.parquet")));

@@ -74,7 +74,7 @@ class ShardedResultFilesTest {
             assertThrows(IOException.class, () -> reader.readPart(repeated, model, LAST_TICK));
             var truncated = new ByteArrayInputStream(parts.getFirst(), 0, 13);
             assertThrows(EOFException.class, () -> reader.readPart(truncated, model, LAST_TICK));
-            tables.commit(LAST_TICK);
+            tables.commitFiles(LAST_TICK);
         }
 
         assertTrue(Files.readAllLines(actual.resolve("transitions.csv")).size() > 10_000);

@@ -152,7 +152,7 @@ public final class EveryFeatureModel implements Model {
         }
 
         private double computeWakeProbability(Edge edge, long payload) {
-            long hash = fold(fold(edge.getSourceId(), edge.getTargetId()), payload);
+            long hash = combineHash(combineHash(edge.getSourceId(), edge.getTargetId()), payload);
             return hash % 9 == 0
                     ? 1.5
                     : RandomStream.toUnitInterval(hash)
@@ -160,9 +160,9 @@ public final class EveryFeatureModel implements Model {
         }
 
         private boolean fillWords(EdgeSignal signal, Combiner... combiners) {
-            long hash = fold(fold(hashEdge(signal), hashTick(signal)), signal.getPayload(0));
+            long hash = combineHash(combineHash(hashEdge(signal), hashTick(signal)), signal.getPayload(0));
             for (int word = 0; word < combiners.length; word++) {
-                hash = fold(hash, extended ? 1 : 0);
+                hash = combineHash(hash, extended ? 1 : 0);
                 if (hash % 3 != 0) {
                     signal.setWord(word, limitValue(hash, combiners[word].maxValue()));
                 }
@@ -218,7 +218,7 @@ public final class EveryFeatureModel implements Model {
             triggers.forEach(trigger -> inputs.add(vertex.getActivationTick(trigger)));
             samples.forEach(sample -> inputs.add(vertex.getSampleSize(sample)).add(vertex.isInSample(sample) ? 1 : 0));
             types.forEach(type -> readSignals(vertex, type, inputs));
-            vertex.setLong(hashField, inputs.build().reduce(0, Program::fold));
+            vertex.setLong(hashField, inputs.build().reduce(0, Program::combineHash));
             return new SplittableRandom(vertex.getLong(hashField));
         }
 
@@ -263,7 +263,7 @@ public final class EveryFeatureModel implements Model {
             }
             for (SignalType type : types) {
                 vertex.setWakeOnSignal(type, random.nextBoolean());
-                vertex.setLong(hashField, fold(vertex.getLong(hashField), vertex.getSignalCount(type)));
+                vertex.setLong(hashField, combineHash(vertex.getLong(hashField), vertex.getSignalCount(type)));
                 while (!type.perEdge() && random.nextBoolean()) {
                     replaceBroadcast(vertex, type, random);
                 }
@@ -282,7 +282,7 @@ public final class EveryFeatureModel implements Model {
         private void sendAlongEdges(Vertex vertex, SignalType type, SplittableRandom random) {
             for (int index = vertex.getOutDegree() - 1; index >= 0; index--) {
                 if (random.nextBoolean()) {
-                    vertex.setLong(hashField, fold(vertex.getLong(hashField), hashEdge(vertex.getEdge(index))));
+                    vertex.setLong(hashField, combineHash(vertex.getLong(hashField), hashEdge(vertex.getEdge(index))));
                     vertex.send(type, index, createPayload(type, random));
                 }
             }
@@ -301,9 +301,9 @@ public final class EveryFeatureModel implements Model {
         }
 
         private long hashEdge(Edge edge) {
-            long hash = fold(fold(edge.drawLong(stream), edge.getSourceId()), edge.getTargetId());
-            hash = fold(hash, edge.getLong(graph.edgeAttributes().getFirst()));
-            return fold(
+            long hash = combineHash(combineHash(edge.drawLong(stream), edge.getSourceId()), edge.getTargetId());
+            hash = combineHash(hash, edge.getLong(graph.edgeAttributes().getFirst()));
+            return combineHash(
                     hash,
                     Double.doubleToLongBits(
                             edge.getDouble(graph.edgeAttributes().getLast())));
@@ -312,10 +312,10 @@ public final class EveryFeatureModel implements Model {
         private long hashTick(TickView view) {
             long hash = view.getTick();
             for (Trigger trigger : triggers) {
-                hash = fold(hash, view.isActive(trigger) ? 1 : 0);
+                hash = combineHash(hash, view.isActive(trigger) ? 1 : 0);
             }
             for (Aggregate aggregate : aggregates) {
-                hash = fold(hash, view.getAggregate(aggregate));
+                hash = combineHash(hash, view.getAggregate(aggregate));
             }
             return hash;
         }
@@ -324,7 +324,7 @@ public final class EveryFeatureModel implements Model {
             return maxValue == Combiner.UNBOUNDED ? value : Math.floorMod(value, maxValue + 1);
         }
 
-        private static long fold(long hash, long value) {
+        private static long combineHash(long hash, long value) {
             return Hashing.mix64(Hashing.mix64(hash + Hashing.GAMMA) ^ value);
         }
     }

@@ -83,7 +83,7 @@ final class ReferenceEquivalenceTest {
                     TickTotals actual = run.executeNextTick();
                     assertTickMatches(reference, tick <= forkTick ? parent : fork, actual);
                     if (tick == forkTick) {
-                        reference.continueAs(fork);
+                        reference.continueAsFork(fork);
                         run.continueAsFork(graph.createProgram(fork));
                     }
                     assertEquals(

@@ -50,7 +50,7 @@ record TestGraph(Graph graph, List<MemorySegment> shardFiles, Arena arena) imple
         }
         IntUnaryOperator shardOf =
                 random.nextBoolean() ? vertex -> vertex % shardCount : vertex -> vertex * shardCount / vertexCount;
-        return create(parentDirectory, ids, rows, random.nextBoolean(), shardCount, shardOf);
+        return createFromRows(parentDirectory, ids, rows, random.nextBoolean(), shardCount, shardOf);
     }
 
     /** Creates an undirected star around vertex 0. */
@@ -58,7 +58,7 @@ record TestGraph(Graph graph, List<MemorySegment> shardFiles, Arena arena) imple
         List<Row> rows = IntStream.range(1, vertexCount)
                 .mapToObj(vertex -> new Row(vertex, 0, 0, 1))
                 .toList();
-        return create(
+        return createFromRows(
                 parentDirectory,
                 LongStream.range(0, vertexCount).toArray(),
                 rows,
@@ -67,7 +67,7 @@ record TestGraph(Graph graph, List<MemorySegment> shardFiles, Arena arena) imple
                 vertex -> vertex % shardCount);
     }
 
-    private static TestGraph create(
+    private static TestGraph createFromRows(
             Path parentDirectory,
             long[] ids,
             List<Row> rows,

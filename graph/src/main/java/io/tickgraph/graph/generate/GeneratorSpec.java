@@ -63,8 +63,8 @@ public record GeneratorSpec(
                 1);
     }
 
-    public static GeneratorSpec parse(String json) {
-        return GraphJson.parse(json, GeneratorSpec.class, "generator specification");
+    public static GeneratorSpec parseJson(String json) {
+        return GraphJson.parseJson(json, GeneratorSpec.class, "generator specification");
     }
 
     public String toJson() {

@@ -104,7 +104,7 @@ public final class GraphGenerator {
 
     /** Builds the manifest from the results of {@link #writeShard}, in shard order. */
     public GraphManifest assembleManifest(List<ShardStatistics> shards) {
-        return GraphManifest.assemble(schema, shards);
+        return GraphManifest.assembleFromShards(schema, shards);
     }
 
     public GraphManifest writeGraph(Path directory) throws IOException {

@@ -50,7 +50,7 @@ final class AttributeRecords {
                     words[offset] = codes[(int) words[offset]];
                 }
             });
-            update.accept(words);
+            update.processSegment(words);
         });
     }
 }

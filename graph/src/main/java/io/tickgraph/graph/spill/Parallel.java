@@ -8,7 +8,7 @@ public final class Parallel {
     /** One of several independent tasks. */
     @FunctionalInterface
     public interface Task {
-        void run(int index) throws IOException;
+        void runTask(int index) throws IOException;
     }
 
     private Parallel() {}
@@ -22,7 +22,7 @@ public final class Parallel {
     /** Runs {@code task} for each index below {@code taskCount}, and rethrows the failure of the lowest index. */
     public static void runTasks(int taskCount, Task task) throws IOException {
         ShardTasks.mapShards(taskCount, getThreadCount(), index -> {
-            task.run(index);
+            task.runTask(index);
             return index;
         });
     }

@@ -11,7 +11,7 @@ public final class RecordStore {
     /** Processes the records of one segment. Called concurrently. */
     @FunctionalInterface
     public interface SegmentConsumer {
-        void accept(long[] words) throws IOException;
+        void processSegment(long[] words) throws IOException;
     }
 
     private final SpillDirectory directory;
@@ -41,14 +41,15 @@ public final class RecordStore {
 
     public void readSegments(SegmentConsumer consumer) throws IOException {
         Parallel.runTasks(
-                segments.size(), index -> consumer.accept(segments.get(index).readWords()));
+                segments.size(),
+                index -> consumer.processSegment(segments.get(index).readWords()));
     }
 
     /** Stores each segment again after {@code consumer} has modified it. */
     public void updateSegments(SegmentConsumer consumer) throws IOException {
         Parallel.runTasks(segments.size(), index -> {
             long[] words = segments.get(index).removeWords();
-            consumer.accept(words);
+            consumer.processSegment(words);
             segments.get(index).appendWords(words, words.length);
         });
     }
@@ -56,6 +57,7 @@ public final class RecordStore {
     /** Deletes each segment as it is read. */
     public void removeSegments(SegmentConsumer consumer) throws IOException {
         Parallel.runTasks(
-                segments.size(), index -> consumer.accept(segments.get(index).removeWords()));
+                segments.size(),
+                index -> consumer.processSegment(segments.get(index).removeWords()));
     }
 }

@@ -61,7 +61,7 @@ class GraphGeneratorTest {
         var spec = new GeneratorSpec(VERSION, profile, 3000, 12.5, 0.2, 5, -7, true, 700, true, 2.5);
         var shards = new ArrayList<ShardStatistics>();
         for (int shard = spec.shardCount() - 1; shard >= 0; shard--) {
-            shards.addFirst(new GraphGenerator(GeneratorSpec.parse(spec.toJson()))
+            shards.addFirst(new GraphGenerator(GeneratorSpec.parseJson(spec.toJson()))
                     .writeShard(shard, OutputStream.nullOutputStream()));
         }
         assertEquals(generateGraph(spec), new GraphGenerator(spec).assembleManifest(shards));

@@ -61,8 +61,8 @@ abstract class ImportFixture {
         List<String> edges = new ArrayList<>();
         visitVertices(options, (shard, vertex) -> {
             var cursor = new OutEdgeCursor(shard);
-            cursor.reset(vertex);
-            while (cursor.next()) {
+            cursor.resetToVertex(vertex);
+            while (cursor.advanceEdge()) {
                 edges.add(shard.getVertexId(vertex) + ">" + cursor.getTargetId()
                         + formatValues(attributes, shard::getEdgeAttribute, cursor.getEdge()));
             }

@@ -56,8 +56,8 @@ public final class ShuffledEdgeList {
     private static void appendEdges(GraphShard shard, int vertex, StringBuilder text) {
         long sourceId = shuffleId(shard.getVertexId(vertex));
         var cursor = new OutEdgeCursor(shard);
-        cursor.reset(vertex);
-        while (cursor.next()) {
+        cursor.resetToVertex(vertex);
+        while (cursor.advanceEdge()) {
             long targetId = shuffleId(cursor.getTargetId());
             if (sourceId <= targetId) {
                 text.append(sourceId).append(',').append(targetId).append('\n');

@@ -77,7 +77,7 @@ public final class BlobCatalog implements BlobLocations {
                 .toList();
     }
 
-    /** Returns the blobs that were referenced in the last {@link #maintain} call and have no live holder. */
+    /** Returns the blobs that were referenced in the last {@link #maintainBlobs} call and have no live holder. */
     public List<BlobRef> listMissingBlobs() {
         index.refreshLiveness();
         return index.getUnsettledBlobs().stream()
@@ -93,12 +93,12 @@ public final class BlobCatalog implements BlobLocations {
     }
 
     @Override
-    public void replicate(List<BlobRef> blobs, boolean isPaced, Consumer<Boolean> callback) {
+    public void replicateBlobs(List<BlobRef> blobs, boolean isPaced, Consumer<Boolean> callback) {
         replicator.startJob(blobs, _ -> true, isPaced, callback);
     }
 
     /**
-     * Starts copying one blob to the workers that a later {@link #replicate} of its whole list would select.
+     * Starts copying one blob to the workers that a later {@link #replicateBlobs} of its whole list would select.
      *
      * @param listKey any text that is equal for all blobs of the list, on whichever coordinator they arrive
      */
@@ -119,7 +119,7 @@ public final class BlobCatalog implements BlobLocations {
      * @param inputGroups the referenced lists of blobs that cannot be recomputed
      * @param derivedGroups the other referenced lists
      */
-    public void maintain(long stateSequence, List<List<BlobRef>> inputGroups, List<List<BlobRef>> derivedGroups) {
+    public void maintainBlobs(long stateSequence, List<List<BlobRef>> inputGroups, List<List<BlobRef>> derivedGroups) {
         if (stateSequence < highestStateSequence) {
             return;
         }

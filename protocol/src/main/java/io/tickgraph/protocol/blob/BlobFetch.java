@@ -71,7 +71,7 @@ final class BlobFetch {
     }
 
     /** Selects a source, if one is available, and requests one chunk. The window opens when the source answers. */
-    void activate(Predicate<String> isSourceInUse) {
+    void activateSource(Predicate<String> isSourceInUse) {
         long nowNanos = environment.getNanos();
         if (nowNanos - restartAtNanos < 0) {
             return;

@@ -13,10 +13,10 @@ public interface BlobLocations {
      * Copies each blob until workers on three machines (or on every live machine, if there are fewer) have confirmed a
      * durable copy. {@code callback} gets false if a blob has no live holder or copying stops making progress.
      */
-    default void replicate(List<BlobRef> blobs, Consumer<Boolean> callback) {
-        replicate(blobs, false, callback);
+    default void replicateBlobs(List<BlobRef> blobs, Consumer<Boolean> callback) {
+        replicateBlobs(blobs, false, callback);
     }
 
     /** With {@code isPaced}, each copy is written within its worker's checkpoint budget. */
-    void replicate(List<BlobRef> blobs, boolean isPaced, Consumer<Boolean> callback);
+    void replicateBlobs(List<BlobRef> blobs, boolean isPaced, Consumer<Boolean> callback);
 }

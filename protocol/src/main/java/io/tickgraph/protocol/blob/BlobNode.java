@@ -51,7 +51,7 @@ public final class BlobNode implements LocalBlobs {
 
     private record Requester(String address, long jobId) {}
 
-    /** A durable temporary file, which {@link #publish} turns into a copy of {@code blob}. */
+    /** A durable temporary file, which {@link #publishBlob} turns into a copy of {@code blob}. */
     public record StagedBlob(BlobWriter writer, BlobRef blob) {}
 
     public BlobNode(Environment environment, Disk disk, NodeIdentity identity, List<String> coordinatorAddresses) {
@@ -107,12 +107,12 @@ public final class BlobNode implements LocalBlobs {
     }
 
     @Override
-    public boolean contains(BlobRef blob) {
-        return store.contains(blob);
+    public boolean containsBlob(BlobRef blob) {
+        return store.containsBlob(blob);
     }
 
     @Override
-    public void require(String owner, Set<BlobRef> blobs, Runnable onStored) {
+    public void requireBlobs(String owner, Set<BlobRef> blobs, Runnable onStored) {
         // The iteration order of the caller's set may differ between JVMs.
         Set<BlobRef> sortedBlobs =
                 new TreeSet<>(Comparator.comparing(BlobRef::sha256).thenComparingLong(BlobRef::sizeBytes));
@@ -133,7 +133,7 @@ public final class BlobNode implements LocalBlobs {
     }
 
     @Override
-    public void map(BlobRef blob, Consumer<MappedFile> onSuccess, Consumer<Throwable> onFailure) {
+    public void mapBlob(BlobRef blob, Consumer<MappedFile> onSuccess, Consumer<Throwable> onFailure) {
         store.mapCopy(blob, onSuccess, onFailure);
     }
 
@@ -143,26 +143,27 @@ public final class BlobNode implements LocalBlobs {
     }
 
     @Override
-    public void store(Content content, Consumer<BlobRef> onSuccess, Consumer<Throwable> onFailure) {
-        environment.submit(Lane.DISK, () -> stage(content), staged -> publish(staged, onSuccess, onFailure), onFailure);
+    public void storeBlob(Content content, Consumer<BlobRef> onSuccess, Consumer<Throwable> onFailure) {
+        environment.submit(
+                Lane.DISK, () -> stageBlob(content), staged -> publishBlob(staged, onSuccess, onFailure), onFailure);
     }
 
-    /** The blocking first half of {@link #store}, for a caller with its own thread. Not for the event loop. */
-    public StagedBlob stage(Content content) throws IOException {
+    /** The blocking first half of {@link #storeBlob}, for a caller with its own thread. Not for the event loop. */
+    public StagedBlob stageBlob(Content content) throws IOException {
         BlobWriter writer = files.createWriter();
         try {
             var output = new BufferedOutputStream(writer, WRITE_BUFFER_BYTES);
             content.writeTo(output);
             output.flush();
-            return new StagedBlob(writer, writer.finish());
+            return new StagedBlob(writer, writer.finishFile());
         } catch (IOException | RuntimeException | Error failure) {
-            writer.discard();
+            writer.discardFile();
             throw failure;
         }
     }
 
-    /** The second half of {@link #store}. */
-    public void publish(StagedBlob staged, Consumer<BlobRef> onSuccess, Consumer<Throwable> onFailure) {
+    /** The second half of {@link #storeBlob}. */
+    public void publishBlob(StagedBlob staged, Consumer<BlobRef> onSuccess, Consumer<Throwable> onFailure) {
         store.publishCopy(staged.writer(), staged.blob(), true, () -> onSuccess.accept(staged.blob()), onFailure);
     }
 
@@ -181,14 +182,14 @@ public final class BlobNode implements LocalBlobs {
         ownerCounts.remove(blob, 0);
         if (ownerCount == 0 || ownerCount == delta) {
             updateFetch(blob);
-            if (store.contains(blob)) {
+            if (store.containsBlob(blob)) {
                 reporter.recordChange(blob);
             }
         }
     }
 
     private void updateFetch(BlobRef blob) {
-        if (!store.contains(blob) && (ownerCounts.containsKey(blob) || pendingRetains.containsKey(blob))) {
+        if (!store.containsBlob(blob) && (ownerCounts.containsKey(blob) || pendingRetains.containsKey(blob))) {
             fetcher.startFetch(blob);
         } else {
             fetcher.cancelFetch(blob);
@@ -200,7 +201,7 @@ public final class BlobNode implements LocalBlobs {
         long requestNanos = environment.getNanos();
         pendingRetains.computeIfAbsent(blob, _ -> new LinkedHashMap<>()).put(requester, requestNanos);
         environment.schedule(RETAIN_LEASE_NANOS, () -> expireRetain(blob, requester, requestNanos));
-        if (store.contains(blob)) {
+        if (store.containsBlob(blob)) {
             confirmRetains(blob);
         } else {
             fetcher.startFetch(blob);

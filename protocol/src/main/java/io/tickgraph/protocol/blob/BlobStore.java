@@ -84,7 +84,7 @@ final class BlobStore {
                 });
     }
 
-    boolean contains(BlobRef blob) {
+    boolean containsBlob(BlobRef blob) {
         return copies.containsKey(blob);
     }
 
@@ -109,7 +109,7 @@ final class BlobStore {
                 () -> submitFinalTask(
                         blob,
                         () -> {
-                            files.publish(writer, blob);
+                            files.publishBlob(writer, blob);
                             return blob;
                         },
                         _ -> {
@@ -128,7 +128,7 @@ final class BlobStore {
         environment.submit(
                 Lane.DISK,
                 () -> {
-                    writer.discard();
+                    writer.discardFile();
                     return writer;
                 },
                 _ -> {},
@@ -150,7 +150,7 @@ final class BlobStore {
     void mapCopy(BlobRef blob, Consumer<MappedFile> onSuccess, Consumer<Throwable> onFailure) {
         enqueueVerified(
                 blob,
-                () -> submitFinalTask(blob, () -> disk.map(BlobFiles.getPath(blob)), onSuccess, failure -> {
+                () -> submitFinalTask(blob, () -> disk.mapFile(BlobFiles.getPath(blob)), onSuccess, failure -> {
                     reverifyCopy(blob);
                     onFailure.accept(failure);
                 }),
@@ -206,7 +206,7 @@ final class BlobStore {
     /** Continues the current operation with {@code onIntact}, or removes the copy and finishes the operation. */
     private void verifyFile(BlobRef blob, int retryCount, Runnable onIntact, Consumer<Throwable> onFailure) {
         Consumer<Throwable> reportLoss = failure -> {
-            if (contains(blob)) {
+            if (containsBlob(blob)) {
                 LOGGER.warn("Lost the local copy of blob sha256={}: {}", blob.sha256(), failure.toString());
                 removeCopy(blob);
             }
@@ -239,7 +239,7 @@ final class BlobStore {
 
     private void restoreCopy(BlobRef blob, int retryCount) {
         enqueueOperation(blob, () -> {
-            if (contains(blob)) {
+            if (containsBlob(blob)) {
                 finishOperation(blob);
                 return;
             }
@@ -257,7 +257,7 @@ final class BlobStore {
     }
 
     private void addCopy(BlobRef blob, boolean isConfirmed, boolean isVerified) {
-        boolean isNew = !contains(blob);
+        boolean isNew = !containsBlob(blob);
         StoredCopy copy = copies.computeIfAbsent(blob, _ -> new StoredCopy());
         copy.version = ++lastVersion;
         copy.isConfirmed |= isConfirmed;
@@ -278,7 +278,7 @@ final class BlobStore {
         submitFinalTask(
                 blob,
                 () -> {
-                    disk.delete(BlobFiles.getPath(blob));
+                    disk.deletePath(BlobFiles.getPath(blob));
                     return blob;
                 },
                 _ -> {},

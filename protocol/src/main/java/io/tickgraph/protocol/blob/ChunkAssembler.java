@@ -88,7 +88,7 @@ final class ChunkAssembler {
         } else if (writtenBytes < contiguousBytes) {
             writeChunks(output, contiguousBytes);
         } else if (writtenBytes == blob.sizeBytes()) {
-            submitTask(output::finish, actual -> publishCopy(output, actual));
+            submitTask(output::finishFile, actual -> publishCopy(output, actual));
         }
     }
 
@@ -101,7 +101,7 @@ final class ChunkAssembler {
     }
 
     private void writeWithinBudget(BlobWriter output, CheckpointBudget budget, int sizeBytes) {
-        environment.schedule(budget.reserve(sizeBytes, environment.getNanos()), () -> {
+        environment.schedule(budget.reserveBytes(sizeBytes, environment.getNanos()), () -> {
             budget.recordWrite(sizeBytes);
             writeChunks(output, writtenBytes + sizeBytes);
         });

@@ -35,7 +35,7 @@ final class ChunkServer {
     void handleRequest(String address, BlobMessage.ChunkRequest request) {
         BlobRef blob = request.blob();
         long offset = request.offset();
-        boolean isReadable = store.contains(blob)
+        boolean isReadable = store.containsBlob(blob)
                 && offset >= 0
                 && offset < blob.sizeBytes()
                 && waitingAddresses.size() < MAX_PENDING_READS;

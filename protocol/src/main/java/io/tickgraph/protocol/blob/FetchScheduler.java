@@ -141,7 +141,7 @@ final class FetchScheduler {
                 break;
             }
             if (!fetch.isActive() && filter.test(fetch.getBlob())) {
-                fetch.activate(address -> activeFetches.stream().anyMatch(active -> active.usesSource(address)));
+                fetch.activateSource(address -> activeFetches.stream().anyMatch(active -> active.usesSource(address)));
                 if (fetch.isActive()) {
                     activeFetches.add(fetch);
                 }

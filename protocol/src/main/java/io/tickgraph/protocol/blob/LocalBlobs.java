@@ -10,13 +10,13 @@ import java.util.function.IntToLongFunction;
 
 /** The blobs on this process's disk. Called on the event loop, where the callbacks also run. */
 public interface LocalBlobs {
-    boolean contains(BlobRef blob);
+    boolean containsBlob(BlobRef blob);
 
     /**
      * Replaces the set of blobs that {@code owner} needs here. They are fetched from other processes, with retries,
      * and are not deleted while required. {@code onStored} runs each time one of them arrives.
      */
-    void require(String owner, Set<BlobRef> blobs, Runnable onStored);
+    void requireBlobs(String owner, Set<BlobRef> blobs, Runnable onStored);
 
     /**
      * Charges the running fetch of {@code blob}, if any, to the checkpoint budget, and delays each chunk by the
@@ -28,13 +28,13 @@ public interface LocalBlobs {
      * Maps a blob whose hash this process has verified. A corrupt or unreadable copy is deleted, and fetched again if
      * it is required; {@code onFailure} then runs. The caller closes the mapping.
      */
-    void map(BlobRef blob, Consumer<MappedFile> onSuccess, Consumer<Throwable> onFailure);
+    void mapBlob(BlobRef blob, Consumer<MappedFile> onSuccess, Consumer<Throwable> onFailure);
 
-    /** Makes the next {@link #map} of {@code blob} verify its hash again. */
+    /** Makes the next {@link #mapBlob} of {@code blob} verify its hash again. */
     void invalidateVerification(BlobRef blob);
 
     /** Stores durably what {@code content} writes. {@code content} runs outside the event loop. */
-    void store(Content content, Consumer<BlobRef> onSuccess, Consumer<Throwable> onFailure);
+    void storeBlob(Content content, Consumer<BlobRef> onSuccess, Consumer<Throwable> onFailure);
 
     /** Produces the bytes of a new blob. */
     @FunctionalInterface

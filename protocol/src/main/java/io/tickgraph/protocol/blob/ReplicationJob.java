@@ -96,7 +96,7 @@ final class ReplicationJob {
         }
     }
 
-    Status advance() {
+    Status advanceRequests() {
         long nowNanos = environment.getNanos();
         if (livenessVersion != index.getLivenessVersion()) {
             livenessVersion = index.getLivenessVersion();

@@ -89,7 +89,7 @@ final class Replicator {
         resetTimer(POLL_NANOS);
         index.refreshLiveness();
         for (RunningJob running : List.copyOf(jobs.values())) {
-            ReplicationJob.Status status = running.job().advance();
+            ReplicationJob.Status status = running.job().advanceRequests();
             if (status != ReplicationJob.Status.RUNNING) {
                 jobs.remove(running.jobId());
                 running.callback().accept(status == ReplicationJob.Status.SUCCEEDED);

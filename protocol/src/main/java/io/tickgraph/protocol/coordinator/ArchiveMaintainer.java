@@ -32,7 +32,7 @@ final class ArchiveMaintainer {
         this.catalog = catalog;
     }
 
-    void maintain(boolean isLeader) {
+    void maintainArchives(boolean isLeader) {
         if (!isLeader) {
             missingSinceNanos = Map.of();
         } else if (!isReading) {
@@ -45,7 +45,7 @@ final class ArchiveMaintainer {
     }
 
     private void maintainBlobs(ClusterState state) {
-        catalog.maintain(state.sequence(), state.getInputBlobGroups(), state.getDerivedBlobGroups());
+        catalog.maintainBlobs(state.sequence(), state.getInputBlobGroups(), state.getDerivedBlobGroups());
         long nowNanos = services.environment().getNanos();
         Map<BlobRef, Long> previous = services.directory().getWorkers().isEmpty() ? Map.of() : missingSinceNanos;
         missingSinceNanos = catalog.listMissingBlobs().stream()

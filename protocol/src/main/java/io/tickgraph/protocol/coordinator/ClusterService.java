@@ -19,7 +19,7 @@ public interface ClusterService {
     void readState(Consumer<Optional<ClusterState>> callback);
 
     /** Gets a state that includes {@code command}, or an empty value if the outcome is unknown. */
-    void propose(Command command, Consumer<Optional<ClusterState>> callback);
+    void proposeCommand(Command command, Consumer<Optional<ClusterState>> callback);
 
     Optional<String> getLeaderName();
 

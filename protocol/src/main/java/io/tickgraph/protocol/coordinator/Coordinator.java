@@ -92,8 +92,8 @@ public final class Coordinator implements Node, ClusterService {
         lastResumeNanos = lastHeartbeatNanos;
         sendHeartbeats();
         var historyMaintainer = new HistoryMaintainer(services, blobs, settings);
-        blobs.start(
-                () -> environment.scheduleRepeatedly(SECOND_NANOS, () -> historyMaintainer.maintain(isActingLeader())));
+        blobs.start(() -> environment.scheduleRepeatedly(
+                SECOND_NANOS, () -> historyMaintainer.maintainHistories(isActingLeader())));
         catalog.start();
         log.setListener(this::handleState);
         environment.scheduleRepeatedly(HEARTBEAT_INTERVAL_NANOS, () -> {
@@ -101,7 +101,7 @@ public final class Coordinator implements Node, ClusterService {
             scheduleRuns();
         });
         var archiveMaintainer = new ArchiveMaintainer(services, catalog);
-        environment.scheduleRepeatedly(SECOND_NANOS, () -> archiveMaintainer.maintain(isActingLeader()));
+        environment.scheduleRepeatedly(SECOND_NANOS, () -> archiveMaintainer.maintainArchives(isActingLeader()));
         handleState();
     }
 
@@ -204,7 +204,7 @@ public final class Coordinator implements Node, ClusterService {
 
     private void scheduleRuns() {
         if (isActingLeader()) {
-            scheduler.schedule(log.getLocalState());
+            scheduler.scheduleRuns(log.getLocalState());
         }
     }
 
@@ -238,7 +238,7 @@ public final class Coordinator implements Node, ClusterService {
     }
 
     @Override
-    public void propose(Command command, Consumer<Optional<ClusterState>> callback) {
+    public void proposeCommand(Command command, Consumer<Optional<ClusterState>> callback) {
         log.propose(command, callback);
     }
 

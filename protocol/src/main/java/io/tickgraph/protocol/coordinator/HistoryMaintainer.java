@@ -53,12 +53,12 @@ final class HistoryMaintainer {
                 MIN_COORDINATOR_COPY_COUNT, settings.coordinatorAddresses().size());
     }
 
-    void maintain(boolean isLeader) {
+    void maintainHistories(boolean isLeader) {
         ClusterState state = services.commitLog().getLocalState();
         Set<BlobRef> historyBlobs = Set.copyOf(state.getHistoryBlobs());
         if (!historyBlobs.equals(requiredBlobs)) {
             requiredBlobs = historyBlobs;
-            blobs.require("histories", historyBlobs, () -> {});
+            blobs.requireBlobs("histories", historyBlobs, () -> {});
         }
         if (isLeader && !isRestoring) {
             restoreRequiredHistory(state);
@@ -73,7 +73,7 @@ final class HistoryMaintainer {
                 .filter(run -> run.progress()
                         .history()
                         .findLastSegment()
-                        .filter(segment -> blobs.contains(segment.blob()))
+                        .filter(segment -> blobs.containsBlob(segment.blob()))
                         .isPresent())
                 .filter(state::needsResidentHistory)
                 .findFirst()
@@ -94,9 +94,9 @@ final class HistoryMaintainer {
     private void storeHistory(RunRecord run, long readSequence) {
         isStoring = true;
         TickHistory history = run.progress().history();
-        blobs.store(
+        blobs.storeBlob(
                 output -> output.write(new HistoryFile(history, run.activity().events()).encode()),
-                blob -> services.blobs().replicate(List.of(blob), isReplicated -> {
+                blob -> services.blobs().replicateBlobs(List.of(blob), isReplicated -> {
                     if (!isReplicated || !ensureCoordinatorCopies(blob)) {
                         isStoring = false;
                         return;
@@ -135,7 +135,7 @@ final class HistoryMaintainer {
             isRestoring = false;
         };
         blobs.invalidateVerification(segment.blob());
-        blobs.map(
+        blobs.mapBlob(
                 segment.blob(),
                 mapping -> services.environment()
                         .submit(

@@ -56,7 +56,7 @@ final class RunScheduler {
         this.services = services;
     }
 
-    void schedule(ClusterState state) {
+    void scheduleRuns(ClusterState state) {
         proposals
                 .values()
                 .removeIf(proposal -> services.environment().getNanos() - proposal.nanos() > RETRY_INTERVAL_NANOS);
@@ -67,7 +67,7 @@ final class RunScheduler {
                 var admission = new RunEpoch(run.id(), ADMISSION_EPOCH);
                 if (!proposals.containsKey(admission)
                         && state.getRecomputations(run.id()).isEmpty()) {
-                    propose(admission, Command.Recompute.createForSnapshot(run.id(), run.getCommittedTick()));
+                    proposeCommand(admission, Command.Recompute.createForSnapshot(run.id(), run.getCommittedTick()));
                 }
             } else if (run.lifecycle().getState() == RunState.QUEUED
                     && (run.isInternal() ? !state.isAwaitingHistory(run) : !isQueueBlocked)) {
@@ -120,7 +120,7 @@ final class RunScheduler {
                         .min(preference)
                         .ifPresent(coordinator -> {
                             runCounts.merge(coordinator, 1, Integer::sum);
-                            propose(epoch, new Command.AssignRun(run.id(), epoch.epoch(), coordinator));
+                            proposeCommand(epoch, new Command.AssignRun(run.id(), epoch.epoch(), coordinator));
                         });
             }
         }
@@ -146,7 +146,7 @@ final class RunScheduler {
             List<String> workerNames = new WorkerSelector(services.directory(), services.blobs(), predicted)
                     .extendPool(run, state.findGraph(run.getSpec().graphId()).orElseThrow(), List.of());
             if (run.isInternal() || !isLoadingLargeGraph(predicted, Set.copyOf(workerNames))) {
-                propose(admission, new Command.AdmitRun(run.id(), workerNames));
+                proposeCommand(admission, new Command.AdmitRun(run.id(), workerNames));
                 return true;
             }
         }
@@ -203,7 +203,7 @@ final class RunScheduler {
         return total;
     }
 
-    private void propose(RunEpoch key, Command command) {
+    private void proposeCommand(RunEpoch key, Command command) {
         proposals.put(key, new Proposal(command, services.environment().getNanos()));
         services.commitLog().propose(command, _ -> {});
     }

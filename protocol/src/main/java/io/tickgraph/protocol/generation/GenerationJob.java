@@ -100,7 +100,7 @@ final class GenerationJob {
             replicationFailureCount = 0;
         } else if (!isReplicated && !isReplicating) {
             isReplicating = true;
-            catalog.replicate(
+            catalog.replicateBlobs(
                     statistics.values().stream().map(GenerationJob::getBlob).toList(), succeeded -> {
                         isReplicating = false;
                         isReplicated = succeeded;

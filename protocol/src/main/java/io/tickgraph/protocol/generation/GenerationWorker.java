@@ -86,7 +86,7 @@ public final class GenerationWorker {
         graph.requestedShards = request.shards();
         graph.requesterAddress = senderAddress;
         graph.requestNanos = environment.getNanos();
-        graph.storedShards.values().removeIf(shard -> !blobs.contains(GenerationJob.getBlob(shard)));
+        graph.storedShards.values().removeIf(shard -> !blobs.containsBlob(GenerationJob.getBlob(shard)));
         if (graph.generator == null && !graph.isPreparing && graph.failure.isEmpty()) {
             prepareGenerator(graph);
         }
@@ -137,7 +137,7 @@ public final class GenerationWorker {
             graph.runningShards.remove(shard);
         };
         var statistics = new AtomicReference<ShardStatistics>();
-        blobs.store(
+        blobs.storeBlob(
                 output -> statistics.set(generator.graph().writeShard(shard, output)),
                 _ -> {
                     releaseTask.run();

@@ -47,13 +47,13 @@ final class Archiver {
             return !isRunning && ledger.isApplied(updateSequence);
         }
 
-        void run(Job job, Frontier frontier, Function<List<BlobRef>, Optional<RunChange>> toChange) {
+        void startJob(Job job, Frontier frontier, Function<List<BlobRef>, Optional<RunChange>> toChange) {
             isRunning = true;
-            jobs.start(job, frontier, results -> {
+            jobs.startJob(job, frontier, results -> {
                 List<BlobRef> blobs = results.stream()
                         .flatMap(result -> result.blob().stream())
                         .toList();
-                ledger.services.blobs().replicate(blobs, job instanceof Job.StoreSnapshot, isReplicated -> {
+                ledger.services.blobs().replicateBlobs(blobs, job instanceof Job.StoreSnapshot, isReplicated -> {
                     isRunning = false;
                     if (isReplicated || blobs.stream().allMatch(Archiver.this::hasRequiredCopies)) {
                         toChange.apply(blobs).ifPresent(change -> updateSequence = ledger.addChange(change));
@@ -78,7 +78,7 @@ final class Archiver {
     }
 
     /** Starts the jobs that are due, and adds the changes that end the run. Called when no update is in flight. */
-    void advance() {
+    void startDueJobs() {
         RunRecord run = ledger.run;
         Frontier committed = window.getCommitted();
         RunState phase = run.lifecycle().phase();
@@ -97,7 +97,7 @@ final class Archiver {
         if (isAtEnd && run.lifecycle().acceptsCommits()) {
             if (!isVerifying) {
                 isVerifying = true;
-                jobs.start(new Job.VerifyState(), committed, _ -> isVerified = true);
+                jobs.startJob(new Job.VerifyState(), committed, _ -> isVerified = true);
             } else if (isVerified && !hasUnsealedRows && planner.auditor.isFinished()) {
                 ledger.addChange(new RunChange.Complete());
             }
@@ -147,14 +147,14 @@ final class Archiver {
         int firstTick = ledger.run.archive().sealedTick() + 1;
         long outputBytes = window.getCommittedOutputBytes();
         int lastTick = ledger.spec.limitToScenario(firstTick, committed.tick());
-        sealing.run(new Job.StoreOutputs(firstTick, lastTick), committed, parts -> {
+        sealing.startJob(new Job.StoreOutputs(firstTick, lastTick), committed, parts -> {
             sealedOutputBytes = outputBytes;
             return Optional.of(new RunChange.SealOutputs(firstTick, lastTick, parts));
         });
     }
 
     private void storeSnapshot(Frontier committed) {
-        snapshotting.run(new Job.StoreSnapshot(), committed, blobs -> {
+        snapshotting.startJob(new Job.StoreSnapshot(), committed, blobs -> {
             if (blobs.size() < committed.shards().size()) {
                 skippedSnapshotTick = committed.tick();
                 return Optional.empty();

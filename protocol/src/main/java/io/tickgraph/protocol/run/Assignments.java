@@ -150,7 +150,7 @@ final class Assignments {
     }
 
     /** Sends a changed placement to all workers, or repeats it to those that lack it. Returns whether it changed. */
-    boolean publish() {
+    boolean publishPlacement() {
         List<NodeIdentity> workers =
                 links.getAll().stream().map(link -> link.view.identity()).toList();
         Order.Placement placement = published;
@@ -165,7 +165,7 @@ final class Assignments {
                     && link.lastHeardNanos - link.lastPlacementNanos >= WorkerLinks.RESEND_INTERVAL_NANOS;
             if (link.status != null && ((isNew && link.isAvailable) || isOverdue)) {
                 link.lastPlacementNanos = ledger.getNanos();
-                links.send(link, placement);
+                links.sendOrder(link, placement);
             }
         }
         return isNew;

@@ -50,7 +50,7 @@ final class Auditor {
         return hasStartedFinalAudit && auditor == null && !isPrimaryReplaying;
     }
 
-    void advance() {
+    void advanceAudit() {
         if (isPrimaryReplaying) {
             return;
         }
@@ -103,7 +103,7 @@ final class Auditor {
             nextShard = (nextShard + 1) % shards.size();
             if (candidate != null) {
                 startAudit(candidate);
-return;
+                return;
             }
         }
     }
@@ -133,7 +133,7 @@ return;
         var shards = new BitSet();
         shards.set(shard);
         isPrimaryReplaying = true;
-        jobs.start(new Job.Replay(), planning.window().getRequired(), shards, _ -> {
+        jobs.startJob(new Job.Replay(), planning.window().getRequired(), shards, _ -> {
             long nowNanos = planning.ledger().getNanos();
             isPrimaryReplaying = false;
             lastDurationNanos = nowNanos - startNanos;

@@ -63,7 +63,7 @@ final class Barrier {
     }
 
     /** Releases as many ticks as it may. */
-    void advance() {
+    void releaseTicks() {
         for (int count = 0;
                 count < MAX_TICKS_PER_CALL
                         && open == null
@@ -111,7 +111,7 @@ final class Barrier {
             StragglerDetector.recordDelay(link, waitNanos - report.exchangeNanos());
             tick.recordLastReport(report, ledger.getNanos());
             completeTick(tick);
-            advance();
+            releaseTicks();
         }
     }
 
@@ -196,7 +196,7 @@ final class Barrier {
             }
             if (!shards.isEmpty() && link.isAvailable) {
                 manifests = manifests == null ? manifestsSupplier.get() : manifests;
-                planning.links().send(link, manifests.createRelease(ledger.epoch, shards, relayVersion));
+                planning.links().sendOrder(link, manifests.createRelease(ledger.epoch, shards, relayVersion));
             }
         }
     }
@@ -210,7 +210,7 @@ final class Barrier {
                     "the signals that the shards consumed are not those that were sent in the previous tick");
             return;
         }
-        window.add(tick.complete(plan, ledger.getNanos()));
+        window.addTick(tick.complete(plan, ledger.getNanos()));
         tickTimes.recordTick(tick.tick);
         next = window.getCompleted();
         open = null;
@@ -218,12 +218,12 @@ final class Barrier {
 
     private void startSetupRound() {
         isInSetup = true;
-        jobs.start(new Job.Setup(next.globals()), next, results -> {
+        jobs.startJob(new Job.Setup(next.globals()), next, results -> {
             var sums = new long[results.getFirst().values().length];
             results.forEach(result -> Arrays.setAll(sums, index -> sums[index] + result.values()[index]));
             next = next.withGlobals(plan.applySetup(next.globals(), sums));
             isInSetup = false;
-            advance();
+            releaseTicks();
         });
     }
 

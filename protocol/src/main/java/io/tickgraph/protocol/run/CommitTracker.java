@@ -78,7 +78,7 @@ final class CommitTracker {
                 .sum();
         TickTimings timings = ticks.stream()
                 .map(TickWindow.CompletedTick::timings)
-                .reduce(new TickTimings(0, 0, 0, 0, 0, logNanos, commitNanos, executorNanos), TickTimings::add);
+                .reduce(new TickTimings(0, 0, 0, 0, 0, logNanos, commitNanos, executorNanos), TickTimings::addTimings);
         commitNanos = 0;
         executorNanos = 0;
         ledger.addChange(new RunChange.Commit(

@@ -36,14 +36,14 @@ final class Jobs {
     }
 
     /** Runs {@code job} on executors that have reached {@code frontier}. The results are sorted by shard. */
-    void start(Job job, Frontier frontier, Consumer<List<Report.JobResult>> onDone) {
+    void startJob(Job job, Frontier frontier, Consumer<List<Report.JobResult>> onDone) {
         var shards = new BitSet();
         shards.set(0, frontier.shards().size());
-        start(job, frontier, shards, onDone);
+        startJob(job, frontier, shards, onDone);
     }
 
     /** Runs {@code job} on {@code shards} only, and takes ownership of that set. */
-    void start(Job job, Frontier frontier, BitSet shards, Consumer<List<Report.JobResult>> onDone) {
+    void startJob(Job job, Frontier frontier, BitSet shards, Consumer<List<Report.JobResult>> onDone) {
         pendingById.put(++jobCount, new Pending(job, frontier, shards, new ArrayList<>(), onDone));
         sendRequests();
     }
@@ -90,7 +90,7 @@ final class Jobs {
                             .map(shard -> pending.frontier().getPosition(shard).tick())
                             .toList();
                     planning.links()
-                            .send(
+                            .sendOrder(
                                     link,
                                     new Order.JobRequest(planning.ledger().epoch, jobId, pending.job(), group, ticks));
                 }

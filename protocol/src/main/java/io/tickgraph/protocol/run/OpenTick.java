@@ -96,7 +96,7 @@ final class OpenTick {
                 outputBytes += report.outputBytes();
             }
         }
-        long[] globals = plan.advance(tick, before.globals(), contributions);
+        long[] globals = plan.advanceGlobals(tick, before.globals(), contributions);
         return new TickWindow.CompletedTick(
                 before,
                 new Frontier(

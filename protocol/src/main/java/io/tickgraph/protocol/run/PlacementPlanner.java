@@ -106,7 +106,7 @@ final class PlacementPlanner {
             planOptionalWork();
         }
         assignments.setSuspended(hasShortage && isYieldingMemory());
-        return assignments.publish();
+        return assignments.publishPlacement();
     }
 
     private boolean isRebuilding(Assignments.Shard shard) {
@@ -128,7 +128,7 @@ final class PlacementPlanner {
 
     private void planOptionalWork() {
         if (ledger.run.lifecycle().acceptsCommits()) {
-            auditor.advance();
+            auditor.advanceAudit();
         }
         if (ledger.getNanos() - lastBalanceNanos >= LoadBalancer.INTERVAL_NANOS) {
             lastBalanceNanos = ledger.getNanos();

@@ -31,7 +31,7 @@ final class PoolPlanner {
         startNanos = ledger.getNanos();
         lastRoundNanos = startNanos - INTERVAL_NANOS;
         lastShortageNanos = startNanos;
-        ledger.run.activity().shards().forEach(shard -> shard.replicas().forEach(links::connect));
+        ledger.run.activity().shards().forEach(shard -> shard.replicas().forEach(links::connectWorker));
         connectPool();
     }
 
@@ -57,7 +57,7 @@ final class PoolPlanner {
         if (poolNames.size()
                         < Math.max(
                                 WorkerSelector.getUsefulMachineCount(ledger.graph), 2 * ledger.spec.countHeavyShards())
-                && poolNames.stream().allMatch(name -> links.find(name) != null)) {
+                && poolNames.stream().allMatch(name -> links.findLink(name) != null)) {
             extendPool();
         }
         connectPool();
@@ -67,9 +67,10 @@ final class PoolPlanner {
             createSelector()
                     .selectWorkers(
                             ledger.graph,
-                            worker -> links.find(worker.name()) == null && !excludedMachines.contains(worker.machine()),
+                            worker -> links.findLink(worker.name()) == null
+                                    && !excludedMachines.contains(worker.machine()),
                             RESERVES_PER_ROUND)
-                    .forEach(links::connect);
+                    .forEach(links::connectWorker);
         } else if (nowNanos - lastShortageNanos > RESERVE_RETENTION_NANOS) {
             links.getAll()
                     .removeIf(link -> !link.isInPool
@@ -79,7 +80,7 @@ final class PoolPlanner {
     }
 
     private boolean hasDeparted(String name) {
-        WorkerLink link = links.find(name);
+        WorkerLink link = links.findLink(name);
         long absentSinceNanos = link == null ? startNanos : link.availabilityChangeNanos;
         return ledger.services.directory().isDrained(name)
                 || ((link == null || !link.isAvailable)
@@ -87,7 +88,7 @@ final class PoolPlanner {
     }
 
     private void connectPool() {
-        poolNames.forEach(links::connect);
+        poolNames.forEach(links::connectWorker);
         links.getAll().forEach(link -> link.isInPool = poolNames.contains(link.name));
     }
 

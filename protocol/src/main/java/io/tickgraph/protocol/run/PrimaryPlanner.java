@@ -68,10 +68,10 @@ final class PrimaryPlanner {
         }
         Optional<WorkerLink> chosen = selectExecutor(shard, holders);
         if (primary != null) {
-            demote(primary);
+            demotePrimary(primary);
         }
         if (chosen.isPresent()) {
-            promote(shard, assignments.ensureMember(shard, chosen.get()));
+            promoteMember(shard, assignments.ensureMember(shard, chosen.get()));
             return Optional.empty();
         }
         return copyToWorkerWithMemory(shard, holders);
@@ -92,7 +92,7 @@ final class PrimaryPlanner {
             String name = inheritedLayout.get(index).worker();
             Member member = shard.findMember(other -> other.link.name.equals(name));
             if (member != null && holdsState(member.link, shard) && member.hasLoadedExecutor()) {
-                promote(shard, member);
+                promoteMember(shard, member);
             }
         }
     }
@@ -174,7 +174,7 @@ final class PrimaryPlanner {
         return Optional.of(hasMemory ? Stall.Resource.DISK : Stall.Resource.MEMORY);
     }
 
-    private void demote(Member primary) {
+    private void demotePrimary(Member primary) {
         lastPrimaryNames[primary.shard] = primary.link.name;
         Assignments.Shard shard = assignments.shards.get(primary.shard);
         // Rebuilding a heavy executor takes minutes, so it is retained even if an earlier primary is absent too.
@@ -188,7 +188,7 @@ final class PrimaryPlanner {
         }
     }
 
-    private void promote(Assignments.Shard shard, Member member) {
+    private void promoteMember(Assignments.Shard shard, Member member) {
         assignments.setRole(member, Role.PRIMARY);
         evictOptionalExecutors(member);
         String name = member.link.name;

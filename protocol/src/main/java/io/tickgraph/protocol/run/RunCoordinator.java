@@ -80,7 +80,7 @@ public final class RunCoordinator {
         if (ledger.isIdle()) {
             commits.handleApplied();
         }
-        barrier.advance();
+        barrier.releaseTicks();
     }
 
     public void handleReport(Report report) {
@@ -162,11 +162,11 @@ public final class RunCoordinator {
             barrier.resendReleases();
             nextLayoutNanos = ledger.getNanos();
         }
-        barrier.advance();
+        barrier.releaseTicks();
     }
 
     private void advanceRun() {
-        barrier.advance();
+        barrier.releaseTicks();
         barrier.resendOverdueReleases();
         jobs.resendOverdueRequests();
         long nowNanos = ledger.getNanos();
@@ -182,7 +182,7 @@ public final class RunCoordinator {
                 nextLayoutNanos = nowNanos + LAYOUT_INTERVAL_NANOS;
                 raisesReplicaCount = recordLayout();
             }
-            archiver.advance();
+            archiver.startDueJobs();
         }
 
         if (isCommitDue && !raisesReplicaCount && mayCommit() && commits.addCommit()) {

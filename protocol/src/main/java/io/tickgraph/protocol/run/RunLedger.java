@@ -108,17 +108,17 @@ final class RunLedger {
             events.clear();
         }
         if (!changes.isEmpty()) {
-            propose(new Command.UpdateRun(run.id(), epoch.epoch(), ++proposedSequence, List.copyOf(changes)));
+            proposeUpdate(new Command.UpdateRun(run.id(), epoch.epoch(), ++proposedSequence, List.copyOf(changes)));
             changes.clear();
         }
     }
 
-    private void propose(Command.UpdateRun update) {
+    private void proposeUpdate(Command.UpdateRun update) {
         if (isApplied(update.sequence())) {
             return;
         }
         var attempt = new TaskScope(scope);
-        Runnable retry = () -> attempt.close(() -> propose(update));
+        Runnable retry = () -> attempt.close(() -> proposeUpdate(update));
         attempt.schedule(PROPOSAL_TIMEOUT_NANOS, retry);
         services.commitLog().propose(update, outcome -> {
             if (outcome.isEmpty()) {

@@ -140,7 +140,7 @@ final class StallMonitor {
             } else if (shortages.isEmpty()) {
                 ledger.cluster.getRecomputations(ledger.run.id()).stream()
                         .filter(run -> run.submission().hasGoal(Submission.Goal.RECOVERY))
-                        .forEach(run -> propose(new Command.DeleteRun(run.id())));
+                        .forEach(run -> proposeCommand(new Command.DeleteRun(run.id())));
             }
         }
     }
@@ -150,15 +150,15 @@ final class StallMonitor {
         long runId = ledger.run.id();
         for (Archive.Snapshot snapshot : ledger.run.archive().snapshots()) {
             if (snapshot.shards().stream().anyMatch(ledger::isBlobLost)) {
-                propose(new Command.DropSnapshot(runId, snapshot.getTick()));
+                proposeCommand(new Command.DropSnapshot(runId, snapshot.getTick()));
                 return;
             }
         }
-        propose(new Command.Recompute(
+        proposeCommand(new Command.Recompute(
                 new Submission.Recomputation(runId, Submission.Goal.RECOVERY, 0), ledger.run.getCommittedTick()));
     }
 
-    private void propose(Command command) {
+    private void proposeCommand(Command command) {
         ledger.services.commitLog().propose(command, _ -> {});
     }
 

@@ -83,7 +83,7 @@ final class TickWindow {
         return ticks;
     }
 
-    void add(CompletedTick tick) {
+    void addTick(CompletedTick tick) {
         ticks.add(tick);
         lastTickLogBytes = tick.logBytes();
         shardTickCount += tick.summary().executedShardCount();

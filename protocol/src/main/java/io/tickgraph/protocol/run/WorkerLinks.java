@@ -61,13 +61,13 @@ final class WorkerLinks {
     }
 
     @Nullable
-    WorkerLink find(String name) {
+    WorkerLink findLink(String name) {
         return links.get(name);
     }
 
     /** Starts polling the named worker, if the directory knows it. */
     @Nullable
-    WorkerLink connect(String name) {
+    WorkerLink connectWorker(String name) {
         if (!links.containsKey(name)) {
             ledger.services
                     .directory()
@@ -158,7 +158,7 @@ final class WorkerLinks {
             if (nowNanos - link.lastPollNanos
                     >= (silenceNanos < MAX_BENIGN_SILENCE_NANOS ? minIntervalNanos : RESEND_INTERVAL_NANOS)) {
                 link.lastPollNanos = nowNanos;
-                send(
+                sendOrder(
                         link,
                         new Order.Poll(
                                 ledger.epoch,
@@ -170,7 +170,7 @@ final class WorkerLinks {
         }
     }
 
-    void send(WorkerLink link, Order order) {
+    void sendOrder(WorkerLink link, Order order) {
         ledger.scope.send(link.getAddress(), order);
     }
 
@@ -192,7 +192,7 @@ final class WorkerLinks {
 
     private void sendDescriptor(WorkerLink link) {
         link.lastDescriptorNanos = ledger.getNanos();
-        send(
+        sendOrder(
                 link,
                 new Order.Descriptor(
                         ledger.epoch,

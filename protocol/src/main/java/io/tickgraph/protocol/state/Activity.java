@@ -40,7 +40,7 @@ public record Activity(
     }
 
     Activity addTimings(TickTimings added) {
-        return new Activity(workerNames, shards, recoveryCounts, events, timings.add(added));
+        return new Activity(workerNames, shards, recoveryCounts, events, timings.addTimings(added));
     }
 
     Activity addEvents(List<RunEvent> added) {

@@ -36,18 +36,19 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                         .advanceFence();
             case Command.CancelRun(long runId) -> changeRun(state, runId, ClusterStateMachine::cancelRun);
             case Command.DeleteRun(long runId) -> state.removeRun(runId).advanceFence();
-            case Command.Recompute recompute -> Recomputations.start(state, recompute.purpose(), recompute.tick());
+            case Command.Recompute recompute ->
+                Recomputations.startRecomputation(state, recompute.purpose(), recompute.tick());
             case Command.DropSnapshot(long runId, int tick) ->
                 changeRun(state, runId, run -> run.withArchive(run.archive().removeSnapshot(tick)));
-            case Command.StoreHistory store -> StoredHistories.store(state, store);
-            case Command.RestoreHistory restore -> StoredHistories.restore(state, restore);
+            case Command.StoreHistory store -> StoredHistories.storeHistory(state, store);
+            case Command.RestoreHistory restore -> StoredHistories.restoreHistory(state, restore);
             case Command.SetDrained drain -> setDrained(state, drain).advanceFence();
             case Command.AdmitRun admit ->
                 changeRun(state, admit.runId(), run -> state.isAwaitingHistory(run) ? run : admitRun(run, admit));
             case Command.AssignRun assign -> changeRun(state, assign.runId(), run -> assignRun(run, assign));
             case Command.UpdateRun update ->
-                Recomputations.settle(
-                        changeRun(state, update.runId(), run -> RunUpdates.apply(run, update)), update.runId());
+                Recomputations.applyRetirement(
+                        changeRun(state, update.runId(), run -> RunUpdates.applyUpdate(run, update)), update.runId());
         };
     }
 
@@ -111,7 +112,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
             return run;
         }
         Lifecycle cancelled = run.lifecycle().withPhase(RunState.CANCELLED);
-        return run.withLifecycle(run.lifecycle().isLive() ? cancelled : cancelled.retire());
+        return run.withLifecycle(run.lifecycle().isLive() ? cancelled : cancelled.markRetired());
     }
 
     private static ClusterState setDrained(ClusterState state, Command.SetDrained drain) {

@@ -58,7 +58,7 @@ public record Lifecycle(
         return new Lifecycle(phase, failure, isPausedByUser, newStall, isRetired, firstSuspectTick);
     }
 
-    Lifecycle retire() {
+    Lifecycle markRetired() {
         return new Lifecycle(phase, failure, false, Optional.empty(), true, firstSuspectTick);
     }
 

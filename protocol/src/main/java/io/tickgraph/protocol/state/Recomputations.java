@@ -12,7 +12,7 @@ import java.util.OptionalInt;
 final class Recomputations {
     private Recomputations() {}
 
-    static ClusterState start(ClusterState state, Submission.Recomputation purpose, int tick) {
+    static ClusterState startRecomputation(ClusterState state, Submission.Recomputation purpose, int tick) {
         RunRecord target = state.findRun(purpose.targetRunId()).orElse(null);
         if (target == null || tick < 0 || tick > target.getCommittedTick()) {
             return state;
@@ -30,7 +30,7 @@ final class Recomputations {
                 target.archive().findLatestSnapshot(forkTick, (isForOutputs ? purpose.firstOutputTick() : tick) - 1);
         if (base.isEmpty() && forkTick >= 0) {
             Submission.Goal goal = isForOutputs ? Submission.Goal.SNAPSHOT : purpose.goal();
-            return start(state, new Submission.Recomputation(target.id(), goal, 0), forkTick);
+            return startRecomputation(state, new Submission.Recomputation(target.id(), goal, 0), forkTick);
         }
         var progress = new Progress(
                 target.progress()
@@ -51,7 +51,7 @@ final class Recomputations {
     }
 
     /** Applies the consequences that the retirement of run {@code runId} has for other runs. */
-    static ClusterState settle(ClusterState original, long runId) {
+    static ClusterState applyRetirement(ClusterState original, long runId) {
         RunRecord run = original.findRun(runId).orElse(null);
         if (run == null || !run.lifecycle().isRetired()) {
             return original;
@@ -73,7 +73,7 @@ final class Recomputations {
             // The first fault may be the recomputation's own, which says nothing about the target.
             return purpose.isRetry()
                     ? deliverFailure(state, run, target, mismatchTick)
-                    : start(
+                    : startRecomputation(
                             state.removeRun(run.id()),
                             new Submission.Recomputation(target.id(), purpose.goal(), purpose.firstOutputTick(), true),
                             run.getSpec().finalTick());
@@ -106,7 +106,8 @@ final class Recomputations {
                 run.withLifecycle(run.lifecycle().withFailure(reason)).withArchive(Archive.EMPTY));
         return lifecycle.phase().isTerminal() && !target.isInternal()
                 ? marked.putRun(target.withLifecycle(lifecycle))
-                : settle(marked.putRun(RunUpdates.retireRun(target, lifecycle.withFailure(reason))), target.id());
+                : applyRetirement(
+                        marked.putRun(RunUpdates.retireRun(target, lifecycle.withFailure(reason))), target.id());
     }
 
     private static OptionalInt findMismatch(RunRecord run, RunRecord target) {

@@ -57,7 +57,7 @@ public record RunSpec(
                 graph.id(),
                 scenarioJson,
                 modelJar,
-                program.getGlobalPlan().encode(),
+                program.getGlobalPlan().encodePlan(),
                 schedule.finalTick(),
                 schedule.snapshotTicks(),
                 schedule.verifiesAll(),

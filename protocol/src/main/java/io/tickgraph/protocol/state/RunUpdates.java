@@ -8,7 +8,7 @@ import java.util.Optional;
 final class RunUpdates {
     private RunUpdates() {}
 
-    static RunRecord apply(RunRecord original, Command.UpdateRun update) {
+    static RunRecord applyUpdate(RunRecord original, Command.UpdateRun update) {
         Ownership ownership = original.ownership();
         if (ownership.epoch() != update.epoch() || ownership.updateSequence() >= update.sequence()) {
             return original;
@@ -43,7 +43,7 @@ final class RunUpdates {
                         : run;
             case RunChange.Retire _ ->
                 run.lifecycle().phase().isTerminal()
-                        ? retireRun(run, run.lifecycle().retire())
+                        ? retireRun(run, run.lifecycle().markRetired())
                         : run;
         };
     }
@@ -54,7 +54,9 @@ final class RunUpdates {
         }
         Progress progress = run.progress();
         return run.withProgress(new Progress(
-                        progress.history().append(commit.ticks()), Optional.of(commit.frontier()), progress.discards()))
+                        progress.history().appendTicks(commit.ticks()),
+                        Optional.of(commit.frontier()),
+                        progress.discards()))
                 .withActivity(run.activity().addTimings(commit.timings()));
     }
 

@@ -8,7 +8,7 @@ import java.util.Optional;
 final class StoredHistories {
     private StoredHistories() {}
 
-    static ClusterState store(ClusterState state, Command.StoreHistory command) {
+    static ClusterState storeHistory(ClusterState state, Command.StoreHistory command) {
         RunRecord run = state.findRun(command.segment().runId()).orElse(null);
         if (run == null
                 || state.needsResidentHistory(run)
@@ -22,7 +22,7 @@ final class StoredHistories {
     }
 
     /** Advances the fence, because a delayed {@code StoreHistory} must not refer to the blob once it is collected. */
-    static ClusterState restore(ClusterState state, Command.RestoreHistory command) {
+    static ClusterState restoreHistory(ClusterState state, Command.RestoreHistory command) {
         RunRecord run = state.findRun(command.runId()).orElse(null);
         TickHistory.Segment segment = command.segment();
         if (run == null || !run.progress().history().findLastSegment().equals(Optional.of(segment))) {

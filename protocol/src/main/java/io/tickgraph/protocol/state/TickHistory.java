@@ -51,10 +51,10 @@ public record TickHistory(List<byte[]> chunks, List<TickSummary> tail, List<Segm
 
     /** Makes the last stored segment resident, given the {@code content} of its blob. */
     public TickHistory restoreLastSegment(HistoryFile content) {
-        return content.history().truncateAfter(getFirstResidentTick() - 1).append(getRange(0, getLastTick()));
+        return content.history().truncateAfter(getFirstResidentTick() - 1).appendTicks(getRange(0, getLastTick()));
     }
 
-    TickHistory append(List<TickSummary> ticks) {
+    TickHistory appendTicks(List<TickSummary> ticks) {
         var newChunks = new ArrayList<>(chunks);
         var newTail = new ArrayList<>(tail);
         for (TickSummary summary : ticks) {

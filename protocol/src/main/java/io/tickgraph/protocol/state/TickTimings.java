@@ -23,7 +23,7 @@ public record TickTimings(
         long executorNanos) {
     public static final TickTimings ZERO = new TickTimings(0, 0, 0, 0, 0, 0, 0, 0);
 
-    public TickTimings add(TickTimings other) {
+    public TickTimings addTimings(TickTimings other) {
         return new TickTimings(
                 tickCount + other.tickCount,
                 exchangeNanos + other.exchangeNanos,

@@ -50,7 +50,7 @@ final class BatchFrames {
         for (int destination : batches.destinations()) {
             Inbox inbox = null;
             for (int source : batches.sources()) {
-                int sizeBytes = Varints.read(frame);
+                int sizeBytes = Varints.readInt(frame);
                 if (sizeBytes > 0) {
                     inbox = inbox == null ? inboxOfShard.apply(destination) : inbox;
                     inbox.addBatch(source, data, frame.position(), sizeBytes);

@@ -29,7 +29,7 @@ record Capture(CheckpointFile.Header header, StateCapture state, Consumer<Option
 
     /** Writes a checkpoint file, or fails before its end marker if the state is corrupt. Runs in a task. */
     void writeTo(OutputStream output) throws IOException {
-        CheckpointFile.write(output, header, this::writeState);
+        CheckpointFile.writeCheckpoint(output, header, this::writeState);
     }
 
     void writeState(OutputStream output) throws IOException {

@@ -93,7 +93,7 @@ final class CheckpointDownloader {
             return;
         }
         if (current != null) {
-            cancel(current);
+            cancelDownload(current);
         }
         waiting.put(offer.shard(), download);
         startDownloads();
@@ -102,7 +102,7 @@ final class CheckpointDownloader {
     void handlePlacement() {
         List.copyOf(running.values()).stream()
                 .filter(download -> !isUseful(download))
-                .forEach(this::cancel);
+                .forEach(this::cancelDownload);
         startDownloads();
     }
 
@@ -233,7 +233,7 @@ final class CheckpointDownloader {
                 offer.layout().sizeBytes() - download.offset);
         var request = new PeerMessage.ChunkRequest(
                 context.generation, offer.shard(), offer.position(), download.offset, sizeBytes);
-        long delayNanos = context.worker.checkpointBudget.reserve(sizeBytes, context.scope.getNanos());
+        long delayNanos = context.worker.checkpointBudget.reserveBytes(sizeBytes, context.scope.getNanos());
         context.scope.schedule(delayNanos, () -> requestChunk(download, request, 0));
     }
 
@@ -242,7 +242,7 @@ final class CheckpointDownloader {
             return;
         }
         if (attemptCount == MAX_ATTEMPTS) {
-            cancel(download);
+            cancelDownload(download);
             startDownloads();
             return;
         }
@@ -268,7 +268,7 @@ final class CheckpointDownloader {
                 isIntact -> {
                     download.isInTask = false;
                     if (download.isCancelled || !isIntact || (!isLast && !isUseful(download))) {
-                        cancel(download);
+                        cancelDownload(download);
                     } else if (isLast) {
                         running.remove(chunk.shard());
                         context.worker.closeResources(List.of(Objects.requireNonNull(download.file)), () -> {});
@@ -286,7 +286,7 @@ final class CheckpointDownloader {
                 failure -> {
                     download.isInTask = false;
                     context.reportStorageError(failure);
-                    cancel(download);
+                    cancelDownload(download);
                     startDownloads();
                 });
     }
@@ -295,14 +295,14 @@ final class CheckpointDownloader {
     private boolean storeChunk(Download download, PeerMessage.Chunk chunk, boolean isLast) throws IOException {
         DiskFile file = download.file;
         if (file == null) {
-            file = context.worker.disk.create(download.path);
+            file = context.worker.disk.createFile(download.path);
             download.file = file;
         }
-        file.append(ByteBuffer.wrap(chunk.data()));
+        file.appendBytes(ByteBuffer.wrap(chunk.data()));
         context.worker.checkpointBudget.recordWrite(chunk.data().length);
         download.unsyncedBytes += chunk.data().length;
         if (isLast || download.unsyncedBytes >= CheckpointOutput.SYNC_INTERVAL_BYTES) {
-            file.sync();
+            file.syncContent();
             download.unsyncedBytes = 0;
         }
         return !isLast || matchesOffer(file, download.offer, download.isDelta);
@@ -313,17 +313,17 @@ final class CheckpointDownloader {
             if (isDelta) {
                 DeltaFile delta = DeltaFile.openSeparate(file);
                 return delta.layout().equals(offer.layout())
-                        && delta.verify(context.runKey, offer.shard()).equals(offer.position());
+                        && delta.verifyBlocks(context.runKey, offer.shard()).equals(offer.position());
             }
             var checkpoint = new StoredCheckpoint(file, null);
             return checkpoint.getLayout().equals(offer.layout())
-                    && checkpoint.verify(context.runKey, offer.shard()).equals(offer.position());
+                    && checkpoint.verifyBlocks(context.runKey, offer.shard()).equals(offer.position());
         } catch (IOException _) {
             return false;
         }
     }
 
-    private void cancel(Download download) {
+    private void cancelDownload(Download download) {
         download.isCancelled = true;
         running.remove(download.offer.shard(), download);
         if (!download.isInTask && download.file != null) {

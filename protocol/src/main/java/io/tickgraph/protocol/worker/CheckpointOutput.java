@@ -31,7 +31,7 @@ final class CheckpointOutput extends FilterOutputStream {
                 out.write(source, offset, length);
                 unsyncedBytes += length;
                 if (unsyncedBytes >= SYNC_INTERVAL_BYTES) {
-                    file.sync();
+                    file.syncContent();
                     unsyncedBytes = 0;
                 }
             }
@@ -54,6 +54,6 @@ final class CheckpointOutput extends FilterOutputStream {
         if (context.scope.isClosed() || isCancelled.getAsBoolean()) {
             throw new IOException("The run or the executor was closed while a checkpoint was being written");
         }
-        context.scope.pauseTask(context.worker.checkpointBudget.reserve(sizeBytes, context.scope.getNanos()));
+        context.scope.pauseTask(context.worker.checkpointBudget.reserveBytes(sizeBytes, context.scope.getNanos()));
     }
 }

@@ -81,7 +81,7 @@ final class CheckpointServer {
                 replica,
                 checkpoint -> {
                     var data = new byte[request.sizeBytes()];
-                    checkpoint.read(request.offset(), data);
+                    checkpoint.readBytes(request.offset(), data);
                     return data;
                 },
                 data -> context.scope.send(
@@ -98,7 +98,7 @@ final class CheckpointServer {
             readCheckpoint(
                     replica,
                     checkpoint -> {
-                        LogPosition actual = checkpoint.verify(context.runKey, replica.shard);
+                        LogPosition actual = checkpoint.verifyBlocks(context.runKey, replica.shard);
                         if (!actual.equals(expected) || !checkpoint.getLayout().equals(expectedLayout)) {
                             throw new IOException(
                                     "The checkpoint at " + actual + " is not the one installed at " + expected);

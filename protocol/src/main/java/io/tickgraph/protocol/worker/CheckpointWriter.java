@@ -58,8 +58,8 @@ final class CheckpointWriter {
         CheckpointLayout sealAndClose() throws IOException {
             try (file) {
                 return deltaBase.isPresent()
-                        ? DeltaFile.seal(file, position.tick(), deltaBase.get())
-                        : CheckpointFile.seal(file);
+                        ? DeltaFile.sealFile(file, position.tick(), deltaBase.get())
+                        : CheckpointFile.sealFile(file);
             }
         }
     }
@@ -73,7 +73,7 @@ final class CheckpointWriter {
     }
 
     /** Installs the checkpoints that have become committed, and starts the next one if a shard is due. */
-    void advance() {
+    void advanceCheckpoints() {
         uncommitted.values().removeIf(this::installIfCommitted);
         if (isWriting && runners.apply(writingShard).slot.getLoaded() == null) {
             // The capture would hold the memory of the discarded executor for as long as the paced write takes.
@@ -96,7 +96,7 @@ final class CheckpointWriter {
             isWriteCancelled = false;
             writingShard = mostOverdue.shard;
             dirtySinceNanos.remove(mostOverdue.shard);
-            mostOverdue.capture(false, this::writeCapture, () -> isWriting = false);
+            mostOverdue.captureState(false, this::writeCapture, () -> isWriting = false);
         }
     }
 
@@ -154,7 +154,7 @@ final class CheckpointWriter {
                     capture.release().accept(Optional.empty());
                     uncommitted.put(shard, written);
                     isWriting = false;
-                    advance();
+                    advanceCheckpoints();
                 },
                 failure -> {
                     capture.release().accept(Optional.of(failure));
@@ -168,7 +168,7 @@ final class CheckpointWriter {
                         }
                         shardsWithUnusableBase.set(shard);
                         isWriting = false;
-                        advance();
+                        advanceCheckpoints();
                     } else if (isWriteCancelled) {
                         isWriting = false;
                     } else {
@@ -190,7 +190,7 @@ final class CheckpointWriter {
     }
 
     private Written writeFile(Capture capture, String path, boolean isDelta) throws IOException {
-        DiskFile file = context.worker.disk.create(path);
+        DiskFile file = context.worker.disk.createFile(path);
         try {
             var output =
                     new CheckpointOutput(context, CheckpointOutput.openSyncingStream(file), () -> isWriteCancelled);
@@ -198,7 +198,7 @@ final class CheckpointWriter {
             Optional<CheckpointLayout.Base> deltaBase = Optional.empty();
             if (isDelta) {
                 String basePath = context.getCheckpointPath(header.shard());
-                deltaBase = Optional.of(DeltaFile.write(
+                deltaBase = Optional.of(DeltaFile.writeDelta(
                         output, header, capture::writeState, context.worker.disk, basePath, output::paceComparison));
             } else {
                 capture.writeTo(output);

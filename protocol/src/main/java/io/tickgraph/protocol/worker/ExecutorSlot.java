@@ -78,12 +78,12 @@ final class ExecutorSlot {
     }
 
     /** Takes the next step toward an executor, if memory and topology permit. */
-    void load(
+    void loadExecutor(
             ShardProgram program,
             boolean hasCheckpoint,
             Consumer<LoadedShard> onSuccess,
             Consumer<Throwable> onFailure) {
-        if (hasMemory || !context.worker.blobs.contains(topologyBlob)) {
+        if (hasMemory || !context.worker.blobs.containsBlob(topologyBlob)) {
             return;
         }
         hasMemory = context.worker.reserveMemory(
@@ -92,10 +92,10 @@ final class ExecutorSlot {
         if (hasMemory) {
             loadStartNanos = context.scope.getNanos();
             boolean isUrgent = context.spec.stateBytes()[shard] <= MAX_URGENT_RESTORE_BYTES;
-            submit(
+            submitTask(
                     isUrgent ? selectComputeLane() : Environment.Lane.DISK,
                     () -> {
-                        MappedFile content = context.worker.topologies.load(topologyBlob);
+                        MappedFile content = context.worker.topologies.loadBlob(topologyBlob);
                         topology = content;
                         LoadedShard result = LoadedShard.load(context, program, shard, content, hasCheckpoint);
                         owned = result;
@@ -110,9 +110,9 @@ final class ExecutorSlot {
     }
 
     /** Runs {@code task} on the loaded executor. The callbacks run even if the executor is discarded meanwhile. */
-    <T> void run(Task<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    <T> void runTask(Task<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
         ShardExecutor executor = Objects.requireNonNull(loaded).executor;
-        submit(selectComputeLane(), () -> task.run(executor), onSuccess, onFailure);
+        submitTask(selectComputeLane(), () -> task.run(executor), onSuccess, onFailure);
     }
 
     private Environment.Lane selectComputeLane() {
@@ -144,7 +144,7 @@ final class ExecutorSlot {
 
     /** Discards the executor, and makes the next one read its topology from disk again. */
     void discardSuspectExecutor() {
-        context.worker.topologies.invalidate(topologyBlob);
+        context.worker.topologies.invalidateCopy(topologyBlob);
         discardExecutor();
     }
 
@@ -159,7 +159,7 @@ final class ExecutorSlot {
         return resources;
     }
 
-    private <T> void submit(
+    private <T> void submitTask(
             Environment.Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
         isBusy = true;
         context.scope.submit(

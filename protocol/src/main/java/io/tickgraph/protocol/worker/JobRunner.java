@@ -72,7 +72,7 @@ final class JobRunner {
                 .removeIf(old -> !old.run().equals(key.run()) || old.jobId() < key.jobId() - REMEMBERED_JOB_COUNT);
         results.put(key, Optional.empty());
         ShardRunner runner = runners.apply(request.shards().getFirst());
-        Consumer<long[]> sendValues = values -> finish(key, values, Optional.empty());
+        Consumer<long[]> sendValues = values -> sendResult(key, values, Optional.empty());
         Runnable forget = () -> results.remove(key);
         switch (request.job()) {
             case Job.Setup(long[] globals) ->
@@ -95,7 +95,7 @@ final class JobRunner {
     /** The first request discards the executor. A repeated one arrives here once the new executor has caught up. */
     private void replayShard(Key key, ShardRunner runner) {
         if (key.equals(replayKey)) {
-            finish(key, NO_VALUES, Optional.empty());
+            sendResult(key, NO_VALUES, Optional.empty());
             return;
         }
         runner.runExclusively(
@@ -115,7 +115,7 @@ final class JobRunner {
         }
         long stateBytes = context.spec.stateBytes()[runner.shard];
         snapshotBytesInProgress += stateBytes;
-        runner.capture(
+        runner.captureState(
                 true,
                 capture -> {
                     Consumer<Optional<Throwable>> release =
@@ -129,7 +129,7 @@ final class JobRunner {
                         // An earlier coordinator has released later ticks, so only a recomputation can produce this
                         // snapshot.
                         release.accept(Optional.empty());
-                        finish(key, NO_VALUES, Optional.empty());
+                        sendResult(key, NO_VALUES, Optional.empty());
                     }
                 },
                 () -> {
@@ -148,7 +148,7 @@ final class JobRunner {
             // A delayed request: rows of its range may have been dropped.
             results.remove(key);
         } else if (chunks.stream().allMatch(List::isEmpty)) {
-            finish(key, NO_VALUES, Optional.empty());
+            sendResult(key, NO_VALUES, Optional.empty());
         } else {
             storeBlob(key, target -> writeOutputs(target, key.shards(), chunks), _ -> {});
         }
@@ -170,11 +170,11 @@ final class JobRunner {
     }
 
     private void storeBlob(Key key, LocalBlobs.Content content, Consumer<Optional<Throwable>> onEnd) {
-        context.scope.<BlobRef>await(
-                (success, failure) -> context.worker.blobs.store(content, success, failure),
+        context.scope.<BlobRef>startOperation(
+                (success, failure) -> context.worker.blobs.storeBlob(content, success, failure),
                 blob -> {
                     onEnd.accept(Optional.empty());
-                    finish(key, NO_VALUES, Optional.of(blob));
+                    sendResult(key, NO_VALUES, Optional.of(blob));
                 },
                 failure -> {
                     onEnd.accept(Optional.of(failure));
@@ -183,7 +183,7 @@ final class JobRunner {
                 });
     }
 
-    private void finish(Key key, long[] values, Optional<BlobRef> blob) {
+    private void sendResult(Key key, long[] values, Optional<BlobRef> blob) {
         var result = new Report.JobResult(
                 RunContext.createSender(context.worker.settings, key.run()), key.jobId(), key.shards(), values, blob);
         results.put(key, Optional.of(result));

@@ -71,7 +71,7 @@ final class LoadedShard {
     private static void verifyCheckpoint(RunContext context, int shard) throws IOException {
         try (StoredCheckpoint checkpoint =
                 StoredCheckpoint.open(context.worker.disk, context.getCheckpointPath(shard))) {
-            checkpoint.verify(context.runKey, shard);
+            checkpoint.verifyBlocks(context.runKey, shard);
         }
     }
 

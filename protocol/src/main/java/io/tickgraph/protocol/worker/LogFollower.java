@@ -37,7 +37,7 @@ final class LogFollower {
             if (!context.placement.isMember(shard) || store.log.isOverflowing() || !record.isValid(context.runKey)) {
                 continue;
             }
-            if (store.append(record, header)) {
+            if (store.appendRecord(record, header)) {
                 advancedShards.set(shard);
             } else if (header.position().tick()
                             > store.getReplica(shard).getLastPosition().tick()
@@ -46,7 +46,7 @@ final class LogFollower {
                 gaps.add(shard);
             }
         }
-        subscribe(gaps, true);
+        subscribeShards(gaps, true);
     }
 
     void handleRejection(String address, PeerMessage.RejectCursor rejection) {
@@ -60,7 +60,7 @@ final class LogFollower {
     /** Repeats the subscriptions that have been silent, because their last record or the subscription may be lost. */
     void resubscribeSilentShards() {
         if (!store.log.isOverflowing()) {
-            subscribe(
+            subscribeShards(
                     context.placement.memberShards.stream()
                             .filter(shard -> !advancedShards.get(shard))
                             .toList(),
@@ -70,7 +70,7 @@ final class LogFollower {
         restartedShards.clear();
     }
 
-    void subscribe(List<Integer> shards, boolean isRestart) {
+    void subscribeShards(List<Integer> shards, boolean isRestart) {
         var cursorsBySource = new TreeMap<String, List<PeerMessage.Cursor>>();
         for (int shard : shards) {
             String source = context.placement.findRemoteSource(shard);

@@ -82,7 +82,7 @@ final class LogStore {
         segments.forEach(this::deleteIfUnreferenced);
     }
 
-    LogEntry append(LogRecord record, LogRecord.Header header) {
+    LogEntry appendRecord(LogRecord record, LogRecord.Header header) {
         var entry = new LogEntry(header, record.bytes().length);
         entry.record = record;
         backlog.add(new Pending(entry, record, context.scope.getNanos()));
@@ -94,7 +94,7 @@ final class LogStore {
         return entry;
     }
 
-    void remove(LogEntry entry) {
+    void removeEntry(LogEntry entry) {
         entry.isRemoved = true;
         entry.previous = null;
         entry.record = null;
@@ -241,9 +241,9 @@ final class LogStore {
             output.write(record.bytes());
         }
         output.flush();
-        segment.file.sync();
+        segment.file.syncContent();
         // Writes to an unlinked file succeed, but are not durable.
-        context.worker.disk.open(segment.path).close();
+        context.worker.disk.openFile(segment.path).close();
         return records.size();
     }
 
@@ -260,7 +260,7 @@ final class LogStore {
         context.scope.submit(
                 Environment.Lane.LOG,
                 () -> {
-                    context.worker.disk.rename(oldPath, newPath);
+                    context.worker.disk.renamePath(oldPath, newPath);
                     return newPath;
                 },
                 finish,

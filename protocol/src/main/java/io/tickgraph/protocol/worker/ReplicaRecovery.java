@@ -55,7 +55,7 @@ final class ReplicaRecovery {
     /** Reads the directory. Everything that it accepts is synced first, since a killed process may not have done so. */
     ReplicaRecovery readDirectory() throws IOException {
         Disk disk = context.worker.disk;
-        Set<String> names = new TreeSet<>(disk.list(context.directory));
+        Set<String> names = new TreeSet<>(disk.listDirectory(context.directory));
         if (names.isEmpty()) {
             return this;
         }
@@ -67,7 +67,7 @@ final class ReplicaRecovery {
                 long limitBytes = matcher.group(2) == null ? Long.MAX_VALUE : Long.parseLong(matcher.group(2));
                 segmentNames.add(new SegmentName(name, Integer.parseInt(matcher.group(1)), limitBytes));
             } else if (name.startsWith(RunFiles.TEMPORARY_PREFIX)) {
-                disk.delete(context.directory + "/" + name);
+                disk.deletePath(context.directory + "/" + name);
             }
         }
         segmentNames.sort(Comparator.comparingInt(SegmentName::number));
@@ -91,17 +91,17 @@ final class ReplicaRecovery {
     private void rewriteSegment(String path) throws IOException {
         Disk disk = context.worker.disk;
         String copyPath = context.directory + "/" + RunFiles.TEMPORARY_PREFIX + "segment";
-        try (DiskFile source = disk.open(path);
-                DiskFile copy = disk.create(copyPath)) {
+        try (DiskFile source = disk.openFile(path);
+                DiskFile copy = disk.createFile(copyPath)) {
             DiskStreams.openInput(source).transferTo(DiskStreams.openOutput(copy));
-            copy.sync();
+            copy.syncContent();
         } catch (IOException exception) {
             // A worker with a full disk must still serve its replicas to others.
             LOGGER.warn("Cannot rewrite the log segment {}: {}", path, exception.toString());
-            disk.delete(copyPath);
+            disk.deletePath(copyPath);
             return;
         }
-        disk.rename(copyPath, path);
+        disk.renamePath(copyPath, path);
         disk.syncDirectory(context.directory);
     }
 
@@ -109,9 +109,9 @@ final class ReplicaRecovery {
         String path = context.directory + "/" + name.name();
         firstFreeSegmentNumber = name.number() + 1;
         try {
-            var segment = new LogStore.Segment(path, context.worker.disk.open(path));
+            var segment = new LogStore.Segment(path, context.worker.disk.openFile(path));
             segments.add(segment);
-            segment.file.sync();
+            segment.file.syncContent();
             for (LogSegments.ScannedRecord scanned : LogSegments.scanRecords(segment.file, context.runKey)) {
                 LogRecord.Header header = scanned.header();
                 if (scanned.offset() < name.limitBytes() && !isDiscarded(header)) {
@@ -132,11 +132,11 @@ final class ReplicaRecovery {
     private void verifyCheckpoint(Replica replica) {
         try (StoredCheckpoint checkpoint =
                 StoredCheckpoint.open(context.worker.disk, context.getCheckpointPath(replica.shard))) {
-            checkpoint.sync();
+            checkpoint.syncFiles();
             // CheckpointServer verifies heavy checkpoints later, so that reading gigabytes does not delay a restart.
             replica.checkpoint = context.spec.isHeavy(replica.shard)
                     ? checkpoint.readPosition(context.runKey, replica.shard)
-                    : checkpoint.verify(context.runKey, replica.shard);
+                    : checkpoint.verifyBlocks(context.runKey, replica.shard);
             replica.layout = checkpoint.getLayout();
         } catch (IOException exception) {
             damageByShard.put(replica.shard, exception.toString());

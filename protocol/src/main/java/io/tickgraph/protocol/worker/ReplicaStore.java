@@ -50,12 +50,12 @@ final class ReplicaStore {
     }
 
     /** Appends {@code record} if it extends the shard's chain, so two executors cannot fork a log. */
-    boolean append(LogRecord record, LogRecord.Header header) {
+    boolean appendRecord(LogRecord record, LogRecord.Header header) {
         Replica replica = replicas[header.shard()];
         if (!replica.getLastPosition().equals(header.previous())) {
             return false;
         }
-        replica.addEntry(log.append(record, header));
+        replica.addEntry(log.appendRecord(record, header));
         listener.handleAppend(replica.shard);
         return true;
     }
@@ -86,7 +86,7 @@ final class ReplicaStore {
                     },
                     _ -> {
                         if (replica.dropCount == dropCount) {
-                            rebase(
+                            rebaseReplica(
                                     replica,
                                     position,
                                     layout,
@@ -106,7 +106,7 @@ final class ReplicaStore {
     }
 
     private void renameCheckpoint(String temporaryPath, String path, boolean isDelta) throws IOException {
-        context.worker.disk.rename(temporaryPath, isDelta ? StoredCheckpoint.getDeltaPath(path) : path);
+        context.worker.disk.renamePath(temporaryPath, isDelta ? StoredCheckpoint.getDeltaPath(path) : path);
         context.worker.disk.syncDirectory(context.directory);
         if (!isDelta) {
             StoredCheckpoint.deleteDeltaFile(context.worker.disk, context.directory, path);
@@ -127,20 +127,20 @@ final class ReplicaStore {
                         Environment.Lane.DISK,
                         () -> {
                             String path = context.getCheckpointPath(shard);
-                            context.worker.disk.delete(path);
-                            context.worker.disk.delete(StoredCheckpoint.getDeltaPath(path));
+                            context.worker.disk.deletePath(path);
+                            context.worker.disk.deletePath(StoredCheckpoint.getDeltaPath(path));
                             return shard;
                         },
                         _ -> finishFileOperation(replica),
                         _ -> finishFileOperation(replica)));
-        rebase(replica, LogPosition.INITIAL, CheckpointLayout.EMPTY, Integer.MAX_VALUE);
+        rebaseReplica(replica, LogPosition.INITIAL, CheckpointLayout.EMPTY, Integer.MAX_VALUE);
     }
 
-    private void rebase(Replica replica, LogPosition checkpoint, CheckpointLayout layout, int lastRemovedTick) {
+    private void rebaseReplica(Replica replica, LogPosition checkpoint, CheckpointLayout layout, int lastRemovedTick) {
         Map<Integer, LogEntry> removed = replica.entries.headMap(lastRemovedTick, true);
         for (LogEntry entry : removed.values()) {
             replica.logBytes -= entry.sizeBytes;
-            log.remove(entry);
+            log.removeEntry(entry);
         }
         removed.clear();
         if (lastRemovedTick == Integer.MAX_VALUE) {

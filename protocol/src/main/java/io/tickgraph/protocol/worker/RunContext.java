@@ -97,7 +97,7 @@ final class RunContext {
                 Environment.Lane.DISK,
                 () -> {
                     try (file) {
-                        worker.disk.delete(path);
+                        worker.disk.deletePath(path);
                         return path;
                     }
                 },
@@ -121,7 +121,7 @@ final class RunContext {
         reportCorruption(shard, -1, failure.toString());
         BlobRef blob = graph.shards().get(shard);
         worker.blobs.invalidateVerification(blob);
-        worker.blobs.map(blob, MappedFile::close, _ -> {});
+        worker.blobs.mapBlob(blob, MappedFile::close, _ -> {});
     }
 
     String getRecentStorageError() {

@@ -46,12 +46,12 @@ final class RunInputs {
 
     boolean hasInputs(int shard) {
         LocalBlobs blobs = context.worker.blobs;
-        return blobs.contains(context.graph.shards().get(shard))
-                && context.spec.modelJar().map(blobs::contains).orElse(true);
+        return blobs.containsBlob(context.graph.shards().get(shard))
+                && context.spec.modelJar().map(blobs::containsBlob).orElse(true);
     }
 
     /** Starts whatever the current placement needs and the stored blobs permit. */
-    void advance() {
+    void acquireInputs() {
         var needed = new LinkedHashSet<BlobRef>();
         if (!context.placement.memberShards.isEmpty()) {
             context.spec.modelJar().ifPresent(needed::add);
@@ -71,13 +71,13 @@ final class RunInputs {
         }
         for (int shard : context.placement.memberShards) {
             BlobRef topology = context.graph.shards().get(shard);
-            if (context.placement.needsTopology(shard) || context.worker.blobs.contains(topology)) {
+            if (context.placement.needsTopology(shard) || context.worker.blobs.containsBlob(topology)) {
                 needed.add(topology);
             }
         }
         if (!needed.equals(required)) {
             required = needed;
-            context.worker.blobs.require(context.directory, needed, context.scope.guard(onChange));
+            context.worker.blobs.requireBlobs(context.directory, needed, context.scope.guardCallback(onChange));
             context.placement.memberShards.forEach(this::paceTopologyFetch);
         }
     }
@@ -94,7 +94,7 @@ final class RunInputs {
 
     private void loadProgram() {
         Optional<BlobRef> jar = context.spec.modelJar();
-        if (isLoadingProgram || (jar.isPresent() && !context.worker.blobs.contains(jar.get()))) {
+        if (isLoadingProgram || (jar.isPresent() && !context.worker.blobs.containsBlob(jar.get()))) {
             return;
         }
         isLoadingProgram = true;
@@ -126,7 +126,7 @@ final class RunInputs {
     private void importSnapshot(int shard, BlobRef blob, LogPosition position) {
         if (importingShards.get(shard)
                 || !store.getReplica(shard).fileOperations.isEmpty()
-                || !context.worker.blobs.contains(blob)) {
+                || !context.worker.blobs.containsBlob(blob)) {
             return;
         }
         importingShards.set(shard);
@@ -134,13 +134,14 @@ final class RunInputs {
         readBlob(
                 blob,
                 input -> {
-                    CheckpointFile.Reader reader = CheckpointFile.open(input, CheckpointFile.SNAPSHOT_RUN_KEY, shard);
-                    try (DiskFile file = context.worker.disk.create(path)) {
-                        CheckpointFile.write(
+                    CheckpointFile.Reader reader =
+                            CheckpointFile.openReader(input, CheckpointFile.SNAPSHOT_RUN_KEY, shard);
+                    try (DiskFile file = context.worker.disk.createFile(path)) {
+                        CheckpointFile.writeCheckpoint(
                                 DiskStreams.openOutput(file),
                                 reader.header().withRunKey(context.runKey),
                                 reader.state()::transferTo);
-                        return CheckpointFile.seal(file);
+                        return CheckpointFile.sealFile(file);
                     }
                 },
                 layout -> {
@@ -162,8 +163,8 @@ final class RunInputs {
             BlobRef blob, BlobReader<T> reader, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
         // The file may have been damaged since it was stored.
         context.worker.blobs.invalidateVerification(blob);
-        context.scope.<MappedFile>await(
-                (success, failure) -> context.worker.blobs.map(blob, success, failure),
+        context.scope.<MappedFile>startOperation(
+                (success, failure) -> context.worker.blobs.mapBlob(blob, success, failure),
                 mapping -> context.scope.submit(
                         Environment.Lane.DISK,
                         () -> {

@@ -104,8 +104,8 @@ final class RunSlot {
     private void openOrDelete() {
         if (isObsolete) {
             String directory = RunFiles.getDirectory(runId);
-            worker.blobs.require(directory, Set.of(), () -> {});
-            worker.closeResources(List.of(() -> worker.disk.delete(directory)), onDeleted);
+            worker.blobs.requireBlobs(directory, Set.of(), () -> {});
+            worker.closeResources(List.of(() -> worker.disk.deletePath(directory)), onDeleted);
             return;
         }
         var opened = new RunContext(worker, Objects.requireNonNull(descriptor), coordinatorAddress);

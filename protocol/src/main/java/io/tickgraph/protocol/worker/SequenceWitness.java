@@ -37,14 +37,14 @@ final class SequenceWitness {
         return sequence;
     }
 
-    void observe(long observedSequence) {
+    void recordSequence(long observedSequence) {
         sequence = Math.max(sequence, observedSequence);
         if (!isStoring && sequence > storedSequence) {
             isStoring = true;
             long value = sequence;
             environment.submit(
                     Environment.Lane.DISK,
-                    () -> store(value),
+                    () -> storeSequence(value),
                     stored -> {
                         storedSequence = stored;
                         finishStoring();
@@ -56,19 +56,19 @@ final class SequenceWitness {
     private void finishStoring() {
         environment.schedule(SECOND_NANOS, () -> {
             isStoring = false;
-            observe(sequence);
+            recordSequence(sequence);
         });
     }
 
-    private long store(long value) throws IOException {
+    private long storeSequence(long value) throws IOException {
         List<Long> older = Worker.listNumbers(disk, DIRECTORY);
         if (!older.contains(value)) {
-            disk.create(DIRECTORY + "/" + value).close();
+            disk.createFile(DIRECTORY + "/" + value).close();
         }
         disk.syncDirectory(DIRECTORY);
         for (long other : older) {
             if (other < value) {
-                disk.delete(DIRECTORY + "/" + other);
+                disk.deletePath(DIRECTORY + "/" + other);
             }
         }
         return value;

@@ -74,11 +74,11 @@ final class ShardRunner {
         this.shard = shard;
         this.host = host;
         replica = store.getReplica(shard);
-        slot = new ExecutorSlot(context, shard, this::advance);
+        slot = new ExecutorSlot(context, shard, this::startNextTask);
     }
 
     /** Starts whatever the shard should do next. Called after every change that may enable something. */
-    void advance() {
+    void startNextTask() {
         if (isFaulted && mismatchTick >= 0 && mismatchResetCount != replica.resetCount) {
             // The record that could not be reproduced was not the committed one.
             context.withdrawFault(shard, mismatchTick);
@@ -99,11 +99,11 @@ final class ShardRunner {
             return;
         }
         if (loaded == null) {
-            load();
+            loadExecutor();
         } else if (!operations.isEmpty()) {
             operations.removeFirst().start().accept(loaded);
         } else if (replica.getLastPosition().tick() > loaded.position.tick()) {
-            replay(loaded);
+            replayLog(loaded);
         } else if (context.placement.hasRole(shard, Role.PRIMARY)) {
             executeOrPrepare(loaded);
         }
@@ -112,12 +112,12 @@ final class ShardRunner {
     /** Runs {@code task} between two ticks. Exactly one of the callbacks runs. */
     <T> void runExclusively(Function<LoadedShard, ExecutorSlot.Task<T>> task, Consumer<T> onSuccess, Runnable onAbort) {
         operations.add(new Operation(
-                loaded -> slot.run(task.apply(loaded), onSuccess, failure -> {
+                loaded -> slot.runTask(task.apply(loaded), onSuccess, failure -> {
                     handleFailure(loaded.position.tick() + 1, failure);
                     onAbort.run();
                 }),
                 onAbort));
-        advance();
+        startNextTask();
     }
 
     boolean canCapture() {
@@ -125,7 +125,7 @@ final class ShardRunner {
     }
 
     /** Captures the state between two ticks, for a checkpoint or else a snapshot. Requires {@link #canCapture}. */
-    void capture(boolean isSnapshot, Consumer<Capture> onSuccess, Runnable onAbort) {
+    void captureState(boolean isSnapshot, Consumer<Capture> onSuccess, Runnable onAbort) {
         isCaptureRequested = true;
         runExclusively(
                 loaded -> {
@@ -153,7 +153,7 @@ final class ShardRunner {
         slot.closeCapture();
     }
 
-    private void load() {
+    private void loadExecutor() {
         ShardProgram program = host.getProgram();
         if (program == null) {
             return;
@@ -161,7 +161,7 @@ final class ShardRunner {
         LogPosition checkpoint = replica.checkpoint;
         // While the checkpoint is being replaced, finding another file or none is no sign of damage.
         BooleanSupplier isUnchanged = () -> replica.checkpoint.equals(checkpoint) && replica.fileOperations.isEmpty();
-        slot.load(
+        slot.loadExecutor(
                 program,
                 checkpoint.tick() >= 0,
                 loaded -> {
@@ -179,7 +179,7 @@ final class ShardRunner {
                 });
     }
 
-    private void replay(LoadedShard loaded) {
+    private void replayLog(LoadedShard loaded) {
         List<LogEntry> entries = replica.getEntriesAfter(loaded.position.tick(), MAX_SLICE_RECORDS, MAX_SLICE_BYTES);
         LogStore.PinnedRecords pinned = store.log.pinRecords(entries);
         boolean isPrimary = context.placement.hasRole(shard, Role.PRIMARY);
@@ -187,7 +187,7 @@ final class ShardRunner {
         var verified = new ArrayList<ExecutedTick>();
         IntSupplier failedTick =
                 () -> entries.get(verified.size()).header.position().tick();
-        slot.run(
+        slot.runTask(
                 executor -> replayRecords(executor, pinned, sliceNanos, verified),
                 isMatching -> {
                     pinned.release().run();
@@ -242,7 +242,7 @@ final class ShardRunner {
         if (ready != null) {
             LogPosition previous = loaded.position;
             long digest = loaded.digest;
-            slot.run(
+            slot.runTask(
                     executor -> executeTick(
                             executor,
                             digest,
@@ -256,7 +256,7 @@ final class ShardRunner {
                     failure -> handleFailure(ready.tick(), attributeHeapExhaustion(failure)));
         } else if (!loaded.isPrepared && loaded.position.tick() >= 0) {
             loaded.isPrepared = true;
-            slot.run(
+            slot.runTask(
                     executor -> {
                         long startNanos = context.scope.getNanos();
                         executor.prepareNextTick();
@@ -291,7 +291,7 @@ final class ShardRunner {
         if (slot.getLoaded() == null) {
             return;
         }
-        if (store.append(executed.record(), executed.record().decodeHeader())
+        if (store.appendRecord(executed.record(), executed.record().decodeHeader())
                 || replica.contains(executed.getPosition())) {
             acceptTick(loaded, executed);
         } else {

@@ -21,7 +21,7 @@ final class TickHashes {
                 checksum.reset();
                 checksum.update(batches.data(), batches.offsets()[peer], sizeBytes);
                 long route = isOutbox ? ((long) shard << 32) | peer : ((long) peer << 32) | shard;
-                sum += extend(Hashing.mix64(route), ((long) sizeBytes << 32) | checksum.getValue());
+                sum += extendHash(Hashing.mix64(route), ((long) sizeBytes << 32) | checksum.getValue());
             }
         }
         return sum;
@@ -47,12 +47,12 @@ final class TickHashes {
     private static long extendAll(long initialHash, long... values) {
         long hash = initialHash;
         for (long value : values) {
-            hash = extend(hash, value);
+            hash = extendHash(hash, value);
         }
         return hash;
     }
 
-    private static long extend(long hash, long value) {
+    private static long extendHash(long hash, long value) {
         return Hashing.mix64(hash + Hashing.GAMMA + value);
     }
 }

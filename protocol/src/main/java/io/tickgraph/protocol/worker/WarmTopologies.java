@@ -51,7 +51,7 @@ final class WarmTopologies {
                     .filter(shard -> !copies.containsKey(shard)
                             && !failedShards.get(shard)
                             && getBlob(shard).sizeBytes() <= context.worker.getFreeWarmBytes()
-                            && context.worker.blobs.contains(getBlob(shard)))
+                            && context.worker.blobs.containsBlob(getBlob(shard)))
                     .findFirst()
                     .ifPresent(this::loadCopy);
         }
@@ -70,7 +70,7 @@ final class WarmTopologies {
         addReservedBytes(blob.sizeBytes());
         context.scope.submit(
                 Environment.Lane.BACKGROUND,
-                () -> context.worker.topologies.load(blob),
+                () -> context.worker.topologies.loadBlob(blob),
                 copy -> {
                     isLoading = false;
                     copies.put(shard, copy);

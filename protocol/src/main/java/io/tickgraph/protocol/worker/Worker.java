@@ -54,7 +54,7 @@ public final class Worker implements Node {
 
     /** Returns the entries of {@code directory} whose names are numbers. */
     static List<Long> listNumbers(Disk disk, String directory) throws IOException {
-        return disk.list(directory).stream()
+        return disk.listDirectory(directory).stream()
                 .filter(name -> name.matches("\\d{1,18}"))
                 .map(Long::valueOf)
                 .toList();
@@ -74,7 +74,7 @@ public final class Worker implements Node {
     private void finishStart(StoredState stored) {
         isStarted = true;
         stored.runIds().forEach(this::getSlot);
-        witness.observe(stored.witnessedSequence());
+        witness.recordSequence(stored.witnessedSequence());
         resources.freeDiskBytes = stored.freeDiskBytes();
         sendHeartbeats();
         measureFreeDiskLater();
@@ -94,7 +94,7 @@ public final class Worker implements Node {
         } else if (message instanceof GenerationMessage.Request request && isStarted) {
             generation.handleRequest(senderAddress, request);
         } else if (message instanceof ClusterMessage.HeartbeatReply reply && isStarted) {
-            witness.observe(reply.sequence());
+            witness.recordSequence(reply.sequence());
             heartbeatIntervalNanos = reply.intervalNanos();
 
             resources.checkpointBudget.setSharingWorkerCount(reply.busyWorkerCount(), environment.getNanos());

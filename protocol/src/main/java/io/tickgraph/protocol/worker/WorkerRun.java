@@ -39,7 +39,11 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
         peers = new PeerMonitor(context.scope);
         logSender = new LogSender(context, store);
         exchange = new TickExchange(
-                context, peers, this::findExecutor, shard -> getRunner(shard).advance(), logSender::handleFramesSent);
+                context,
+                peers,
+                this::findExecutor,
+                shard -> getRunner(shard).startNextTask(),
+                logSender::handleFramesSent);
         logFollower = new LogFollower(context, store, peers);
         checkpointServer = new CheckpointServer(context, store);
         checkpointDownloader = new CheckpointDownloader(context, store, this::findExecutor);
@@ -49,7 +53,7 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
         context.scope.scheduleRepeatedly(Worker.HEARTBEAT_INTERVAL_NANOS, warmTopologies::updateCopies);
         context.scope.scheduleRepeatedly(TickExchange.FETCH_INTERVAL_NANOS / 2, exchange::fetchMissingBatches);
         context.scope.scheduleRepeatedly(LogFollower.RESUBSCRIBE_INTERVAL_NANOS, logFollower::resubscribeSilentShards);
-        context.scope.scheduleRepeatedly(RunInputs.RETRY_INTERVAL_NANOS, inputs::advance);
+        context.scope.scheduleRepeatedly(RunInputs.RETRY_INTERVAL_NANOS, inputs::acquireInputs);
     }
 
     /** Handles an order of the current epoch. */
@@ -59,7 +63,7 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
             case Order.Placement placement -> handlePlacement(placement);
             case Order.Release release -> {
                 exchange.handleRelease(release);
-                release.shards().forEach(manifest -> getRunner(manifest.shard()).advance());
+                release.shards().forEach(manifest -> getRunner(manifest.shard()).startNextTask());
             }
             case Order.Poll poll -> handlePoll(poll);
             case Order.JobRequest request -> jobs.handleRequest(request);
@@ -132,7 +136,7 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
         // Demoted shards release their memory before promoted ones reserve theirs.
         previous.memberShards.stream()
                 .filter(shard -> !placement.needsExecutor(shard))
-                .forEach(shard -> getRunner(shard).advance());
+                .forEach(shard -> getRunner(shard).startNextTask());
         advanceAll();
         int[] promoted = placement.memberShards.stream()
                 .filter(shard -> placement.hasRole(shard, Role.PRIMARY) && !previous.hasRole(shard, Role.PRIMARY))
@@ -146,7 +150,7 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
                         .orElse(0));
         logSender.handlePlacement();
         checkpointDownloader.handlePlacement();
-        logFollower.subscribe(
+        logFollower.subscribeShards(
                 placement.memberShards.stream()
                         .filter(shard -> !previous.isMember(shard)
                                 || !Objects.equals(previous.findRemoteSource(shard), placement.findRemoteSource(shard)))
@@ -182,7 +186,7 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
                 context.findEarliestFault(),
                 computeLogHeadroomBytes()));
         advanceRunners();
-        checkpointWriter.advance();
+        checkpointWriter.advanceCheckpoints();
     }
 
     /** Unlimited unless a checkpoint is on its way. The margin is for released ticks and other workers on the disk. */
@@ -226,12 +230,12 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
     }
 
     private void advanceAll() {
-        inputs.advance();
+        inputs.acquireInputs();
         advanceRunners();
     }
 
     private void advanceRunners() {
-        context.placement.memberShards.forEach(shard -> getRunner(shard).advance());
+        context.placement.memberShards.forEach(shard -> getRunner(shard).startNextTask());
     }
 
     private ShardRunner getRunner(int shard) {
@@ -250,16 +254,16 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
     @Override
     public void handleAppend(int shard) {
         logSender.handleAppend(shard);
-        getRunner(shard).advance();
+        getRunner(shard).startNextTask();
     }
 
     @Override
     public void handleRebase(int shard) {
         logSender.handleRebase(shard);
         if (store.getReplica(shard).entries.isEmpty()) {
-            logFollower.subscribe(List.of(shard), true);
+            logFollower.subscribeShards(List.of(shard), true);
         }
-        getRunner(shard).advance();
+        getRunner(shard).startNextTask();
     }
 
     @Override

@@ -128,7 +128,7 @@ final class BlobCluster implements LiveNodes {
 
     boolean replicateBlobs(List<BlobRef> blobs) {
         return this.<Boolean>awaitResult(
-                callback -> coordinators.getLast().catalog.replicate(blobs, callback));
+                callback -> coordinators.getLast().catalog.replicateBlobs(blobs, callback));
     }
 
     List<Member> findHoldingWorkers(BlobRef blob) {
@@ -172,7 +172,7 @@ final class BlobCluster implements LiveNodes {
                 leader.isReadingState = true;
                 leader.schedule(0, () -> {
                     leader.isReadingState = false;
-                    leader.catalog.maintain(stateSequence, inputs, derived);
+                    leader.catalog.maintainBlobs(stateSequence, inputs, derived);
                 });
             }
         }
@@ -221,11 +221,11 @@ final class BlobCluster implements LiveNodes {
         }
 
         BlobRef storeBlob(byte[] content) {
-            return awaitResult(callback -> node.store(output -> output.write(content), callback, Assertions::fail));
+            return awaitResult(callback -> node.storeBlob(output -> output.write(content), callback, Assertions::fail));
         }
 
         Optional<byte[]> readBlob(BlobRef blob) {
-            return awaitResult(callback -> node.map(
+            return awaitResult(callback -> node.mapBlob(
                     blob,
                     mapping -> callback.accept(Optional.of(mapping.getSegment().toArray(ValueLayout.JAVA_BYTE))),
                     _ -> callback.accept(Optional.empty())));

@@ -32,14 +32,14 @@ class BlobFaultTest {
         for (var member : getMembers(cluster)) {
             member.disk.failureProbability = 0;
             member.disk.capacityBytes = 1L << 40;
-            member.node.require("run", Set.of(), () -> {});
+            member.node.requireBlobs("run", Set.of(), () -> {});
         }
         cluster.runFor(Duration.ofMinutes(10));
         for (List<BlobRef> group : cluster.inputGroups) {
             BlobRef blob = group.getFirst();
             assertTrue(cluster.countHoldingMachines(blob) >= 3, "seed=" + seed);
             var holders = getMembers(cluster).stream()
-                    .filter(member -> member.node.contains(blob))
+                    .filter(member -> member.node.containsBlob(blob))
                     .toList();
             holders.forEach(holder -> assertTrue(holder.readBlob(blob).isPresent(), "seed=" + seed));
             for (var coordinator : cluster.coordinators) {
@@ -85,11 +85,11 @@ class BlobFaultTest {
         int contentIndex = cluster.random.nextInt(CONTENT_COUNT);
         byte[] content = BlobCluster.generateContent(contentIndex, contentIndex * 230_000);
         var coordinator = cluster.coordinators.get(cluster.random.nextInt(3));
-        member.node.store(
+        member.node.storeBlob(
                 output -> output.write(content),
                 blob -> coordinator.schedule(
                         0,
-                        () -> coordinator.catalog.replicate(List.of(blob), confirmed -> {
+                        () -> coordinator.catalog.replicateBlobs(List.of(blob), confirmed -> {
                             // A disk may have been replaced between its worker's confirmation and this callback.
                             if (confirmed && cluster.countHoldingMachines(blob) >= 3) {
                                 confirmationCount.incrementAndGet();
@@ -110,7 +110,7 @@ class BlobFaultTest {
             case 3 -> member.disk.capacityBytes = random.nextBoolean() ? 1_500_000 : 1L << 40;
             case 4 -> cluster.inputGroups.removeIf(_ -> random.nextInt(3) == 0);
             case 5 ->
-                member.node.require(
+                member.node.requireBlobs(
                         "run",
                         cluster.inputGroups.stream()
                                 .filter(_ -> random.nextBoolean())

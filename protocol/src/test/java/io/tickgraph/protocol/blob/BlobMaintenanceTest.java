@@ -66,11 +66,11 @@ class BlobMaintenanceTest {
     @Test
     void deletesReleasedBlobExceptWhereRequired() {
         referenceBlob(cluster.inputGroups);
-        cluster.workers.getFirst().node.require("run", Set.of(blob), () -> {});
+        cluster.workers.getFirst().node.requireBlobs("run", Set.of(blob), () -> {});
         cluster.inputGroups.clear();
         cluster.runFor(Duration.ofMinutes(1));
         assertEquals(1, cluster.countFiles());
-        cluster.workers.getFirst().node.require("run", Set.of(), () -> {});
+        cluster.workers.getFirst().node.requireBlobs("run", Set.of(), () -> {});
         cluster.runUntil(() -> cluster.countFiles() == 0, Duration.ofSeconds(2));
     }
 
@@ -154,9 +154,9 @@ class BlobMaintenanceTest {
     }
 
     private void cacheOnAllWorkers() {
-        cluster.workers.forEach(worker -> worker.node.require("run", Set.of(blob), () -> {}));
+        cluster.workers.forEach(worker -> worker.node.requireBlobs("run", Set.of(blob), () -> {}));
         cluster.runFor(Duration.ofSeconds(2));
-        cluster.workers.forEach(worker -> worker.node.require("run", Set.of(), () -> {}));
+        cluster.workers.forEach(worker -> worker.node.requireBlobs("run", Set.of(), () -> {}));
     }
 
     private void deliverWithheldMessages() {

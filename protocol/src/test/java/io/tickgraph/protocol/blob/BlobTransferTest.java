@@ -40,7 +40,7 @@ class BlobTransferTest {
         sources.getLast().storeBlob(CONTENT);
         cluster.runFor(Duration.ofSeconds(1));
         var reader = cluster.workers.getLast();
-        reader.node.require("run", Set.of(blob), () -> {});
+        reader.node.requireBlobs("run", Set.of(blob), () -> {});
         Predicate<BlobCluster.Member> serving = source -> source.sentBytes > 100_000;
         cluster.runUntil(() -> sources.stream().anyMatch(serving), Duration.ofSeconds(1));
         sources.stream().filter(serving).forEach(source -> source.pauseFor(Duration.ofSeconds(30)));
@@ -53,7 +53,7 @@ class BlobTransferTest {
         var reader = cluster.workers.getLast();
         BlobRef blob = source.storeBlob(CONTENT);
         source.disk.corruptBlob(blob);
-        reader.node.require("run", Set.of(blob), () -> {});
+        reader.node.requireBlobs("run", Set.of(blob), () -> {});
         cluster.runFor(Duration.ofSeconds(2));
         assertEquals(List.of(), cluster.findHoldingWorkers(blob));
         cluster.workers.get(1).storeBlob(CONTENT);
@@ -78,7 +78,7 @@ class BlobTransferTest {
         holder.disk.failureProbability = 1;
         assertTrue(holder.readBlob(blob).isEmpty());
         cluster.runFor(Duration.ofSeconds(20));
-        assertFalse(holder.node.contains(blob));
+        assertFalse(holder.node.containsBlob(blob));
         holder.disk.failureProbability = 0;
         assertArrayEquals(CONTENT, fetchBlob(holder, blob, Duration.ofSeconds(30)));
     }
@@ -92,7 +92,7 @@ class BlobTransferTest {
                 .mapToObj(seed -> coordinator.storeBlob(BlobCluster.generateContent(seed, CONTENT.length)))
                 .toList();
         List<Boolean> results = new ArrayList<>();
-        cluster.coordinators.getLast().catalog.replicate(blobs, results::add);
+        cluster.coordinators.getLast().catalog.replicateBlobs(blobs, results::add);
         Duration linkLimit =
                 Duration.ofSeconds((long) blobs.size() * CONTENT.length).dividedBy(linkBytesPerSecond);
         cluster.runUntil(
@@ -115,7 +115,7 @@ class BlobTransferTest {
         List<Boolean> results = new ArrayList<>();
         long startNanos = coordinator.getNanos();
 
-        coordinator.catalog.replicate(List.of(blob), isPaced, results::add);
+        coordinator.catalog.replicateBlobs(List.of(blob), isPaced, results::add);
         cluster.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(30));
 
         assertEquals(List.of(true), results);
@@ -132,11 +132,11 @@ class BlobTransferTest {
         reader.node.setBudget(budget);
         BlobRef blob = cluster.workers.getFirst().storeBlob(CONTENT);
 
-        reader.node.require("run", Set.of(blob), () -> {});
+        reader.node.requireBlobs("run", Set.of(blob), () -> {});
         reader.node.paceFetch(blob, chunkBytes -> SECONDS.toNanos(10) * chunkBytes / CONTENT.length);
         cluster.runFor(Duration.ofSeconds(9));
 
-        assertFalse(reader.node.contains(blob));
+        assertFalse(reader.node.containsBlob(blob));
         assertArrayEquals(CONTENT, fetchBlob(reader, blob, Duration.ofSeconds(3)));
         assertEquals(CONTENT.length, budget.getWrittenBytes());
     }
@@ -212,7 +212,7 @@ class BlobTransferTest {
 
     private byte[] fetchBlob(BlobCluster.Member reader, BlobRef blob, Duration timeout) {
         var stored = new AtomicBoolean();
-        reader.node.require("run", Set.of(blob), () -> stored.set(true));
+        reader.node.requireBlobs("run", Set.of(blob), () -> stored.set(true));
         cluster.runUntil(stored::get, timeout);
         return reader.readBlob(blob).orElseThrow();
     }

@@ -57,7 +57,7 @@ final class FaultyDisk implements Disk {
     }
 
     @Override
-    public DiskFile create(String path) throws IOException {
+    public DiskFile createFile(String path) throws IOException {
         injectFailure();
         var file = new MemoryFile();
         files.put(path, file);
@@ -65,12 +65,12 @@ final class FaultyDisk implements Disk {
     }
 
     @Override
-    public DiskFile open(String path) throws IOException {
+    public DiskFile openFile(String path) throws IOException {
         return getFile(path);
     }
 
     @Override
-    public MappedFile map(String path) throws IOException {
+    public MappedFile mapFile(String path) throws IOException {
         MemoryFile file = getFile(path);
         return new MappedFile() {
             @Override
@@ -84,7 +84,7 @@ final class FaultyDisk implements Disk {
     }
 
     @Override
-    public List<String> list(String directory) throws IOException {
+    public List<String> listDirectory(String directory) throws IOException {
         injectFailure();
         return files.keySet().stream()
                 .map(path -> path.substring(directory.length() + 1))
@@ -92,13 +92,13 @@ final class FaultyDisk implements Disk {
     }
 
     @Override
-    public void rename(String sourcePath, String targetPath) throws IOException {
+    public void renamePath(String sourcePath, String targetPath) throws IOException {
         files.put(targetPath, getFile(sourcePath));
         files.remove(sourcePath);
     }
 
     @Override
-    public void delete(String path) {
+    public void deletePath(String path) {
         files.remove(path);
     }
 
@@ -135,7 +135,7 @@ final class FaultyDisk implements Disk {
         int syncedBytes;
 
         @Override
-        public void append(ByteBuffer source) throws IOException {
+        public void appendBytes(ByteBuffer source) throws IOException {
             injectFailure();
             int offset = sizeBytes;
             sizeBytes += source.remaining();
@@ -146,7 +146,7 @@ final class FaultyDisk implements Disk {
         }
 
         @Override
-        public void read(long offset, ByteBuffer target) throws IOException {
+        public void readBytes(long offset, ByteBuffer target) throws IOException {
             injectFailure();
             target.put(content, (int) offset, target.remaining());
         }
@@ -157,7 +157,7 @@ final class FaultyDisk implements Disk {
         }
 
         @Override
-        public void sync() throws IOException {
+        public void syncContent() throws IOException {
             injectFailure();
             syncedBytes = sizeBytes;
         }

@@ -62,7 +62,7 @@ class RunSchedulerTest {
     }
 
     private void scheduleRuns() {
-        scheduler.schedule(fixture.state);
+        scheduler.scheduleRuns(fixture.state);
         services.proposals.forEach(fixture::applyCommand);
         services.proposals.clear();
     }

@@ -51,7 +51,7 @@ class PlanningTest {
                 services.createLedger(fixture, fixture.startRunWithOwnSpec()),
                 createFrontier(COMMITTED, new long[0]),
                 () -> {});
-        planning.window().add(createTick(COMPLETED, new long[0]));
+        planning.window().addTick(createTick(COMPLETED, new long[0]));
         shard = planning.assignments().shards.getFirst();
         commits = new CommitTracker(planning);
     }
@@ -198,7 +198,7 @@ class PlanningTest {
         Arrays.fill(counters, Long.MIN_VALUE);
         var window = new TickWindow(createFrontier(COMMITTED, counters));
         while (window.getFillFraction(1) < 1) {
-            window.add(createTick(new LogPosition(window.getCompleted().tick() + 1, 0), counters));
+            window.addTick(createTick(new LogPosition(window.getCompleted().tick() + 1, 0), counters));
         }
         var commit = new RunChange.Commit(
                 window.getTicks().stream()
@@ -315,12 +315,12 @@ class PlanningTest {
         logBacklogNanos = 4 * SECOND_NANOS;
         reportPosition(links.getFirst(), COMMITTED);
 
-        planning.window().add(createTick(new LogPosition(6, 60), new long[0], 720_000_000));
+        planning.window().addTick(createTick(new LogPosition(6, 60), new long[0], 720_000_000));
         detector.checkWorkers(false, false);
         assertTrue(planning.links().getTimeoutNanos() > 2 * SECOND_NANOS);
         assertFalse(links.getFirst().hasBadDisk);
 
-        planning.window().add(createTick(new LogPosition(7, 70), new long[0], 300_000));
+        planning.window().addTick(createTick(new LogPosition(7, 70), new long[0], 300_000));
         detector.checkWorkers(false, false);
         assertTrue(planning.links().getTimeoutNanos() < SECOND_NANOS / 2);
         assertTrue(links.getFirst().hasBadDisk);
@@ -349,7 +349,7 @@ class PlanningTest {
         assertEquals(SECOND_NANOS, planning.links().getTimeoutNanos());
 
         services.sendHeartbeat(new NodeIdentity("executing", "b", "executing", 1));
-        WorkerLink executing = Objects.requireNonNull(planning.links().connect("executing"));
+        WorkerLink executing = Objects.requireNonNull(planning.links().connectWorker("executing"));
         reportExecutor(executing);
 
         assertEquals(SECOND_NANOS / 4, planning.links().getTimeoutNanos());
@@ -366,7 +366,7 @@ class PlanningTest {
         reportPosition(warm.link, COMMITTED);
         services.nowNanos += 2 * SECOND_NANOS;
 
-        auditor.advance();
+        auditor.advanceAudit();
 
         assertEquals(List.of(Role.STORAGE, Role.AUDITOR), List.of(warm.role, cold.role));
     }
@@ -378,7 +378,7 @@ class PlanningTest {
     private Member addMember(String machine, LogPosition durable) {
         String name = "worker-" + shard.members.size();
         services.sendHeartbeat(new NodeIdentity(name, machine, name, 1));
-        WorkerLink link = Objects.requireNonNull(planning.links().connect(name));
+        WorkerLink link = Objects.requireNonNull(planning.links().connectWorker(name));
         reportPosition(link, durable);
         return planning.assignments().ensureMember(shard, link);
     }

@@ -25,7 +25,7 @@ public final class RunSpecs {
     public static RunSpec createSpec(Engine engine, GraphRecord graph, Scenario scenario, byte[] modelJar) {
         ShardProgram program = engine.loadProgram(scenario.toJson(), graph.manifestJson(), modelJar);
         var schedule =
-                new RunSpec.Schedule(scenario.getTickCount(), scenario.getSnapshotTicks(), scenario.verifiesAll());
+                new RunSpec.Schedule(scenario.getFinalTick(), scenario.getSnapshotTicks(), scenario.verifiesAll());
         return RunSpec.create(graph, scenario.toJson(), findJarBlob(scenario, modelJar), program, schedule);
     }
 

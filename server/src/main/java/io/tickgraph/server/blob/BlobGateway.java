@@ -42,14 +42,14 @@ public final class BlobGateway {
      *
      * @throws InvalidInputException if the size or hash of {@code content} differs from {@code expected}
      */
-    public void store(BlobRef expected, InputStream content) throws IOException {
+    public void storeBlob(BlobRef expected, InputStream content) throws IOException {
         BlobNode.StagedBlob staged = stageUpload(expected, content);
         if (!staged.blob().equals(expected)) {
-            staged.writer().discard();
+            staged.writer().discardFile();
             throw new InvalidInputException("The uploaded content is " + staged.blob() + ", expected " + expected);
         }
         var published = new CompletableFuture<BlobRef>();
-        eventLoop.execute(() -> node.publish(staged, published::complete, published::completeExceptionally));
+        eventLoop.execute(() -> node.publishBlob(staged, published::complete, published::completeExceptionally));
         awaitResult(published, PUBLISH_TIMEOUT, "store blob sha256=" + expected.sha256());
     }
 
@@ -68,11 +68,11 @@ public final class BlobGateway {
     }
 
     /** Maps a verified copy of {@code blob}, fetching it first if necessary. The caller closes the mapping. */
-    public MappedFile open(BlobRef blob, Duration timeout) throws IOException {
+    public MappedFile openBlob(BlobRef blob, Duration timeout) throws IOException {
         String owner = "download-" + downloadCount.incrementAndGet();
         var mapped = new CompletableFuture<MappedFile>();
         eventLoop.execute(() -> {
-            node.require(owner, Set.of(blob), () -> mapCopy(blob, mapped));
+            node.requireBlobs(owner, Set.of(blob), () -> mapCopy(blob, mapped));
             // A client cannot report a copy that was damaged after its verification, so each download checks it.
             node.invalidateVerification(blob);
             mapCopy(blob, mapped);
@@ -80,12 +80,12 @@ public final class BlobGateway {
         try {
             return awaitResult(mapped, timeout, "fetch blob sha256=" + blob.sha256());
         } finally {
-            eventLoop.execute(() -> node.require(owner, Set.of(), () -> {}));
+            eventLoop.execute(() -> node.requireBlobs(owner, Set.of(), () -> {}));
         }
     }
 
     private BlobNode.StagedBlob stageUpload(BlobRef expected, InputStream content) throws IOException {
-        return node.stage(output -> {
+        return node.stageBlob(output -> {
             byte[] buffer = new byte[UPLOAD_BUFFER_BYTES];
             long remainingBytes = expected.sizeBytes();
             int readBytes;
@@ -110,7 +110,7 @@ public final class BlobGateway {
     }
 
     private void mapCopy(BlobRef blob, CompletableFuture<MappedFile> result) {
-        node.map(
+        node.mapBlob(
                 blob,
                 mapping -> {
                     if (!result.complete(mapping)) {
@@ -119,7 +119,7 @@ public final class BlobGateway {
                 },
                 failure -> {
                     // A missing or corrupt copy is being fetched, and its arrival repeats this call.
-                    if (node.contains(blob)) {
+                    if (node.containsBlob(blob)) {
                         result.completeExceptionally(failure);
                     }
                 });

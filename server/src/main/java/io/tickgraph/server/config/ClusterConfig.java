@@ -19,7 +19,7 @@ public record ClusterConfig(ClusterCredentials credentials, List<CoordinatorEndp
     }
 
     /** Throws {@link InvalidInputException} if {@code file} is missing or invalid. */
-    public static ClusterConfig read(Path file) {
+    public static ClusterConfig readFile(Path file) {
         return JsonFiles.readRecord(file, ClusterConfig.class, "credentials", "coordinators");
     }
 
@@ -31,7 +31,7 @@ public record ClusterConfig(ClusterCredentials credentials, List<CoordinatorEndp
         }
     }
 
-    public void write(Path file) throws IOException {
+    public void writeFile(Path file) throws IOException {
         JsonFiles.writeRecord(file, this);
     }
 

@@ -21,12 +21,12 @@ public record ClusterFile(
     }
 
     /** Throws {@link io.tickgraph.api.InvalidInputException} if {@code file} is missing or invalid. */
-    public static ClusterFile read(Path file) {
+    public static ClusterFile readFile(Path file) {
         return JsonFiles.readRecord(file, ClusterFile.class, "api_urls", "token");
     }
 
     /** Replaces {@code file} atomically, with mode 600. */
-    public void write(Path file) throws IOException {
+    public void writeFile(Path file) throws IOException {
         JsonFiles.writeRecord(file, this);
     }
 

@@ -34,8 +34,8 @@ public final class ClusterInitializer {
         ClusterCredentials credentials =
                 isNew ? createCredentials(directory, coordinators) : renewCredentials(directory, coordinators);
         var config = new ClusterConfig(credentials, coordinators);
-        config.write(configFile);
-        config.toClusterFile(List.of()).write(directory.resolve(ClusterFile.FILE_NAME));
+        config.writeFile(configFile);
+        config.toClusterFile(List.of()).writeFile(directory.resolve(ClusterFile.FILE_NAME));
         Path certificateFile = directory.resolve(CA_CERTIFICATE_FILE_NAME);
         PrivateFiles.writeAtomically(
                 certificateFile, credentials.caCertificatePem().getBytes(UTF_8));
@@ -62,7 +62,7 @@ public final class ClusterInitializer {
     private static ClusterCredentials renewCredentials(Path directory, List<CoordinatorEndpoint> coordinators) {
         Path configFile = directory.resolve(ClusterConfig.FILE_NAME);
         Path keyFile = directory.resolve(CA_KEY_FILE_NAME);
-        ClusterConfig previous = ClusterConfig.read(configFile);
+        ClusterConfig previous = ClusterConfig.readFile(configFile);
         checkChange(previous, new ClusterConfig(previous.credentials(), coordinators));
         var authority = JsonFiles.readRecord(keyFile, CertificateAuthority.class, "certificate_pem", "key_pem");
         if (authority.clusterId() != previous.credentials().clusterId()) {

@@ -58,10 +58,10 @@ public record CoordinatorEndpoint(String name, String host, int port, boolean vo
 
     /** Returns the address in the transport's notation, which has no brackets. */
     String toTransportAddress() {
-        return host + ":" + transportPort();
+        return host + ":" + computeTransportPort();
     }
 
-    public int transportPort() {
+    public int computeTransportPort() {
         return port + 1;
     }
 

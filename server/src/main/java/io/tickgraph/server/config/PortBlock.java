@@ -33,7 +33,7 @@ public final class PortBlock implements AutoCloseable {
     }
 
     /** Reserves a random free block. */
-    public static PortBlock reserve() throws IOException {
+    public static PortBlock reserveBlock() throws IOException {
         var firstPorts = new ArrayList<Integer>();
         int endPort = findEndPort();
         for (int port = MIN_PORT; port + BLOCK_SIZE <= endPort; port += BLOCK_SIZE) {

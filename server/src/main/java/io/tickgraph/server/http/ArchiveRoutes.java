@@ -49,7 +49,7 @@ final class ArchiveRoutes {
         }
         return findRecomputation(state, run, tick)
                 .or(() -> findRecomputation(
-                        cluster.propose(Command.Recompute.createForSnapshot(run.id(), tick)), run, tick))
+                        cluster.proposeCommand(Command.Recompute.createForSnapshot(run.id(), tick)), run, tick))
                 .map(internal -> createPending(
                         tick, internal.getCommittedTick(), internal.lifecycle().getReason()))
                 .orElseGet(() -> createPending(tick, -1, ""));

@@ -53,7 +53,7 @@ final class BlobRoutes {
             throw new ContentTooLargeResponse("The blob has " + sizeBytes + " bytes, the limit is " + MAX_BLOB_BYTES);
         }
         BlobRef blob = parseBlob(context, sizeBytes);
-        blobs.getGateway().store(blob, context.bodyInputStream());
+        blobs.getGateway().storeBlob(blob, context.bodyInputStream());
         String listKey = context.queryParam("list");
         if (listKey != null) {
             blobs.getGateway()

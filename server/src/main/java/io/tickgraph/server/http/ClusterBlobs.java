@@ -49,7 +49,7 @@ final class ClusterBlobs {
 
     MappedFile openBlob(BlobRef blob) throws IOException {
         requireHolders(List.of(blob));
-        return gateway.open(blob, MIN_FETCH_TIMEOUT.plusSeconds(blob.sizeBytes() / MIN_FETCH_BYTES_PER_SECOND));
+        return gateway.openBlob(blob, MIN_FETCH_TIMEOUT.plusSeconds(blob.sizeBytes() / MIN_FETCH_BYTES_PER_SECOND));
     }
 
     byte[] readBlob(BlobRef blob) {
@@ -63,7 +63,7 @@ final class ClusterBlobs {
     /** Returns once each of {@code blobs} is durable on three machines, or on all if there are fewer. */
     void replicateBlobs(List<BlobRef> blobs) {
         requireHolders(blobs);
-        if (!cluster.<Boolean>awaitCallback(REPLICATION_TIMEOUT, callback -> catalog.replicate(blobs, callback))
+        if (!cluster.<Boolean>awaitCallback(REPLICATION_TIMEOUT, callback -> catalog.replicateBlobs(blobs, callback))
                 .orElse(false)) {
             throw new ServiceUnavailableResponse("Cannot store " + blobs.size()
                     + " files on the workers. Check that workers are running and have free disk space.");

@@ -39,7 +39,7 @@ final class ClusterGateway {
                 "This coordinator cannot confirm that its state is current: it reaches no quorum");
     }
 
-    ClusterState propose(Command command) {
+    ClusterState proposeCommand(Command command) {
         int sizeBytes = new ClusterStateMachine().encodeCommand(command).length;
         if (sizeBytes > RatisCommitLog.MAX_COMMAND_BYTES) {
             throw new ContentTooLargeResponse("The request needs " + sizeBytes
@@ -47,7 +47,7 @@ final class ClusterGateway {
         }
         return awaitState(
                 PROPOSAL_TIMEOUT,
-                callback -> service.propose(command, callback),
+                callback -> service.proposeCommand(command, callback),
                 "This coordinator cannot confirm that the change was committed; repeat the request");
     }
 
@@ -71,7 +71,7 @@ final class ClusterGateway {
                 throw new ServiceUnavailableResponse("A concurrent change preceded this one; repeat the request");
             }
             long sequence = Math.min(state.sequence(), clientSequence.orElse(Long.MAX_VALUE));
-            state = propose(new Command.UnlessDeletedSince(sequence, createCommand.apply(state)));
+            state = proposeCommand(new Command.UnlessDeletedSince(sequence, createCommand.apply(state)));
         }
         return state;
     }

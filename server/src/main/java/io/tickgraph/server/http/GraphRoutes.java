@@ -45,7 +45,7 @@ final class GraphRoutes {
     private void listGraphs(Context context) {
         ClusterState state = cluster.readState();
         context.json(state.graphs().stream()
-                .map(graph -> describeGraph(state, GraphManifest.parse(graph.manifestJson())))
+                .map(graph -> describeGraph(state, GraphManifest.parseJson(graph.manifestJson())))
                 .toList());
     }
 
@@ -56,7 +56,7 @@ final class GraphRoutes {
     }
 
     private void registerGraph(Context context) throws IOException {
-        GraphManifest manifest = GraphManifest.parse(new String(Requests.readBody(context), UTF_8));
+        GraphManifest manifest = GraphManifest.parseJson(new String(Requests.readBody(context), UTF_8));
         GraphRecord graph = RunSpecs.createGraphRecord(manifest);
         ClusterState result = cluster.proposeFenced(
                 Requests.findClientSequence(context),
@@ -69,7 +69,7 @@ final class GraphRoutes {
     }
 
     private void requestGeneration(Context context) throws IOException {
-        GeneratorSpec spec = GeneratorSpec.parse(new String(Requests.readBody(context), UTF_8));
+        GeneratorSpec spec = GeneratorSpec.parseJson(new String(Requests.readBody(context), UTF_8));
         cluster.readState(); // An isolated coordinator sees no workers, and must answer 503 instead.
         context.json(cluster.queryService(service -> service.requestGeneration(spec)));
     }

@@ -40,7 +40,7 @@ record ModelValidator(
     }
 
     Result validateInThisProcess(Engine engine) {
-        GraphManifest manifest = GraphManifest.parse(graph.manifestJson());
+        GraphManifest manifest = GraphManifest.parseJson(graph.manifestJson());
         Scenario scenario = Scenario.parseJson(scenarioJson, "submitted scenario");
         ModelDefinition model = ModelLoader.loadModel(scenario, manifest, getJar(scenario));
         Set<Long> requiredIds = new HashSet<>(listRequiredIds(model));

@@ -104,7 +104,8 @@ final class RunRoutes {
 
     private void cancelRun(Context context) {
         long runId = readRun(context).id();
-        context.json(RunViews.describeRun(Requests.requireRun(cluster.propose(new Command.CancelRun(runId)), runId)));
+        context.json(
+                RunViews.describeRun(Requests.requireRun(cluster.proposeCommand(new Command.CancelRun(runId)), runId)));
     }
 
     private void injectBitFlip(Context context) {
@@ -127,7 +128,7 @@ final class RunRoutes {
         boolean isDeleted =
                 runId > 0 && runId < state.nextRunId() && state.findRun(runId).isEmpty();
         if (!isDeleted) {
-            cluster.propose(
+            cluster.proposeCommand(
                     new Command.DeleteRun(Requests.requireRun(state, runId).id()));
         }
         context.status(HttpStatus.NO_CONTENT);

@@ -83,8 +83,8 @@ final class SubmissionRoutes {
         }
         int tick = Requests.requireCommittedTick(parent, Requests.requireKey("tick", request.tick()));
         Scenario scenario = resolveScenario(request, parent.getSpec().scenarioJson());
-        if (scenario.getTickCount() < tick) {
-            throw new InvalidInputException("ticks=" + scenario.getTickCount() + " is before the fork's tick=" + tick);
+        if (scenario.getFinalTick() < tick) {
+            throw new InvalidInputException("ticks=" + scenario.getFinalTick() + " is before the fork's tick=" + tick);
         }
         RunRecord run = queueRun(context, request, Optional.of(new Command.ForkPoint(parent.id(), tick)), state -> {
             RunSpec parentSpec = Requests.requireRun(state, parent.id()).getSpec();

@@ -27,7 +27,7 @@ final class VertexIdChecker {
     }
 
     Set<Long> findAbsentIds(Set<Long> requiredIds, GraphRecord graph) {
-        GraphManifest manifest = GraphManifest.parse(graph.manifestJson());
+        GraphManifest manifest = GraphManifest.parseJson(graph.manifestJson());
         Set<Long> missingIds = new HashSet<>(requiredIds);
         missingIds.removeIf(id -> foundVertices.contains(new GraphVertex(graph.id(), id)));
         for (int shard = 0; shard < manifest.shardCount() && !missingIds.isEmpty(); shard++) {

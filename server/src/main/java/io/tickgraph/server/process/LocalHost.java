@@ -57,7 +57,7 @@ public final class LocalHost {
         for (CoordinatorEndpoint coordinator : config.coordinators()) {
             // Connecting a datagram socket selects a route and sends nothing.
             try (var socket = new DatagramSocket()) {
-                socket.connect(new InetSocketAddress(coordinator.host(), coordinator.transportPort()));
+                socket.connect(new InetSocketAddress(coordinator.host(), coordinator.computeTransportPort()));
                 if (!socket.getLocalAddress().isLoopbackAddress()) {
                     return socket.getLocalAddress().getHostAddress();
                 }

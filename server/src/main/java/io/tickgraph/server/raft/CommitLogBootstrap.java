@@ -42,11 +42,11 @@ public final class CommitLogBootstrap {
             Map<String, HostAndPort> voterAddresses, ClusterCredentials credentials, Duration timeout, Runnable onPoll)
             throws IOException, InterruptedException {
         try (var client = new PeerClient(new PeerHandshake(credentials))) {
-            return new CommitLogBootstrap(voterAddresses, client, Deadline.after(timeout), onPoll).run();
+            return new CommitLogBootstrap(voterAddresses, client, Deadline.after(timeout), onPoll).bootstrapVoters();
         }
     }
 
-    private boolean run() throws IOException, InterruptedException {
+    private boolean bootstrapVoters() throws IOException, InterruptedException {
         if (fetchStatuses().stream().anyMatch(PeerReply.Status::hasLog)) {
             return false;
         }

@@ -111,14 +111,15 @@ class BlobGatewayTest implements LiveNodes {
 
     @Test
     void downloadsThroughAnotherCoordinatorEvenIfItsCopyIsCorrupt() throws Exception {
-        gateways.getFirst().store(blob, new ByteArrayInputStream(content));
+        gateways.getFirst().storeBlob(blob, new ByteArrayInputStream(content));
         gateways.getFirst().startReplication(blob, "graph", 0, 1);
         var confirmed = new CompletableFuture<Boolean>();
-        runtimes.getFirst().execute(() -> processes.getFirst().catalog().replicate(List.of(blob), confirmed::complete));
+        runtimes.getFirst()
+                .execute(() -> processes.getFirst().catalog().replicateBlobs(List.of(blob), confirmed::complete));
         assertTrue(confirmed.get(60, SECONDS));
         runtimes.getFirst().close();
         for (int attempt = 0; attempt < 2; attempt++) {
-            try (MappedFile mapping = gateways.get(1).open(blob, Duration.ofSeconds(60))) {
+            try (MappedFile mapping = gateways.get(1).openBlob(blob, Duration.ofSeconds(60))) {
                 assertArrayEquals(content, mapping.getSegment().toArray(ValueLayout.JAVA_BYTE));
             }
             Files.write(directory.resolve("process1").resolve(BlobFiles.getPath(blob)), new byte[content.length]);
@@ -130,9 +131,9 @@ class BlobGatewayTest implements LiveNodes {
     void rejectsOtherContentAndKeepsNoFile(int sizeBytes) throws IOException {
         BlobGateway gateway = gateways.getFirst();
         var upload = new ByteArrayInputStream(new byte[sizeBytes]);
-        assertThrows(InvalidInputException.class, () -> gateway.store(blob, upload));
-        assertEquals(List.of(), new LocalDisk(directory).list("process0/blobs"));
+        assertThrows(InvalidInputException.class, () -> gateway.storeBlob(blob, upload));
+        assertEquals(List.of(), new LocalDisk(directory).listDirectory("process0/blobs"));
         Duration timeout = Duration.ofMillis(50);
-        assertThrows(IOException.class, () -> gateway.open(blob, timeout));
+        assertThrows(IOException.class, () -> gateway.openBlob(blob, timeout));
     }
 }

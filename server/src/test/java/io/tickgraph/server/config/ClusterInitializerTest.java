@@ -40,7 +40,7 @@ class ClusterInitializerTest {
                         "https://b.example:8000",
                         "https://192.0.2.1:7400",
                         "https://[2001:db8::1]:7400"),
-                ClusterFile.read(clusterFile).apiUrls());
+                ClusterFile.readFile(clusterFile).apiUrls());
         assertFalse(Files.readString(clusterFile).contains(readCredentials().peerSecret()));
         assertFalse(Files.readString(clusterFile).contains("PRIVATE KEY"));
     }
@@ -90,6 +90,7 @@ class ClusterInitializerTest {
     }
 
     private ClusterCredentials readCredentials() {
-        return ClusterConfig.read(directory.resolve(ClusterConfig.FILE_NAME)).credentials();
+        return ClusterConfig.readFile(directory.resolve(ClusterConfig.FILE_NAME))
+                .credentials();
     }
 }

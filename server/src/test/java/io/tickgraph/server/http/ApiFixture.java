@@ -80,7 +80,7 @@ final class ApiFixture implements AutoCloseable {
         return commitLog;
     }
 
-    HttpResponse<String> send(String method, String path, BodyPublisher body, @Nullable String authorization)
+    HttpResponse<String> sendRequest(String method, String path, BodyPublisher body, @Nullable String authorization)
             throws Exception {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + api.getPort() + path))
                 .method(method, body);
@@ -90,8 +90,8 @@ final class ApiFixture implements AutoCloseable {
         return client.send(request.build(), BodyHandlers.ofString());
     }
 
-    HttpResponse<String> send(String method, String path, BodyPublisher body) throws Exception {
-        return send(method, path, body, "Bearer " + CREDENTIALS.apiToken());
+    HttpResponse<String> sendRequest(String method, String path, BodyPublisher body) throws Exception {
+        return sendRequest(method, path, body, "Bearer " + CREDENTIALS.apiToken());
     }
 
     JsonNode assertStatus(int expectedStatus, String method, String path) throws Exception {
@@ -100,7 +100,7 @@ final class ApiFixture implements AutoCloseable {
 
     /** Sends a string or a file as it is, and any other {@code body} as JSON. */
     JsonNode assertStatus(int expectedStatus, String method, String path, Object body) throws Exception {
-        HttpResponse<String> response = send(
+        HttpResponse<String> response = sendRequest(
                 method,
                 path,
                 switch (body) {
@@ -116,7 +116,7 @@ final class ApiFixture implements AutoCloseable {
     JsonNode waitUntil(String method, String path, Predicate<JsonNode> condition) throws Exception {
         while (true) {
             JsonNode response = ApiJson.MAPPER.readTree(
-                    send(method, path, BodyPublishers.noBody()).body());
+                    sendRequest(method, path, BodyPublishers.noBody()).body());
             if (condition.test(response)) {
                 return response;
             }

@@ -65,11 +65,11 @@ class HttpApiTest {
                 Arrays.asList(null, "Bearer", token, "Bearer " + token.substring(1), "Bearer " + token + "0")) {
             assertEquals(
                     401,
-                    api.send("GET", path, BodyPublishers.noBody(), authorization)
+                    api.sendRequest("GET", path, BodyPublishers.noBody(), authorization)
                             .statusCode());
             assertEquals(
                     401,
-                    api.send("POST", path, BodyPublishers.noBody(), authorization)
+                    api.sendRequest("POST", path, BodyPublishers.noBody(), authorization)
                             .statusCode());
         }
     }
@@ -229,7 +229,9 @@ class HttpApiTest {
     void servesDashboardWithoutToken() throws Exception {
         for (String path : List.of("/", "/dashboard/main.js", "/dashboard/uPlot.esm.js")) {
             assertEquals(
-                    200, api.send("GET", path, BodyPublishers.noBody(), null).statusCode(), path);
+                    200,
+                    api.sendRequest("GET", path, BodyPublishers.noBody(), null).statusCode(),
+                    path);
         }
     }
 
@@ -237,7 +239,7 @@ class HttpApiTest {
     void refusesBodyAboveLimit() throws Exception {
         var chunkedBody =
                 BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(new byte[HttpApi.MAX_JSON_BODY_BYTES + 1]));
-        assertEquals(413, api.send("POST", RUNS, chunkedBody).statusCode());
+        assertEquals(413, api.sendRequest("POST", RUNS, chunkedBody).statusCode());
     }
 
     @Test
@@ -335,7 +337,7 @@ class HttpApiTest {
     }
 
     private static String readMetrics() throws Exception {
-        return api.send("GET", "/metrics", BodyPublishers.noBody()).body();
+        return api.sendRequest("GET", "/metrics", BodyPublishers.noBody()).body();
     }
 
     private static String readFence() throws Exception {

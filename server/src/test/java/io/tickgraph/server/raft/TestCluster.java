@@ -46,7 +46,7 @@ final class TestCluster implements AutoCloseable {
     volatile boolean dropsAdmissions;
 
     private final Path directory;
-    private final PortBlock ports = PortBlock.reserve();
+    private final PortBlock ports = PortBlock.reserveBlock();
     private final Map<String, RatisCommitLog<List<Long>, Long>> logs = new ConcurrentHashMap<>();
     private final List<Long> committedValues = new ArrayList<>();
     private int usedPortCount;
