@@ -38,3 +38,6 @@ Audits used a second replica, so a run on one machine had none: a model that rea
 primary now discards its executor and replays its own log, which needs no further memory but holds up the barrier. It
 therefore waits 100 times the last replay's duration. A second executor beside the first would not stall, but does not
 fit where one machine's memory is the limit.
+
+The first version started that replay for every shard at once, and each request displaced the others. The simulation's
+seven shards still finished; a timing with 256 shards did not.

@@ -47,7 +47,7 @@ class OverloadTest {
     void pausesWhileSignalsExceedTheHeapsAndResumesWhenAWorkerJoins() {
         try (var script = new ScriptedRun(1, DENSE_VARIANT, 3)) {
             for (Host worker : script.cluster.workers) {
-                worker.heapBytes = 4000;
+                worker.heapBytes = 3400;
                 worker.kill();
                 worker.start();
             }
