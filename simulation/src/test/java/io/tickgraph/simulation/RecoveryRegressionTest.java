@@ -88,6 +88,16 @@ class RecoveryRegressionTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void rewritesLogAfterKillThatFollowsFailedFsync(long seed) {
+        restartAfterFailedFsync(seed, 0);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void claimsNoRecordWhileFullDiskPreventsRewritingTheLog(long seed) {
+        restartAfterFailedFsync(seed, 3 * SECOND_NANOS);
+    }
+
+    private static void restartAfterFailedFsync(long seed, long fullDiskNanos) {
         try (var script = new ScriptedRun(seed, AUDIT_VARIANT, 3)) {
             script.runUntilTick(2);
             Host worker = script.cluster.workers.getFirst();
@@ -99,7 +109,10 @@ class RecoveryRegressionTest {
                                     file.getKey().contains(RunFiles.SEGMENT_PREFIX) && file.getValue().hasFailedSync));
             worker.kill();
             worker.disk.syncFailureProbability = 0;
+            worker.disk.isFull = fullDiskNanos > 0;
             worker.start();
+            script.runFor(fullDiskNanos);
+            worker.disk.isFull = false;
             script.finishRuns();
         }
     }

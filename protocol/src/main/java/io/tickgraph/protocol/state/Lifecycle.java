@@ -24,12 +24,14 @@ public record Lifecycle(
         return !phase.isTerminal() && (isPausedByUser || stall.isPresent()) ? RunState.PAUSED : phase;
     }
 
-    /** Returns why the run is paused or has failed; otherwise an empty string. */
+    /** Returns why the run has failed, is paused, or cannot store its last snapshot; otherwise an empty string. */
     public String getReason() {
-        if (phase.isTerminal()) {
+        if (!failure.isEmpty()) {
             return failure;
         }
-        return isPausedByUser ? "Paused by the user" : stall.map(Stall::reason).orElse("");
+        return isPausedByUser && !phase.isTerminal()
+                ? "Paused by the user"
+                : stall.map(Stall::reason).orElse("");
     }
 
     /** Returns whether the run has, or should have, a coordinator. */

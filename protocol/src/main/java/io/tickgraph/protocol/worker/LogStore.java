@@ -48,6 +48,7 @@ final class LogStore {
     private long currentSinceNanos;
     private int nextSegmentNumber;
     private boolean isWriting;
+    private boolean hasUnconfirmedSegment;
     private long lastWriteNanos;
     private String error = "";
     private final Set<Segment> openSegments = new LinkedHashSet<>();
@@ -80,6 +81,42 @@ final class LogStore {
         nextSegmentNumber = firstFreeNumber;
         openSegments.addAll(segments);
         segments.forEach(this::deleteIfUnreferenced);
+    }
+
+    /** Rewrites a recovered segment, and writes no record until that succeeds or the segment is obsolete. */
+    void confirmSegment(String path) {
+        Segment segment = openSegments.stream()
+                .filter(open -> open.path.equals(path))
+                .findAny()
+                .orElse(null);
+        hasUnconfirmedSegment = segment != null;
+        isWriting = true;
+        if (segment == null) {
+            writeGroup();
+            return;
+        }
+        segment.referenceCount++;
+        context.scope.submit(
+                Environment.Lane.LOG,
+                () -> {
+                    ReplicaRecovery.rewriteSegment(context, path);
+                    return path;
+                },
+                _ -> {
+                    hasUnconfirmedSegment = false;
+                    releaseSegment(segment);
+                    writeGroup();
+                },
+                failure -> {
+                    error = failure.toString();
+                    releaseSegment(segment);
+                    context.scope.schedule(RETRY_DELAY_NANOS, () -> confirmSegment(path));
+                });
+    }
+
+    /** Returns whether no record may be reported as durable yet. */
+    boolean hasUnconfirmedSegment() {
+        return hasUnconfirmedSegment;
     }
 
     LogEntry appendRecord(LogRecord record, LogRecord.Header header) {

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -36,6 +37,8 @@ final class ReplicaRecovery {
     final List<LogStore.Segment> segments = new ArrayList<>();
     final Map<Integer, String> damageByShard = new TreeMap<>();
     int firstFreeSegmentNumber;
+    /** The last segment, if it could not be written again. Its records are readable, but may not be durable. */
+    Optional<String> unconfirmedSegmentPath = Optional.empty();
 
     private final RunContext context;
     private final Map<Link, Located> successors = new HashMap<>();
@@ -72,7 +75,14 @@ final class ReplicaRecovery {
         }
         segmentNames.sort(Comparator.comparingInt(SegmentName::number));
         if (!segmentNames.isEmpty()) {
-            rewriteSegment(context.directory + "/" + segmentNames.getLast().name());
+            String path = context.directory + "/" + segmentNames.getLast().name();
+            try {
+                rewriteSegment(context, path);
+            } catch (IOException exception) {
+                // A worker with a full disk must still serve its replicas to others.
+                LOGGER.warn("Cannot rewrite the log segment {}: {}", path, exception.toString());
+                unconfirmedSegmentPath = Optional.of(path);
+            }
         }
         segmentNames.forEach(this::scanSegment);
         for (Replica replica : replicas) {
@@ -88,7 +98,7 @@ final class ReplicaRecovery {
      * The previous process may have died between a failed fsync of its last segment and marking it. Another fsync would
      * then succeed without writing the lost pages, so the content is written again.
      */
-    private void rewriteSegment(String path) throws IOException {
+    static void rewriteSegment(RunContext context, String path) throws IOException {
         Disk disk = context.worker.disk;
         String copyPath = context.directory + "/" + RunFiles.TEMPORARY_PREFIX + "segment";
         try (DiskFile source = disk.openFile(path);
@@ -96,10 +106,8 @@ final class ReplicaRecovery {
             DiskStreams.openInput(source).transferTo(DiskStreams.openOutput(copy));
             copy.syncContent();
         } catch (IOException exception) {
-            // A worker with a full disk must still serve its replicas to others.
-            LOGGER.warn("Cannot rewrite the log segment {}: {}", path, exception.toString());
             disk.deletePath(copyPath);
-            return;
+            throw exception;
         }
         disk.renamePath(copyPath, path);
         disk.syncDirectory(context.directory);

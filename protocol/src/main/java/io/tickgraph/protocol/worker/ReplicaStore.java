@@ -33,6 +33,7 @@ final class ReplicaStore {
         replicas = recovery.replicas;
         log = new LogStore(context);
         log.adoptSegments(recovery.segments, recovery.firstFreeSegmentNumber);
+        recovery.unconfirmedSegmentPath.ifPresent(log::confirmSegment);
         recovery.damageByShard.forEach((shard, detail) -> context.reportCorruption(shard, -1, detail));
     }
 

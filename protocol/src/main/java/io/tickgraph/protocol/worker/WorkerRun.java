@@ -221,7 +221,7 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
         ExecutorSlot slot = getRunner(replica.shard).slot;
         return new Report.ReplicaStatus(
                 replica.shard,
-                replica.getDurablePosition(completedTick),
+                store.log.hasUnconfirmedSegment() ? replica.checkpoint : replica.getDurablePosition(completedTick),
                 replica.getLastPosition().tick(),
                 replica.checkpoint.tick(),
                 inputs.hasInputs(replica.shard),

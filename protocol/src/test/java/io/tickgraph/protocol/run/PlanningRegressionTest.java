@@ -43,6 +43,16 @@ class PlanningRegressionTest {
         assertTrue(shouldYieldMemory(runId));
     }
 
+    @Test
+    void showsWhyEndedRunCannotStoreItsSnapshot() {
+        long runId = fixture.startNewRun();
+        fixture.applyCommand(new Command.CancelRun(runId));
+
+        fixture.updateRun(runId, new RunChange.SetStall(Optional.of(new Stall(Stall.Resource.INPUT, "reason"))));
+
+        assertEquals("reason", fixture.getRun(runId).lifecycle().getReason());
+    }
+
     private long startRecovery(long targetRunId) {
         fixture.updateRun(targetRunId, StateFixture.createCommit(0, 3));
         long recoveryId = fixture.state.nextRunId();

@@ -29,7 +29,7 @@ final class RunRoutes {
 
     void registerRoutes(RoutesConfig routes) {
         routes.get("/api/v1/runs", this::listRuns);
-        registerView(routes, "", RunViews::describeRun);
+        routes.get(Requests.RUN_PATH, this::getRun);
         registerView(routes, "/inputs", RunViews::describeInputs);
         registerView(routes, "/shards", RunViews::describeShards);
         registerView(routes, "/events", run -> RunViews.describeEvents(readEvents(run)));
@@ -53,9 +53,16 @@ final class RunRoutes {
     }
 
     private void listRuns(Context context) {
-        context.json(RunViews.listVisibleRuns(cluster.readState()).stream()
-                .map(RunViews::describeRun)
+        ClusterState state = cluster.readState();
+        context.json(RunViews.listVisibleRuns(state).stream()
+                .map(run -> RunViews.describeRun(run, state))
                 .toList());
+    }
+
+    private void getRun(Context context) {
+        long runId = Requests.parseRunId(context);
+        ClusterState state = cluster.readState();
+        context.json(RunViews.describeRun(Requests.requireRun(state, runId), state));
     }
 
     private void listTickTimes(Context context) {

@@ -36,13 +36,26 @@ final class RunViews {
         return state.runs().stream().filter(run -> !run.isInternal()).toList();
     }
 
+    /** A fork that waits for its first state shows the reason of the recomputation, which is not listed itself. */
+    static RunStatus describeRun(RunRecord run, ClusterState state) {
+        return describeRun(
+                run,
+                run.isAwaitingSnapshot()
+                        ? state.getRecomputations(run.id()).stream().findFirst().orElse(run)
+                        : run);
+    }
+
     static RunStatus describeRun(RunRecord run) {
+        return describeRun(run, run);
+    }
+
+    private static RunStatus describeRun(RunRecord run, RunRecord reasonSource) {
         RunSpec spec = run.getSpec();
         Submission submission = run.submission();
         return new RunStatus(
                 run.id(),
                 run.lifecycle().getState(),
-                run.lifecycle().getReason(),
+                reasonSource.lifecycle().getReason(),
                 run.getCommittedTick(),
                 spec.finalTick(),
                 run.ownership().coordinator().map(NodeIdentity::name).orElse(""),
