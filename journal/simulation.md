@@ -60,3 +60,14 @@ fails with its fix reverted; `simulation/plant-bugs` repeats that check.
 | A valid record at the wrong offset was replayed | 13229 | `refusesValidRecordAtOffsetOfAnother` |
 | A kill just after a failed fsync | 56521 | `rewritesLogAfterKillThatFollowsFailedFsync` |
 | A former primary's own version of a committed tick | 30753 | `replacesFormerPrimaryWithOwnVersionOfCommittedTick` |
+
+## A second sweep of 100,000 seeds
+
+Adding small heaps as a fault changed every seed's schedule, and two seeds failed. Both bugs were older than that change.
+
+| Seed | Bug | Fix |
+|--:|---|---|
+| 1389 | A worker was killed after a failed fsync. At its restart the rewrite of that segment failed too, which was ignored so that a full disk can still serve its replicas. It then reported lost records as durable | It serves them, but reports and writes no record until a rewrite succeeds. Refusing to open the run would have hidden the replicas; distrusting them until the next checkpoint could deadlock a whole cluster that restarts with full disks |
+| 78291 | A graph file was destroyed while a fork's recomputation was storing its snapshot. That run counted as completed and so showed no reason, and the fork stayed queued without one | An ended run shows its stall, and a waiting fork shows its recomputation's |
+
+The same 100,000 seeds pass with both fixes.
