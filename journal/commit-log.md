@@ -42,6 +42,7 @@ Check each of these when Ratis is upgraded.
 | The log is purged before a received snapshot is synced | Independent check, from the source | `SnapshotReceiver` syncs it, then sends Ratis an empty last chunk |
 | A segment whose last append is torn is refused. Segments are preallocated, so Ratis's rule for an early end of file never applies | Source, then a test | `OpenSegment` truncates at an entry with an unwritten sector. Ratis's own lenient policy would also drop everything after a bit flip |
 | A failed write ends a candidate's election thread, and it never stands again | Independent check: full disks | A candidate that sends no request for 3 s beyond its timeout is restarted |
+| A server never closes if its state machine updater fails meanwhile, so the process exited after 60 s | Independent check: a leader's full disk | `UpdaterStopper`, through reflection. Interrupting the close would leave that thread spinning |
 | Votes depend on the voter's configuration | Independent check | See [coordinator-membership.md](coordinator-membership.md) |
 | A busy leader never abandons a new member that died | Source | The appender triggers the check |
 | A server closes after a pause of 60 s; a former leader abstains for 10 s | Source | Settings |

@@ -308,6 +308,7 @@ final class Member implements AutoCloseable {
 
     @Override
     public void close() {
+        boolean wasStarted = isStarted;
         isStarted = false;
         Thread thread = Thread.ofPlatform().name("raft-close").daemon().start(() -> {
             replicationLock.lock(); // Ratis does not stop cleanly during an append.
@@ -320,8 +321,15 @@ final class Member implements AutoCloseable {
             }
         });
         try {
-            if (!thread.join(CLOSE_TIMEOUT)) {
-                context.halt().accept("Raft member " + id + " did not stop in " + CLOSE_TIMEOUT.toSeconds() + " s");
+            Deadline deadline = Deadline.after(CLOSE_TIMEOUT);
+            while (!thread.join(RatisProperties.MAX_ELECTION_TIMEOUT)) {
+                if (deadline.isExpired()) {
+                    context.halt().accept("Raft member " + id + " did not stop in " + CLOSE_TIMEOUT.toSeconds() + " s");
+                    return;
+                }
+                if (wasStarted) {
+                    UpdaterStopper.stopIfFailed(division);
+                }
             }
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();

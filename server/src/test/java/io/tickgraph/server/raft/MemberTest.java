@@ -9,6 +9,7 @@ import io.tickgraph.server.security.ClusterCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +21,7 @@ import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -115,6 +117,42 @@ class MemberTest {
 
             assertTrue(member.findFailure().orElseThrow().contains("election"));
         }
+    }
+
+    @Test
+    void stopsIfItsLogFailsWhileCommittedEntriesAreUnapplied() throws Exception {
+        RaftContext context = createContext();
+        Member member = Member.create(context, FOLLOWER_ID, List.of());
+        appendConfiguration(member, 1, 1, 0, "first");
+        var request = AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(createHeader(member, "leader-1").setCallId(2))
+                .setLeaderTerm(1)
+                .setLeaderCommit(2)
+                .setInitializing(true)
+                .setPreviousLog(TermIndex.valueOf(1, 0).toProto());
+        ByteString batch =
+                ByteString.copyFrom(AppliedState.BATCH_CODEC.encode(new AppliedState.CommandBatch(List.of())));
+        for (int index = 1; index <= 2; index++) {
+            request.addEntriesBuilder()
+                    .setTerm(1)
+                    .setIndex(index)
+                    .getStateMachineLogEntryBuilder()
+                    .setLogData(batch)
+                    .setClientId(ClientId.randomId().toByteString());
+        }
+        Thread closer;
+        // The monitor holds the updater in the first entry until the closing server waits for it.
+        synchronized (context.appliedState()) {
+            member.handleCall(new PeerRequest.RatisCall(
+                    FOLLOWER_ID,
+                    PeerRequest.RatisCall.Method.APPEND_ENTRIES,
+                    request.build().toByteArray()));
+            closer = Thread.ofPlatform().daemon().start(member::close);
+            assertFalse(closer.join(Duration.ofSeconds(1)));
+            member.getDivision().getRaftLog().close();
+        }
+
+        assertTrue(closer.join(Duration.ofSeconds(30)), "the member did not stop");
     }
 
     private static boolean requestVote(Member member, String candidateId, long term, long lastIndex) throws Exception {
