@@ -30,6 +30,11 @@ class RecoveryRegressionTest {
         return LongStream.range(0, 5);
     }
 
+    /** For a bug that only a few timings expose. */
+    static LongStream listManySeeds() {
+        return LongStream.range(0, 100);
+    }
+
     @ParameterizedTest
     @MethodSource("listSeeds")
     void recomputesSnapshotThatForkAwaits(long seed) {
@@ -119,7 +124,7 @@ class RecoveryRegressionTest {
 
     /** The promise checker fails the test if a tick with one copy is committed once the run requires two. */
     @ParameterizedTest
-    @MethodSource("listSeeds")
+    @MethodSource("listManySeeds")
     void commitsWithNewReplicaCountWhenSecondMachineJoins(long seed) {
         try (var script = new ScriptedRun(seed, EPIDEMIC_VARIANT, 1)) {
             script.runUntilTick(10);
@@ -144,7 +149,10 @@ class RecoveryRegressionTest {
     @Test
     void replacesFormerPrimaryWithOwnVersionOfCommittedTick() {
         assertTrue(
-                LongStream.range(0, 200).anyMatch(RecoveryRegressionTest::isolatePrimaryAfterBitFlip),
+                LongStream.range(0, 200)
+                                .filter(RecoveryRegressionTest::isolatePrimaryAfterBitFlip)
+                                .count()
+                        > 0,
                 "No isolated primary executed a tick with the flipped bit");
     }
 
