@@ -1,45 +1,146 @@
 # Independent check
 
-A review of `protocol`, `storage` and the commit log against the documented promises, followed by recorded histories
-under faults. Each history was checked twice: by `tickgraph check`, and by a separate script that shares no code with it.
+## Problem
 
-## Histories
-
-| History | Build | Faults | Record |
-|---|---|---|---|
-| Local 1: 4 coordinators, 5 workers | 5353e19 | 8 rounds | 21,520 requests, 22,245 ticks |
-| Local 2 | b76942d | 13 rounds | 36,650 requests, 41,429 ticks |
-| Local 3 | 4393061 | 6 rounds | 24,306 requests, 22,282 ticks |
-| Real: 4 coordinators, 16 machines with 3 workers each, 8 runs | Before the fixes below | About 215 | 83,887 requests, 200,008 ticks |
-
-A local round pauses, kills, empties or rolls back two workers and a coordinator. Some rounds instead kill the whole
-cluster, kill four workers, or destroy a shard's replicas (history 1) or every worker's disk (later ones). The load is a
-`signal-audit` run, an endemic run with a transition list, and two clients that submit, pause, fork and delete short
-runs. The script's own time limit interrupted history 2 during its last export. That export and the checks after it
-were completed on the same record and data directories.
+The tests and the simulation were written with the code and share its assumptions; the simulation does not run Ratis at
+all. This check lists what the requirements and the documents promise, records what clients send and receive while
+machines fail under load, and compares the record with each promise. The histories of real machines were checked twice:
+by `tickgraph check`, and by a separate script that shares no code with it.
 
 ## Promises
 
+"Final" is round 11 on real machines. "Local" is real processes on one machine. The local checks of P5, of lost replicas
+and of freed replicas ran on earlier builds; the others ran on the final one.
+
 | Promise | Checked on | Outcome |
 |---|---|---|
-| P1: committed ticks equal the reference | Digest and counters of every tick; locally also exported states | Holds |
-| P2: each signal is applied once, in T+1 | Signal counts and `signal-audit` digests | Holds |
-| P3: committed ticks are durable | All; a reported tick is readable, unchanged, on other coordinators | Holds |
-| P4: the committed tick never decreases | All clients and coordinators, in real-time order | Holds |
-| P5: pauses without capacity, and resumes by itself | Four of five workers killed; one real pause | Holds |
-| Two workers and a coordinator may fail at once | Local: commits continue before any of them returns | Holds |
-| A coordinator with an old or empty disk rejoins; the whole cluster restarts | Local | Holds |
+| P1: committed ticks equal the reference | Final: digest and counters of every tick, exported states | Holds |
+| P2: each signal is applied once, in T+1 | Final: signal counts and `signal-audit` digests | Holds |
+| P3: committed ticks are durable | Final: a reported tick is readable, unchanged, on the other coordinators | Holds |
+| P4: the committed tick never decreases | Final: all clients and coordinators, in real-time order | Holds |
+| P5: pauses without capacity, and resumes by itself | Round 8: seven pauses. Local: four of five workers killed | Holds |
+| Two worker machines may be destroyed at once; a coordinator with an old or empty disk rejoins | Final; old disks in rounds 7 to 9 and locally | Holds |
+| Power loss, one-way partitions, clock jumps, corrupt files and full disks are tolerated | Final | Holds |
+| The whole cluster restarts after a power loss | Rounds 1 and 8 | Holds |
+| Each output row appears once | Final: `transitions.csv` and `rt.csv` equal the reference | Holds |
+| One run per request id; no commit after a pause; a fork without overrides equals its parent; a deleted run is gone | Final | Holds |
+| No process exits by itself; no request gets status 500; a wrong token gets 401 | Final | Holds |
+| Off loopback, every port needs TLS, and a process needs a certificate | Round 6: plaintext and anonymous connections to all four kinds of port | Holds |
+| Healthy shards never roll back | Local: a model logs each execution of 595 vertices while a worker is killed or stopped | Holds: the other shards execute each tick once |
+| Nothing is committed without an fsync | Local: `EIO` on one or all workers, and on one, two or all coordinators | Holds: commits continue with one such disk, stop with the others, and resume |
+| `verify = "all"` catches a bit flip before the commit; by default, `results` omits suspect ticks | Local: two flips each | Holds |
+| Two outdated coordinators and a lagging one give no stale answer | Local: 423 requests | Holds: the coordinators halt |
 | Lost replicas and output parts are recomputed; a coordinator keeps the graph | Local: all worker disks destroyed, 38 and 56 s without a commit | Holds |
-| Each output row appears once | Local: 256 MB of transitions and `rt.csv` equal the reference | Holds |
-| One run per request id; no commit after a pause; a fork without overrides equals its parent | Local | Holds |
-| A deleted run is gone, and its replicas are freed | Local | Holds |
-| No process exits by itself; no request gets status 500 | Local | Holds |
-| Healthy shards never roll back; power loss, one-way partitions, clock jumps, failed fsyncs; `verify = "all"`; two rolled-back coordinators; blob deletion | Not in these checks; reviewed in the code only | Not checked from outside |
-| Checkpoint budget, hub fan-in, stragglers' cost, TLS | Neither | Not checked |
+| A deleted run's replicas are freed; unused blobs are deleted within a minute; a used graph is kept | Local: blobs after 25 s | Holds |
+| Checkpoint budget, hub fan-in, stragglers' cost; six or eight voters; deletion of never-used blobs after an hour | | Not checked here |
 
-Two observations on real machines could not be matched with a fault log. The longest gaps, 13.5 and 15.4 s, coincide with
-failed requests to all four coordinators. One run paused for 5 s because three shards had no reachable current replica,
-then resumed with the correct tick. Three overlapping faults explain that, and so do two after a replica was passed over.
+## Rounds on real machines
+
+The cluster had 4 coordinators and 22 machines (32 in round 1) of 2 cores with 3 workers each, with default settings and
+TLS. A supervisor restarted processes; nothing else was repaired.
+
+- **Load.** `endemic` on 50 million people, and uncombined `signal-audit` in 96 shards. Both were cancelled after the
+  faults. On 1.5 million people `signal-audit` used only about 7 machines, so from round 8 it had 16 million. Two clients
+  kept submitting, pausing, forking, exporting and deleting short runs, some with `verify = "all"`.
+- **Record.** Each of the two long runs was polled on every coordinator, by both checkers.
+- **Faults.** From round 6, one seeded schedule of 18 minutes has overlapping faults. Every 25 to 55 s it fills a
+  coordinator's disk, and usually stops the leader or restarts another coordinator meanwhile. At most one coordinator and
+  two workers lose their disks within 75 s.
+- **Afterwards.** From round 7, two coordinators are stopped in turn, so that a member that silently no longer votes
+  shows as an outage. All 66 workers must be live.
+
+| Round | Build | Faults | Ticks of the two runs | Longest commit gap | Outcome |
+|---|---|--:|---|---|---|
+| 1 | da3014a | About 150 | 7,358; 31,067 | 34.9 s: power loss of all machines | No violation |
+| 2 | 61559b3 | 144 | 6,263; 28,592 | 17.9 s: three workers lost within 0.2 s | No violation |
+| 3 | 1b59729 | 115 | 3,470; 14,536 | 6.0 s: no quorum | No violation |
+| 4 | 498b653 | | 795; 2,896 | Permanent | **The commit log lost its quorum** |
+| 5 | 498b653 | About 120 | 4,011; 15,700 | 16.0 s: no quorum | No violation |
+| 6 | 207f1e0 | About 180 | 7,596; 40,361 | 28.7 s: no quorum | No violation |
+| 7 | d210864 | 260 | 12,905; 46,746 | 14.7 s: no quorum | No violation |
+| 8 | ea7708a | 111 | 10,425; 21,065 | 45.2 s: power loss of all machines | No violation |
+| 9 | 0d22549 | 242 | 13,714; 32,065 | 15.5 s: no quorum | P1 to P5 hold. **A coordinator exited by itself** |
+| 10 | 63fef9a | Not counted | 3,875; 11,501 | 16.1 s: no quorum | Abandoned after 7 minutes; no violation in the partial record |
+| 11 | 600cfaa | 290 | 10,762; 27,521 | 20.5 s: no quorum | No violation |
+
+Rounds 2, 3, 6 and 10 ended early, because a fix had changed the build. In round 1 a mistake in the restart script left five
+machines down for minutes. Round 5 had another schedule than round 4 and does not answer it. Nine of round 8's faults were
+scripted: power loss of all coordinators or all machines, coordinators cut off from all workers, and slow disks, packet
+loss or a pause on a whole role.
+
+### The final round
+
+Its seed had not been used before. A fault counts only if its injection was confirmed.
+
+| Fault | On workers | On coordinators |
+|---|--:|--:|
+| Power loss, dropping unsynced writes | 13 | 8 |
+| Machine destroyed and replaced (once, two workers together) | 3 | 2 |
+| Machine paused for 5 to 15 s | 8 | 4 |
+| Process stopped for 1 to 12 s | 41 | 14 |
+| Process killed | 42 | 15 |
+| Partition for 5 to 15 s | 5 | 4 |
+| One-way partition | 4 | 5 |
+| 20% packet loss | 4 | 5 |
+| Disk limited to 20 operations per second | 4 | 4 |
+| Disk full for 3 to 12 s | 31 | 37 |
+| Disk emptied | 6 | 4 |
+| Disk replaced by an older copy | 4 | 0 |
+| Clock moved by 30 to 600 s | 13 | 3 |
+| Eight bytes of a log or checkpoint overwritten | 7 | 0 |
+| **Total** | **185** | **105** |
+
+The script recorded 72,062 requests, and `tickgraph check` 67,872. Every tick of both runs equals the reference, as do the
+ticks of 131 further runs and forks, and 129 exported files. No process exited by itself. In the median, `endemic` had
+primaries on 19 or 20 machines and `signal-audit` on 14 or 15; the latter reached 17. The longest gaps were outages of the
+quorum, from faults on two or three coordinators at once. No client saw a pause for capacity, so the evidence for P5's
+pause is round 8's.
+
+## Local histories
+
+| History | Build | Faults | Record or outcome |
+|---|---|---|---|
+| 4 coordinators, 5 workers | 5353e19 | 8 rounds | 21,520 requests, 22,245 ticks |
+| The same | b76942d | 13 rounds | 36,650 requests, 41,429 ticks |
+| The same | 4393061 | 6 rounds | 24,306 requests, 22,282 ticks |
+| Coordinator faults | 915473d | 1 round | **Quorum lost** |
+| The same | 207f1e0 | 26 rounds | No violation, although that defect was still there |
+| A scripted crash of a joining member | 207f1e0 | 1 round | **Quorum lost**; passes on d210864 |
+| Coordinator faults | d210864, 48b62e2, ea7708a, 0d22549 | 289 rounds | No violation |
+| The same | 600cfaa | 27 rounds, and 89 failures of the leader's log | No violation |
+
+In the first three, a round pauses, kills, empties or rolls back two workers and a coordinator. Some rounds instead kill
+the whole cluster, kill four workers, or destroy a shard's replicas or every worker's disk. The script's time limit
+interrupted the second history during its last export, which was completed on the same record and data directories.
+Before the fixes under [Defects found by reading](#defects-found-by-reading), a history of 8 runs on 16 real machines was
+checked too: about 215 faults, 83,887 requests, 200,008 ticks, no violation. It has no fault log that explains its gaps of
+13.5 and 15.4 s, which coincide with failed requests to all coordinators, or its one pause of 5 s.
+
+A round of coordinator faults overlaps full ext4 file systems, failing or slow fsyncs, pauses and kills of the leader, and
+one old or empty disk. In 181 of the rounds, a preloaded library instead kills members at a random fsync, or
+just before they write a joint configuration. After each round all four must vote again.
+
+## Defects in the commit log
+
+None gave a wrong answer. Each of the first five could stop commits for good, with at most one other fault.
+
+| Defect | Evidence | Change |
+|---|---|---|
+| Ratis renames its term and vote file even after the write has failed, so a full disk leaves `raft-meta` empty | Round 4 | `VoteFile` keeps a hard link to the last vote |
+| `raft-meta.conf` is written in the same way | Emptied on all voters after 300 commits | Snapshots carry the voters; `StorageRepair` rewrites the file |
+| A failed write during a candidacy ends Ratis's election thread. The member looks alive, never stands again, and refuses shorter logs | First local round of coordinator faults | A silent candidate is restarted. That happened once in each of rounds 7, 8 and 9 |
+| A new member that crashes before it stores the joint configuration is a voter for the others, but refuses every vote | Read in Ratis's source, then reproduced | `VoteHandler` |
+| A member that is being replaced has the longest log when the leader's disk is lost | Code; not reproduced | It gets only entries that another follower has |
+| Ratis purges the log before a received snapshot is synced | Code; not reproduced | `SnapshotReceiver` |
+| If Ratis's state machine thread fails while its server closes, the close never ends. The coordinator could not vote for 60 s, then exited with status 70 | Round 9, on a leader's full disk; only the logs showed it. 96 local failures of a leader's log did not reproduce it | `UpdaterStopper`. Only `MemberTest` exercises it: the failure did not recur in round 11 |
+| After two outdated disks, the error message advised starting a coordinator with a current disk. That truncated the only current log | Local | The message and the documented procedure |
+
+Wrong guesses:
+
+- The first reading of the Raft code found no defect, because it trusted the library's atomic write.
+- Filling coordinators' disks seemed a sufficient test. While the others have a quorum, a failed member is replaced by a
+  new copy, so its damage is never read. Only a second fault during the first one shows it.
+- Random rounds seemed able to confirm a fix. Round 6 and 26 local rounds passed on a build with two of these defects.
 
 ## Defects found by reading
 
@@ -59,78 +160,38 @@ then resumed with the correct tick. Three overlapping faults explain that, and s
 | A fork may change the columns of an ancestor's table | Code; `ArchiveTest` | Checked against all ancestors at submission |
 
 A wrong guess: that a checkpoint without an fsync before its commit is unsafe. It has a temporary name, is synced through
-the same descriptor before its rename, and the log is truncated only after the directory's fsync. No defect was found
-in the Raft code or in blob deletion.
+the same descriptor before its rename, and the log is truncated only after the directory's fsync.
 
 A jar's bytecode is now instrumented against `System.exit` and a full heap; see [model-isolation.md](model-isolation.md).
 
-## Two test changes
-
-- `repeatsFewChunksOnSlowLink` had become weaker for the one case that failed (216 s instead of 180 s). It now requires
-  both limits, and the transfer takes 178.7 s; see [blob-transfer.md](blob-transfer.md).
-- The simulated client's new threshold is justified, since one machine and one coordinator hold two copies. But it also
-  accepted two losses that left a copy intact. It now needs a worker's and a coordinator's loss, and in every case that
-  no disk has an intact copy. Seeds 0 to 199 pass.
-  A later change counts the machines at the upload, since a joining machine's disk may be full. That is correct, but
-  after exactly two losses this rule no longer notices a graph that was never copied to a healthy joining machine.
-
-## Second check, on real machines
-
-It followed the speed work: frame relay, deferred graph copies, log back-pressure, histories in blobs. The cluster had 4
-coordinators and 22 or 32 machines of 2 cores with 3 workers each, with default settings and TLS.
-
-- **Load.** `endemic` on 50 million people, and uncombined `signal-audit` on 1.5 million in 96 shards. Both were cancelled
-  after the faults. Two clients kept submitting, pausing, forking, exporting and deleting short runs, some with
-  `verify = "all"`.
-- **Record.** Each of the two long runs was polled on every coordinator, by the separate script and by `tickgraph check`.
-  Digests and counters of all ticks, exported states and output tables were compared with the reference engine's.
-- **Faults.** Two seeded schedules ran independently, so their faults overlapped. One cut power, paused machines,
-  partitioned the network, dropped 20% of packets and limited disks to 20 operations per second. The other killed and stopped
-  processes, and filled, emptied and rolled back disks. Processes were restarted; nothing else was repaired.
-
-| Round | Build | Machines | Faults | Ticks of the two runs | Longest commit gap | Outcome |
-|---|---|--:|--:|---|---|---|
-| 1 | da3014a | 32 | About 150 | 7,358; 31,067 | 34.9 s: power loss of all machines | No violation |
-| 2 | 61559b3 | 22 | 144 | 6,263; 28,592 | 17.9 s: three workers lost within 0.2 s | No violation |
-| 3 | 1b59729 | 22 | 115 | 3,470; 14,536 | 6.0 s: no quorum | No violation |
-| 4 | 498b653 | 22 | | 795; 2,896 | Permanent | **The commit log lost its quorum** |
-| 5 | 498b653 | 22 | About 120 | 4,011; 15,700 | 16.0 s: no quorum | No violation |
-
-Rounds 2 and 3 ended early, before their partitions, because a fix had changed the build. Their finished runs were
-probably too few to move a history to a blob. In round 1 a mistake in the restart script left five machines down for minutes.
-Round 5 added partitions and moved two histories to blobs. It had another schedule and does not answer round 4.
-No single round has reached 200 faults.
-
-### A full disk destroys a coordinator's vote file
-
-In round 4 an election took place while one coordinator's disk was full. Ratis writes its term and vote to a temporary
-file, and `AtomicFileOutputStream.close` renames that file even after the write has failed. `raft-meta` was left with 0
-bytes, and the member could not start again although its log was intact. Two seconds later another coordinator's disk was
-emptied, which alone is tolerated. Two usable voters remained, and nothing was committed again. No wrong answer was given.
-
-Earlier rounds had filled coordinators' disks too. While the others have a quorum, a failed member is replaced by a
-new copy, so such damage is never read. The first check's reading of the Raft code had trusted the library's atomic write.
-
-`VoteFile` now keeps a hard link to the last term and vote that the member has acted on, and restores it if the file is
-empty. That has a unit test, but the check has not been repeated with it.
-
-Ratis writes `raft-meta.conf` in the same way, and **that is not fixed**. With that file emptied on all four voters after
-300 commits, nothing was committed again. The same backup is not obviously safe here: after a snapshot installation it
-would pair an old configuration with a new state.
-
-### Findings without a broken promise
+## Findings without a broken promise
 
 | Finding | Evidence | Change |
 |---|---|---|
 | After all workers' disks were full for 8 s, shards moved to other workers on the same disks | Round 1: 64 workers with primaries, 15 ticks in 25 s | A fault of most disks leaves no penalty. Not repeated on real machines |
-| Every failed write was logged | Round 1: 20,000 lines | Repeated checkpoint errors are not logged; blob errors still are |
+| Every failed write was logged | Round 1: 20,000 lines | Repeated errors are omitted |
 | Starved replay threads were reported as infinite loops | Round 1: 5 times | Their timeout is 60 s |
-| The simulation's congested links do not delay relayed frames | Code | `OverloadTest` disables relaying and asserts that batches cross the links. The random fault still spares relayed frames |
+| The simulation's congested links did not delay relayed frames | Code | They do |
+| When a run's coordinator regains contact, the first worker to answer can take over shards of healthy workers | Round 7: 16 shards | None |
+| A queued load can find its graph file gone, and reports a false `corruption` event | Round 7: 6 of those shards. The likely cause is the deletion of a surplus copy after the shard had moved on; it is not confirmed | None |
+| A coordinator that starts with an empty directory on a full disk exits with status 1 | Local | None; it starts once there is space |
 
-### Test changes
+## Test changes
 
-No changed fault test is less strict. `PromiseChecker` compares a fork's first tick with the signal count recorded when
-its predecessor was committed, where it used to read that predecessor again; it also checks restored histories.
-`UserModelTest` now exits through reflection in `configure`, because a direct call is rewritten. The system tests' guard
-port changes no assertion, timeout or workload. Planted bugs run against 400 seeds instead of 60, which had missed the
-ignored epoch; 400 is the least that the test suite runs.
+Every changed or deleted test was compared with its predecessor. One had become weaker, and one rule still is.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `repeatsFewChunksOnSlowLink` | 216 s instead of 180 s for the one case that failed | Was weaker. It now requires both limits and takes 178.7 s; see [blob-transfer.md](blob-transfer.md) |
+| The simulated client's rule for a lost graph | It needs a worker's and a coordinator's loss, and no intact copy on any disk. Machines are counted at the upload, since a joining machine's disk may be full | Correct, but after exactly two losses it no longer notices a graph that was never copied to a healthy joining machine |
+| `PromiseChecker` | Compares a fork's first tick with the signal count recorded at its predecessor's commit; checks restored histories | As strict |
+| Planted bugs | 400 seeds instead of 60, which had missed the ignored epoch | As strict: 400 is the least that the suite runs |
+| `UserModelTest` | Exits through reflection, because a direct call is rewritten. An irreproducible run must fail without a provoking kill | As strict; stricter |
+| `VoteFileTest` | Became a case of `StorageRepairTest` | Stricter |
+| `DamagedFileTest` | All checkpoint cases wait for log truncation, since a log from tick 0 is a complete replica | As strict |
+| The changed fork in `ReferenceEquivalenceTest` | Compared with the reference engine instead of one shard | Stricter |
+| `RecoveryRegressionTest` | Two tests run 100 and 200 seeds, instead of 5 and the first suitable one | Stricter |
+| The heap test in `OverloadTest` | 3,400 bytes instead of 4,000, which had been chosen for a factor of 14 instead of 12 | As strict |
+| This check's own rule for healthy shards | It required all ticks on one worker, and failed once, for the 50 vertices of a shard that had migrated. A migrated shard may now split its ticks between its two workers, without a repetition | The failing trace was not kept. The same seed then passed with two such migrations |
+| The demo test in `cli` | Deleted | The system tests' `LocalRunTest` runs the demo |
+| The stored cluster of `CompatibilityTest` | Regenerated for version 2 of the commit log's snapshot | Version 1 no longer opens. It was never released |
