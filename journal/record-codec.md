@@ -23,3 +23,10 @@ base64 and copies, schema compilers for a second set of types.
 
 Each length is checked against the remaining input before allocation. Memory is therefore linear in the input, but not
 below it: a list of one-byte records still needs one object each.
+
+## Explicit tags for stored types
+
+Tags from names made every rename a format change that compiled and passed all unit tests. Stored types now carry
+`@StoredTag`, with the values that 0.1.0 derived, and `RecordCodec.createForStorage` rejects a reachable subtype or
+constant without one. An annotation with the former name was the alternative; it would have kept obsolete names in the
+source. Messages still derive their tags, since they never outlive a process.

@@ -18,7 +18,7 @@ public final class CheckpointFile {
     private static final int MAGIC = 0x54474350;
     private static final int FORMAT_VERSION = 1;
     private static final byte COMMIT_MARKER = 'C';
-    private static final RecordCodec<Header> CODEC = RecordCodec.create(Header.class);
+    private static final RecordCodec<Header> CODEC = RecordCodec.createForStorage(Header.class);
 
     private CheckpointFile() {}
 

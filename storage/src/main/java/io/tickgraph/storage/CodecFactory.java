@@ -2,6 +2,8 @@ package io.tickgraph.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.Arrays;
@@ -19,8 +21,13 @@ import java.util.zip.CRC32C;
 /** Derives the codecs of a type and of the types that it refers to, by reflection. */
 final class CodecFactory {
     private final Map<Class<?>, ValueCodec> recordCodecs = new HashMap<>();
+    private final boolean requiresStoredTags;
 
     private record Variant(int tag, ValueCodec codec) {}
+
+    CodecFactory(boolean requiresStoredTags) {
+        this.requiresStoredTags = requiresStoredTags;
+    }
 
     ValueCodec createCodec(Type type) {
         return switch (type) {
@@ -42,9 +49,9 @@ final class CodecFactory {
         for (Class<?> type :
                 families.stream().flatMap(CodecFactory::findRecords).distinct().toList()) {
             String name = type.getName().substring(type.getName().lastIndexOf('.') + 1);
-            var variant = new Variant(computeTag(name), createRecordCodec(type));
+            var variant = new Variant(resolveTag(type, name), createRecordCodec(type));
             variantsByClass.put(type, variant);
-            registerTag(variantsByTag, name, variant, base);
+            registerTag(variantsByTag, variant.tag(), variant, base);
         }
         return new ValueCodec(
                 (output, value) -> {
@@ -87,14 +94,14 @@ final class CodecFactory {
     }
 
     @SuppressWarnings("EnumOrdinal") // The ordinal indexes a table in memory and is not stored.
-    private static ValueCodec createEnumCodec(Class<?> type) {
+    private ValueCodec createEnumCodec(Class<?> type) {
         Object[] constants = type.getEnumConstants();
         int[] tags = new int[constants.length];
         Map<Integer, Object> constantsByTag = new HashMap<>();
         for (int index = 0; index < constants.length; index++) {
             String name = ((Enum<?>) constants[index]).name();
-            tags[index] = computeTag(name);
-            registerTag(constantsByTag, name, constants[index], type);
+            tags[index] = resolveTag(getConstantField(type, name), name);
+            registerTag(constantsByTag, tags[index], constants[index], type);
         }
         return new ValueCodec(
                 (output, value) -> output.writeFixedInt(tags[((Enum<?>) value).ordinal()]),
@@ -130,15 +137,30 @@ final class CodecFactory {
         return Comparator.comparing(keyCodec::encode, Arrays::compareUnsigned);
     }
 
-    private static int computeTag(String name) {
+    private static Field getConstantField(Class<?> enumType, String name) {
+        try {
+            return enumType.getField(name);
+        } catch (NoSuchFieldException exception) {
+            throw new IllegalStateException(enumType + " has no field for constant " + name, exception);
+        }
+    }
+
+    private int resolveTag(AnnotatedElement member, String name) {
+        StoredTag storedTag = member.getAnnotation(StoredTag.class);
+        if (storedTag != null) {
+            return storedTag.value();
+        }
+        if (requiresStoredTags) {
+            throw new IllegalArgumentException(name + " is part of a stored type and needs a @StoredTag");
+        }
         var checksum = new CRC32C();
         checksum.update(name.getBytes(UTF_8));
         return (int) checksum.getValue();
     }
 
-    private static <V> void registerTag(Map<Integer, V> valuesByTag, String name, V value, Class<?> type) {
-        if (valuesByTag.put(computeTag(name), value) != null) {
-            throw new IllegalArgumentException("name=" + name + " has the tag of another member of " + type);
+    private static <V> void registerTag(Map<Integer, V> valuesByTag, int tag, V value, Class<?> type) {
+        if (valuesByTag.put(tag, value) != null) {
+            throw new IllegalArgumentException("Two members of " + type + " have tag=" + Integer.toHexString(tag));
         }
     }
 

@@ -14,8 +14,8 @@ import java.util.List;
  *
  * <p>Stored values stay readable after these changes: appending a record component, which then decodes as zero, false,
  * empty, the first enum constant or a record of such defaults; adding or reordering enum constants and permitted
- * subtypes; moving a type to another package. Renaming a constant, a permitted subtype or its enclosing class changes
- * the format. A value with unknown components is malformed, so that an older version never silently drops them.
+ * subtypes; moving or renaming a type or a constant, whose {@link StoredTag} identifies it.
+ * A value with unknown components is malformed, so that an older version never silently drops them.
  */
 public final class RecordCodec<T> {
     private final Class<T> type;
@@ -26,14 +26,22 @@ public final class RecordCodec<T> {
         this.codec = codec;
     }
 
-    /** Creates the codec of a record or sealed interface; throws {@link IllegalArgumentException} if unsupported. */
+    /** Like {@link #create}, for values that outlive a release: each subtype and constant needs a {@link StoredTag}. */
+    public static <T> RecordCodec<T> createForStorage(Class<T> type) {
+        return new RecordCodec<>(type, new CodecFactory(true).createCodec(type));
+    }
+
+    /**
+     * Creates the codec of a record or sealed interface for messages between processes of one release. A missing {@link
+     * StoredTag} is derived from the name. Throws {@link IllegalArgumentException} if {@code type} is unsupported.
+     */
     public static <T> RecordCodec<T> create(Class<T> type) {
-        return new RecordCodec<>(type, new CodecFactory().createCodec(type));
+        return new RecordCodec<>(type, new CodecFactory(false).createCodec(type));
     }
 
     /** Creates the codec of all records that implement one of {@code sealedFamilies}. */
     public static <T> RecordCodec<T> createForFamilies(Class<T> base, List<Class<? extends T>> sealedFamilies) {
-        return new RecordCodec<>(base, new CodecFactory().createUnionCodec(base, sealedFamilies));
+        return new RecordCodec<>(base, new CodecFactory(false).createUnionCodec(base, sealedFamilies));
     }
 
     public byte[] encode(T value) {

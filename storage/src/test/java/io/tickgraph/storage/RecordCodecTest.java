@@ -74,6 +74,26 @@ class RecordCodecTest {
 
     record Unsupported(Object value) {}
 
+    sealed interface Original {
+        @StoredTag(7)
+        record Entry(Level level) implements Original {}
+
+        enum Level {
+            @StoredTag(1)
+            HIGH
+        }
+    }
+
+    sealed interface Renamed {
+        @StoredTag(7)
+        record Item(Rank rank) implements Renamed {}
+
+        enum Rank {
+            @StoredTag(1)
+            TOP
+        }
+    }
+
     private static final BlobRef FIRST_BLOB = new BlobRef("a".repeat(64), 1);
     private static final BlobRef SECOND_BLOB = new BlobRef("b".repeat(64), Long.MAX_VALUE);
     private static final RecordCodec<Containers> CODEC = RecordCodec.create(Containers.class);
@@ -121,6 +141,22 @@ class RecordCodecTest {
                 RecordCodec.create(Tree.class)
                         .decode(RecordCodec.createForFamilies(Tree.class, List.of(Branch.class))
                                 .encode(branch)));
+    }
+
+    @Test
+    void storedTagsSurviveRenaming() {
+        byte[] encoded = RecordCodec.createForStorage(Original.class).encode(new Original.Entry(Original.Level.HIGH));
+        assertEquals(
+                new Renamed.Item(Renamed.Rank.TOP),
+                RecordCodec.createForStorage(Renamed.class).decode(encoded));
+    }
+
+    @Test
+    void rejectsStoredTypeWithoutTags() {
+        for (Class<?> type : List.of(Tree.class, Scalars.class)) {
+            var exception = assertThrows(IllegalArgumentException.class, () -> RecordCodec.createForStorage(type));
+            assertTrue(exception.toString().contains("needs a @StoredTag"), exception.toString());
+        }
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.state;
 
 import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.storage.StoredTag;
 import java.util.List;
 import java.util.Optional;
 
@@ -10,15 +11,18 @@ import java.util.Optional;
  */
 public sealed interface Command {
     /** Registers a graph whose blobs are already replicated. */
+    @StoredTag(0xe079ed3a)
     record RegisterGraph(GraphRecord graph) implements Command {}
 
     /**
      * Applies {@code command} unless a deletion, pause, resumption or drain was applied after {@code readSequence}. A
      * deletion may have collected the blobs that the command refers to, and a delayed command must not undo a later one.
      */
+    @StoredTag(0xd2aa52f5)
     record UnlessDeletedSince(long readSequence, Command command) implements Command {}
 
     /** Deletes a graph that no run uses. */
+    @StoredTag(0x151fd1a7)
     record DeleteGraph(String graphId) implements Command {}
 
     /**
@@ -26,6 +30,7 @@ public sealed interface Command {
      *
      * @param machineCount the number of machines with a known worker
      */
+    @StoredTag(0x163f892e)
     record SubmitRun(String requestId, long epochMillis, RunSpec spec, int machineCount, Optional<ForkPoint> forkPoint)
             implements Command {}
 
@@ -33,18 +38,22 @@ public sealed interface Command {
     record ForkPoint(long parentRunId, int tick) {}
 
     /** Pauses or resumes an unfinished run on the user's behalf. */
+    @StoredTag(0x0bcf9545)
     record SetPaused(long runId, boolean isPaused) implements Command {}
 
     /** Cancels an unfinished run. */
+    @StoredTag(0x1eef41fb)
     record CancelRun(long runId) implements Command {}
 
     /** Deletes a run in any state. */
+    @StoredTag(0xdddf0489)
     record DeleteRun(long runId) implements Command {}
 
     /**
      * Starts a recomputation up to a committed tick, unless its result or such a recomputation exists. In a fork, the
      * first step may be the snapshot at the fork's tick, so the proposer repeats the command until the result exists.
      */
+    @StoredTag(0x5100f9ab)
     record Recompute(Submission.Recomputation purpose, int tick) implements Command {
         public static Recompute createForSnapshot(long runId, int tick) {
             return new Recompute(new Submission.Recomputation(runId, Submission.Goal.SNAPSHOT, 0), tick);
@@ -52,26 +61,33 @@ public sealed interface Command {
     }
 
     /** Unregisters a snapshot of which a blob is lost. */
+    @StoredTag(0xdbb56c19)
     record DropSnapshot(long runId, int tick) implements Command {}
 
     /**
      * Replaces the resident summaries and the events of a finished run by a replicated blob, if its stored segments are still
      * {@code earlierSegments}.
      */
+    @StoredTag(0xb3f21195)
     record StoreHistory(List<TickHistory.Segment> earlierSegments, TickHistory.Segment segment) implements Command {}
 
     /** Makes {@code segment} resident, if it is the run's last stored one. */
+    @StoredTag(0x4ae125b7)
     record RestoreHistory(long runId, TickHistory.Segment segment, HistoryFile content) implements Command {}
 
     /** Moves all work off a worker, or lets it take work again. */
+    @StoredTag(0x43561d72)
     record SetDrained(String workerName, boolean isDrained) implements Command {}
 
     /** Starts a queued run on the named workers. */
+    @StoredTag(0xca45130d)
     record AdmitRun(long runId, List<String> workerNames) implements Command {}
 
     /** Gives a live run to {@code coordinator} under the next epoch, if {@code expectedEpoch} is current. */
+    @StoredTag(0x8e2ac289)
     record AssignRun(long runId, int expectedEpoch, NodeIdentity coordinator) implements Command {}
 
     /** Applies changes from the run's coordinator, if {@code epoch} is current and {@code sequence} is new. */
+    @StoredTag(0x4c657dc4)
     record UpdateRun(long runId, int epoch, long sequence, List<RunChange> changes) implements Command {}
 }

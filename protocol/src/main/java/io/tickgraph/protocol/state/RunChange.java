@@ -1,41 +1,52 @@
 package io.tickgraph.protocol.state;
 
 import io.tickgraph.storage.BlobRef;
+import io.tickgraph.storage.StoredTag;
 import java.util.List;
 import java.util.Optional;
 
 /** A change that only a run's current coordinator may make. */
 public sealed interface RunChange {
     /** Commits {@code ticks}, if they start at the committed tick plus one and the run accepts commits. */
+    @StoredTag(0x4a39ddc3)
     record Commit(List<TickSummary> ticks, Frontier frontier, TickTimings timings) implements RunChange {}
 
     /** Records the current placement. */
+    @StoredTag(0xab3af64a)
     record SetLayout(List<String> workerNames, List<Activity.ShardLayout> shards) implements RunChange {}
 
     /** Appends to the run's events. */
+    @StoredTag(0x488ea92e)
     record AddEvents(List<RunEvent> events) implements RunChange {}
 
     /** Pauses the run for a missing resource, or resumes it. */
+    @StoredTag(0xb4b98deb)
     record SetStall(Optional<Stall> stall) implements RunChange {}
 
     /** Registers a snapshot whose blobs are replicated. */
+    @StoredTag(0x4740bd1e)
     record AddSnapshot(Archive.Snapshot snapshot) implements RunChange {}
 
     /** Registers the replicated output parts of {@code firstTick..lastTick}. */
+    @StoredTag(0x753a8ffc)
     record SealOutputs(int firstTick, int lastTick, List<BlobRef> parts) implements RunChange {}
 
     /**
      * Reports a mismatch or a model exception in {@code tick}. The uncommitted tail is discarded and executed again; the
      * run fails if {@code tick} is committed, or if the tick of the previous fault is still uncommitted.
      */
+    @StoredTag(0xd356fa00)
     record ReportFault(int tick, String reason) implements RunChange {}
 
     /** Fails the run for a cause that leaves its committed ticks valid. */
+    @StoredTag(0x7e855869)
     record Fail(String reason) implements RunChange {}
 
     /** Completes a run whose final tick is committed. */
+    @StoredTag(0xe9d8f933)
     record Complete() implements RunChange {}
 
     /** Frees the replicas and the coordinator of a run that has ended. */
+    @StoredTag(0xf8f85098)
     record Retire() implements RunChange {}
 }

@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.state;
 
+import io.tickgraph.storage.StoredTag;
 import java.util.Optional;
 
 /**
@@ -28,10 +29,13 @@ public record Submission(
     /** What a recomputation produces. */
     public enum Goal {
         /** A snapshot for an export or a fork. */
+        @StoredTag(0x8024f248)
         SNAPSHOT,
         /** A snapshot from which a shard without replicas is restored. */
+        @StoredTag(0xe3f7d70a)
         RECOVERY,
         /** Output parts that replace lost ones. */
+        @StoredTag(0x5b0df828)
         OUTPUTS
     }
 

@@ -12,7 +12,7 @@ final class VersionedCodec<T> {
 
     VersionedCodec(Class<T> type) {
         typeName = type.getSimpleName();
-        codec = RecordCodec.create(type);
+        codec = RecordCodec.createForStorage(type);
     }
 
     byte[] encodeValue(T value) {

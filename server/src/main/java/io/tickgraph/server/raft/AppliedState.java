@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * in order and without gaps, so skipping the indexes already applied is sufficient, and the state never goes backward.
  */
 final class AppliedState<S, C> {
-    static final RecordCodec<CommandBatch> BATCH_CODEC = RecordCodec.create(CommandBatch.class);
+    static final RecordCodec<CommandBatch> BATCH_CODEC = RecordCodec.createForStorage(CommandBatch.class);
 
     private static final long MAX_RETAINED_BYTES = 16 << 20;
     private static final int MAX_RETAINED_BATCHES = 4096;
