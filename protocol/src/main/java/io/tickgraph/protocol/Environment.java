@@ -13,6 +13,10 @@ public interface Environment {
     /** Returns monotonic time with an arbitrary origin. Tasks may call it too. */
     long getNanos();
 
+    default ProtocolSettings getSettings() {
+        return ProtocolSettings.DEFAULTS;
+    }
+
     /** Blocks the calling task, to pace its writes. Never called on the event loop. */
     default void pauseTask(long durationNanos) {}
 

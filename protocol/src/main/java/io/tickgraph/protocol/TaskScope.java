@@ -95,6 +95,11 @@ public final class TaskScope implements Environment {
     }
 
     @Override
+    public ProtocolSettings getSettings() {
+        return parent.getSettings();
+    }
+
+    @Override
     public void pauseTask(long durationNanos) {
         parent.pauseTask(durationNanos);
     }

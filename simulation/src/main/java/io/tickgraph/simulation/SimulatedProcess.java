@@ -8,6 +8,7 @@ import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.Node;
 import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.ProtocolSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +75,11 @@ final class SimulatedProcess implements Environment {
     public long getNanos() {
         taskElapsedNanos += taskStepNanos;
         return clockOriginNanos + world.queue.getNanos() + taskElapsedNanos;
+    }
+
+    @Override
+    public ProtocolSettings getSettings() {
+        return world.settings;
     }
 
     @Override

@@ -22,6 +22,9 @@ public final class Simulation {
     /** Throws {@link AssertionError} if a promise or an invariant is violated. */
     public static Result runSeed(long seed) {
         var world = new World(seed);
+        if (world.drawChance(0.7)) {
+            world.settings = RandomSettings.drawSettings(world.random.split());
+        }
         Workload workload = Workload.getVariant(world.random.nextInt(Workload.VARIANT_COUNT));
         try (var cluster = new SimulatedCluster(world, workload)) {
             addWorkers(cluster);

@@ -2,6 +2,7 @@ package io.tickgraph.simulation;
 
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 
+import io.tickgraph.protocol.ProtocolSettings;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +28,8 @@ final class World {
 
     /** The content that each file had when it first got its name by a rename, which for a blob is its hash. */
     final Map<String, byte[]> blobContents = new HashMap<>();
+
+    ProtocolSettings settings = ProtocolSettings.DEFAULTS;
 
     private long traceHash;
 

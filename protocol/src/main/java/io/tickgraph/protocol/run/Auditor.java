@@ -7,7 +7,6 @@ import io.tickgraph.protocol.message.Role;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +34,8 @@ final class Auditor {
     private int targetTick;
     private int nextShard;
     private long nextAuditNanos;
-    private long lastDurationNanos;
-    private boolean hasStartedFinalAudit;
+    private boolean isFinalAudit;
+    private boolean isFinished;
     private boolean wasWarmUp;
 
     Auditor(Planning planning, Jobs jobs) {
@@ -47,45 +46,78 @@ final class Auditor {
 
     /** Returns whether the run, whose final tick is committed, has had its last audit. */
     boolean isFinished() {
-        return hasStartedFinalAudit && auditor == null && !isPrimaryReplaying;
+        return isFinished;
     }
 
     void advanceAudit() {
-        if (isPrimaryReplaying) {
+        if (isPrimaryReplaying || isFinished) {
             return;
         }
         long nowNanos = planning.ledger().getNanos();
         Member current = auditor;
         if (current != null) {
-            lastDurationNanos = nowNanos - current.roleSinceNanos;
-            if (current.role != Role.AUDITOR
-                    || !current.link.isAvailable
-                    || !current.link.members.contains(current)
-                    || current.getExecutorTick() >= targetTick
-                    || lastDurationNanos > TIMEOUT_NANOS) {
-                if (current.role == Role.AUDITOR) {
-                    planning.assignments().setRole(current, Role.STORAGE);
-                }
-                auditor = null;
-                nextAuditNanos = nowNanos + Math.max(MIN_IDLE_NANOS, IDLE_RATIO * lastDurationNanos);
-            }
+            checkAudit(current, nowNanos);
         } else if (planning.window().getCommitted().tick()
                 == planning.ledger().spec.finalTick()) {
-            // Even the shortest run is audited once. A run whose audits are slow has had one.
-            if (!hasStartedFinalAudit && lastDurationNanos < SECOND_NANOS) {
-                planning.assignments().shards.stream()
-                        .map(this::findCandidate)
-                        .filter(Objects::nonNull)
-                        .max(Comparator.comparingInt(
-                                member -> planning.getRequiredTick(member.shard) - member.getCheckpointTick()))
-                        .ifPresent(this::startAudit);
-            }
-            hasStartedFinalAudit = true;
+            startFinalAudit();
         } else if (nowNanos - nextAuditNanos >= 0) {
             Optional<Member> cold = wasWarmUp ? Optional.empty() : findColdCandidate(nowNanos);
             wasWarmUp = cold.isPresent();
             cold.ifPresentOrElse(this::startAudit, this::auditNextShard);
         }
+    }
+
+    private void checkAudit(Member current, long nowNanos) {
+        long durationNanos = nowNanos - current.roleSinceNanos;
+        isFinished = isFinalAudit && hasReplayedToEnd(current);
+        if (current.role != Role.AUDITOR
+                || !current.link.members.contains(current)
+                || !current.link.isHealthy()
+                || current.getExecutorTick() >= targetTick
+                || (isFinalAudit
+                        ? current.lacksMemory() || !current.isInSync(planning.window())
+                        : durationNanos > TIMEOUT_NANOS)) {
+            if (current.role == Role.AUDITOR) {
+                planning.assignments().setRole(current, Role.STORAGE);
+            }
+            auditor = null;
+            nextAuditNanos = nowNanos + Math.max(MIN_IDLE_NANOS, IDLE_RATIO * durationNanos);
+        }
+    }
+
+    /** Awaits a standby, or else has the longest interval replayed: by a follower if one can, else by its primary. */
+    private void startFinalAudit() {
+        isFinalAudit = true;
+        List<Member> members = planning.assignments().shards.stream()
+                .flatMap(shard -> shard.members.stream())
+                .filter(member -> member.link.isAvailable)
+                .toList();
+        List<Member> standbys = members.stream()
+                .filter(member -> member.role == Role.STANDBY && isReplaying(member))
+                .toList();
+        if (!standbys.isEmpty()) {
+            isFinished = standbys.stream().anyMatch(this::hasReplayedToEnd);
+            return;
+        }
+        members.stream()
+                .filter(member -> countLoggedTicks(member) > 0 && (member.role == Role.PRIMARY || canAudit(member)))
+                .max(Comparator.comparing(this::canAudit).thenComparingInt(this::countLoggedTicks))
+                .ifPresentOrElse(this::startAudit, () -> isFinished = true);
+    }
+
+    private int countLoggedTicks(Member member) {
+        return planning.getRequiredTick(member.shard) - member.getCheckpointTick();
+    }
+
+    private boolean isReplaying(Member member) {
+        return Optional.ofNullable(member.findStatus())
+                .flatMap(status -> status.executor())
+                .filter(executor -> executor.loadedTick() < planning.getRequiredTick(member.shard))
+                .isPresent();
+    }
+
+    private boolean hasReplayedToEnd(Member member) {
+        return isReplaying(member) && member.getExecutorTick() >= planning.getRequiredTick(member.shard);
     }
 
     private Optional<Member> findColdCandidate(long nowNanos) {
@@ -136,8 +168,8 @@ final class Auditor {
         jobs.startJob(new Job.Replay(), planning.window().getRequired(), shards, _ -> {
             long nowNanos = planning.ledger().getNanos();
             isPrimaryReplaying = false;
-            lastDurationNanos = nowNanos - startNanos;
-            nextAuditNanos = nowNanos + PRIMARY_IDLE_RATIO * lastDurationNanos;
+            isFinished = isFinalAudit;
+            nextAuditNanos = nowNanos + PRIMARY_IDLE_RATIO * (nowNanos - startNanos);
         });
     }
 

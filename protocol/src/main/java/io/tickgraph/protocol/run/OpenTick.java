@@ -20,7 +20,7 @@ final class OpenTick {
 
     private final long releaseNanos;
     private final Report.@Nullable ShardReport[] reports;
-    private TickTimings timings = new TickTimings(1, 0, 0, 0, 0, 0, 0, 0);
+    TickTimings timings = new TickTimings(1, 0, 0, 0, 0, 0, 0, 0);
 
     OpenTick(Frontier before, boolean wakesAll, long nowNanos) {
         this.before = before;
@@ -48,17 +48,14 @@ final class OpenTick {
         return reports[shard] != null;
     }
 
+    /** Limits the phases to this release's duration, because the worker's may have begun with an earlier epoch's. */
     void recordLastReport(Report.TickReport report, long nowNanos) {
-        long workerNanos = report.exchangeNanos() + report.computeNanos() + report.encodeNanos();
-        timings = new TickTimings(
-                1,
-                report.exchangeNanos(),
-                report.computeNanos(),
-                report.encodeNanos(),
-                Math.max(0, nowNanos - releaseNanos - workerNanos),
-                0,
-                0,
-                0);
+        long elapsedNanos = nowNanos - releaseNanos;
+        long computeNanos = Math.clamp(report.computeNanos(), 0, elapsedNanos);
+        long exchangeNanos = Math.clamp(report.exchangeNanos(), 0, elapsedNanos - computeNanos);
+        long remainingNanos = elapsedNanos - computeNanos - exchangeNanos;
+        long encodeNanos = Math.clamp(report.encodeNanos(), 0, remainingNanos);
+        timings = new TickTimings(1, exchangeNanos, computeNanos, encodeNanos, remainingNanos - encodeNanos, 0, 0, 0);
     }
 
     /** Returns whether the shards consumed exactly the signals and batches that were sent in the previous tick. */

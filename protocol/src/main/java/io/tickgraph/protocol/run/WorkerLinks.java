@@ -146,10 +146,8 @@ final class WorkerLinks {
             longestSilenceNanos *= StrictMath.pow(0.5, elapsedNanos / SILENCE_HALF_LIFE_NANOS);
         }
         for (WorkerLink link : links.values()) {
-            if (elapsedNanos > 2 * POLL_INTERVAL_NANOS) {
-                // This process was paused or busy, so the silence is not the worker's.
-                link.lastHeardNanos += Math.min(elapsedNanos, nowNanos - link.lastHeardNanos);
-            }
+            // The time by which this process was late is not the worker's silence.
+            link.lastHeardNanos += Math.clamp(elapsedNanos - POLL_INTERVAL_NANOS, 0, nowNanos - link.lastHeardNanos);
             refreshView(link);
             long silenceNanos = nowNanos - link.lastHeardNanos;
             if (silenceNanos > getTimeoutNanos()) {

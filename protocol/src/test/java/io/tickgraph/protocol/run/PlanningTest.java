@@ -371,6 +371,55 @@ class PlanningTest {
         assertEquals(List.of(Role.STORAGE, Role.AUDITOR), List.of(warm.role, cold.role));
     }
 
+    @Test
+    void suspectsSilentWorkerAlthoughEveryRoundIsLate() {
+        WorkerLink link = addMember("a", COMMITTED).link;
+        services.nowNanos += 10 * SECOND_NANOS;
+        planning.links().pollWorkers();
+        assertTrue(link.isAvailable);
+
+        for (int round = 0; round < 30; round++) {
+            services.nowNanos += SECOND_NANOS / 10;
+            planning.links().pollWorkers();
+        }
+        assertFalse(link.isAvailable);
+    }
+
+    @Test
+    void repeatsFinalAuditUntilOneReachesFinalTick() {
+        var last = new LogPosition(10, 100);
+        IntStream.rangeClosed(6, 10)
+                .forEach(tick -> planning.window().addTick(createTick(new LogPosition(tick, 10L * tick), new long[0])));
+        planning.window().setCommittedTick(10);
+        planning.assignments().setRole(addMember("a", last), Role.PRIMARY);
+        Member first = addMember("b", last);
+        Member second = addMember("c", last);
+        var auditor = new Auditor(planning, new Jobs(planning));
+        auditor.advanceAudit();
+        services.nowNanos += 600 * SECOND_NANOS;
+        auditor.advanceAudit();
+        assertEquals(Role.AUDITOR, first.role);
+
+        planning.links().setAvailable(first.link, false, "it is silent");
+        auditor.advanceAudit();
+        auditor.advanceAudit();
+        assertEquals(Role.AUDITOR, second.role);
+        assertFalse(auditor.isFinished());
+
+        reportStatus(second.link, last, Optional.of(new Report.ExecutorStatus(-1, 10, 0, 0)));
+        auditor.advanceAudit();
+        assertTrue(auditor.isFinished());
+    }
+
+    @Test
+    void limitsPhasesToTimeSinceReleaseOfThisEpoch() {
+        var tick = new OpenTick(Frontier.createInitial(1, new long[0]), true, 0);
+        var sender = new Report.Sender(planning.ledger().epoch, "worker", 1);
+        tick.recordLastReport(new Report.TickReport(sender, 0, List.of(), SECOND_NANOS, 12 * SECOND_NANOS, 7), 500);
+
+        assertEquals(new TickTimings(1, 0, 500, 0, 0, 0, 0, 0), tick.timings);
+    }
+
     private void reportExecutor(WorkerLink link) {
         reportStatus(link, COMMITTED, Optional.of(new Report.ExecutorStatus(-1, COMMITTED.tick(), 0, 0)));
     }
