@@ -14,11 +14,20 @@ public interface ShardExecutor extends AutoCloseable {
      * @param globals the result of {@link GlobalPlan#advanceGlobals} for {@code tick - 1}, after any setup rounds
      * @param inbox the batches that other shards sent in {@code tick - 1}
      * @throws ModelException if model code throws; the executor is then unusable
+     * @throws CorruptStateException instead of any other exception, if {@link #verifyState} fails
      */
     TickResult executeTick(int tick, long[] globals, BatchSet inbox);
 
     /** Does the part of the next tick that needs neither inbox nor globals. Optional; never changes a result. */
     void prepareNextTick();
+
+    /**
+     * Proves that no call since the previous successful one read corrupt state, even if it then overwrote that state.
+     * The cost follows the pages that were accessed.
+     *
+     * @throws CorruptStateException otherwise; every later call except {@link #close} then throws it too
+     */
+    void verifyState();
 
     /** Recomputes the digest from the whole state. It differs from the last tick's digest after a bit flip. */
     long computeFullDigest();
@@ -27,13 +36,18 @@ public interface ShardExecutor extends AutoCloseable {
      * Captures the state after the last tick without waiting for it to be written. One capture may be open at a time.
      *
      * @param includeVertexIds whether to add what an export needs to print the state without the graph
+     * @throws CorruptStateException if {@link #verifyState} fails
      */
     StateCapture captureState(boolean includeVertexIds);
 
     /** Loads a capture into a new executor. The capture may come from the parent of a forked run. */
     void restoreState(InputStream input) throws IOException;
 
-    /** Fault injection: inverts bit {@code bitIndex} (modulo the state size) of the fields, bypassing the digest. */
+    /**
+     * Fault injection: inverts one bit of the state that is kept between ticks, bypassing digest and checksums. The
+     * high 32 bits of {@code bitIndex} select a data structure, of which field 0 is the first, and the low 32 bits a
+     * bit in it, each modulo their number.
+     */
     void flipStateBit(long bitIndex);
 
     /** Frees the off-heap memory. An open capture must be closed first. */

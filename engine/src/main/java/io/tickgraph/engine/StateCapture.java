@@ -9,6 +9,8 @@ public interface StateCapture extends AutoCloseable {
      * Writes the state once, and returns the digest recomputed from the fields that were written. Incremental
      * checkpoints require the output to be frames, each an 8-byte header that ends with the big-endian size of the
      * content after it.
+     *
+     * @throws CorruptStateException if any captured value is corrupt; the output is then incomplete
      */
     long writeTo(OutputStream output) throws IOException;
 

@@ -2,6 +2,7 @@ package io.tickgraph.cli.sweep;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.local.LocalRun;
@@ -31,6 +32,7 @@ final class LocalBackend implements RunBackend, AutoCloseable {
     private static final long TABLE_BYTES_PER_VERTEX = 1 << 10;
 
     private static final long MAX_TABLE_BYTES = 4L << 30;
+    private static final int MAX_ATTEMPT_COUNT = 3;
 
     private final ShardedEngine engine = new ShardedEngine();
     private final Arena arena = Arena.ofShared();
@@ -72,6 +74,23 @@ final class LocalBackend implements RunBackend, AutoCloseable {
 
     @Override
     public void executeRun(RunTask task) throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                attemptRun(task);
+                return;
+            } catch (CorruptStateException exception) {
+                if (attempt == MAX_ATTEMPT_COUNT) {
+                    throw new IOException(
+                            exception.getMessage() + ". All " + attempt
+                                    + " attempts had corrupt memory; test this machine's RAM.",
+                            exception);
+                }
+                System.err.println(exception.getMessage() + ". Executing " + task.directory() + " again.");
+            }
+        }
+    }
+
+    private void attemptRun(RunTask task) throws IOException {
         Scenario scenario = task.scenario();
         ModelDefinition model = loadModel(scenario);
         ModelDefinition initialModel = task.forkPoint()
@@ -101,6 +120,7 @@ final class LocalBackend implements RunBackend, AutoCloseable {
                     run.continueAsFork(engine.createProgram(model, graph));
                 }
             }
+            run.verifyState();
             ticks.commitFile();
             tables.commitFiles(scenario.getFinalTick());
         } catch (ModelException exception) {

@@ -1,6 +1,7 @@
 package io.tickgraph.engine.local;
 
 import io.tickgraph.engine.BatchSet;
+import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.GlobalPlan;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
@@ -21,9 +22,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 
 /** Executes all shards of a run in this process, without logs or replicas. Not thread-safe. */
 public final class LocalRun implements AutoCloseable {
+    private static final long MIN_PARALLEL_CHECKSUM_BYTES = 1 << 20;
+
     private final List<MemorySegment> shardFiles;
     private final ShardPool pool;
     private final ShardExecutor[] executors;
@@ -34,7 +38,26 @@ public final class LocalRun implements AutoCloseable {
     private List<Outbox> outboxes = List.of();
     private int nextTick;
 
-    private record Outbox(int sourceShard, BatchSet batches) {}
+    /** The value of {@link #hashRunState} after the last modification. */
+    private long runStateHash;
+
+    private record Outbox(int sourceShard, BatchSet batches, long checksum) {
+        Outbox(int sourceShard, BatchSet batches) {
+            this(sourceShard, batches, computeChecksum(batches));
+        }
+
+        void verifyChecksum() {
+            if (checksum != computeChecksum(batches)) {
+                throw new CorruptStateException(sourceShard, "outbox");
+            }
+        }
+
+        private static long computeChecksum(BatchSet batches) {
+            var crc = new CRC32C();
+            crc.update(batches.data());
+            return crc.getValue() + Arrays.hashCode(batches.offsets());
+        }
+    }
 
     /** Creates a run before tick 0. {@code shardFiles} must stay mapped until it is closed. */
     public LocalRun(ShardProgram program, List<MemorySegment> shardFiles, int threadCount) {
@@ -46,6 +69,7 @@ public final class LocalRun implements AutoCloseable {
         // Like a coordinator, evaluate the stored form of the plan.
         plan = DeclaredPlan.decodePlan(program.getGlobalPlan().encodePlan());
         globals = plan.createInitialGlobals();
+        runStateHash = hashRunState();
         pool.runTasks(
                 executors.length, shard -> executors[shard] = program.createExecutor(shard, shardFiles.get(shard)));
     }
@@ -67,25 +91,54 @@ public final class LocalRun implements AutoCloseable {
         return executors[shard];
     }
 
+    /**
+     * Proves that no tick since the previous call read corrupt state; see {@link ShardExecutor#verifyState}. One call
+     * before the results are published covers the whole run.
+     */
+    public void verifyState() {
+        pool.runTasks(executors.length, shard -> executors[shard].verifyState());
+        verifyRunState();
+    }
+
     /** Executes the next tick, starting with tick 0, on the shards that do not sleep. */
     public TickTotals executeNextTick() {
+        try {
+            return computeNextTick();
+        } catch (RuntimeException failure) {
+            // The batches of a corrupt shard can make an intact one fail.
+            verifyState();
+            verifyOutboxes();
+            throw failure;
+        }
+    }
+
+    private TickTotals computeNextTick() {
         while (plan.needsSetup(globals)) {
             executeSetupRound();
         }
-        int tick = nextTick++;
+        int tick = nextTick;
         boolean wakesAllShards = plan.wakesAllShards(tick, globals);
         int[] shards = IntStream.range(0, executors.length)
                 .filter(shard -> wakesAllShards || nextWakeTicks[shard] == tick)
                 .toArray();
         var results = new TickResult[shards.length];
+        var sentOutboxes = new Outbox[shards.length];
         boolean[] hasBatch = new boolean[executors.length];
         pool.runTasks(shards.length, index -> {
             results[index] = executors[shards[index]].executeTick(tick, globals, gatherInbox(shards[index]));
+            sentOutboxes[index] = new Outbox(shards[index], results[index].outbox());
             markDestinations(results[index].outbox(), hasBatch);
             executors[shards[index]].prepareNextTick(); // While the shard is still in this core's cache.
         });
+        verifyOutboxes();
+        verifyRunState();
+        outboxes = Arrays.stream(sentOutboxes)
+                .filter(outbox -> outbox.batches.data().length > 0)
+                .toList();
         TickTotals totals = applyResults(tick, shards, List.of(results));
         Arrays.setAll(nextWakeTicks, shard -> hasBatch[shard] ? tick + 1 : nextWakeTicks[shard]);
+        nextTick++;
+        runStateHash = hashRunState();
         return totals;
     }
 
@@ -107,7 +160,7 @@ public final class LocalRun implements AutoCloseable {
     /** Continues after the last executed tick as a fork under {@code program}. */
     public void continueAsFork(ShardProgram program) {
         pool.runTasks(executors.length, shard -> reloadShard(shard, program));
-        globals = program.getGlobalPlan().inheritGlobals(plan, globals, nextTick - 1);
+        replaceGlobals(program.getGlobalPlan().inheritGlobals(plan, globals, nextTick - 1));
         plan = program.getGlobalPlan();
     }
 
@@ -124,7 +177,39 @@ public final class LocalRun implements AutoCloseable {
         for (long[] term : terms) {
             Arrays.setAll(sums, index -> sums[index] + term[index]);
         }
-        globals = plan.applySetup(globals, sums);
+        replaceGlobals(plan.applySetup(globals, sums));
+    }
+
+    private void replaceGlobals(long[] newGlobals) {
+        verifyRunState();
+        globals = newGlobals;
+        runStateHash = hashRunState();
+    }
+
+    /** Hashes what this class keeps between ticks, except for the batches. Any single flipped bit changes the result. */
+    private long hashRunState() {
+        return (long) nextTick + Arrays.hashCode(globals) + Arrays.hashCode(nextWakeTicks) + Arrays.hashCode(digests);
+    }
+
+    private void verifyRunState() {
+        if (runStateHash != hashRunState()) {
+            throw new CorruptStateException("The globals, wake ticks or digests are corrupt before tick=" + nextTick);
+        }
+    }
+
+    /** Must follow the last use of the outboxes. */
+    private void verifyOutboxes() {
+        if (sumBatchBytes() < MIN_PARALLEL_CHECKSUM_BYTES) {
+            outboxes.forEach(Outbox::verifyChecksum);
+        } else {
+            pool.runTasks(outboxes.size(), index -> outboxes.get(index).verifyChecksum());
+        }
+    }
+
+    private long sumBatchBytes() {
+        return outboxes.stream()
+                .mapToLong(outbox -> outbox.batches.data().length)
+                .sum();
     }
 
     private BatchSet gatherInbox(int shard) {
@@ -164,16 +249,10 @@ public final class LocalRun implements AutoCloseable {
     }
 
     private TickTotals applyResults(int tick, int[] shards, List<TickResult> results) {
-        outboxes = new ArrayList<>();
-        long batchBytes = 0;
         for (int index = 0; index < shards.length; index++) {
             TickResult result = results.get(index);
             nextWakeTicks[shards[index]] = result.nextWakeTick();
             digests[shards[index]] = result.digest();
-            if (result.outbox().data().length > 0) {
-                outboxes.add(new Outbox(shards[index], result.outbox()));
-                batchBytes += result.outbox().data().length;
-            }
         }
         globals = plan.advanceGlobals(
                 tick, globals, results.stream().map(TickResult::contributions).toList());
@@ -184,7 +263,7 @@ public final class LocalRun implements AutoCloseable {
                 results.stream().mapToLong(TickResult::signalsSent).sum(),
                 results.stream().mapToLong(TickResult::signalsApplied).sum(),
                 shards.length,
-                batchBytes,
+                sumBatchBytes(),
                 results.stream()
                         .map(TickResult::output)
                         .filter(output -> output.length > 0)

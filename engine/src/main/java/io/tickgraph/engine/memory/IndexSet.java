@@ -7,7 +7,7 @@ import org.agrona.UnsafeApi;
  * A bit set with one summary bit per word, so that scanning and clearing cost in proportion to the members. A
  * <b>region</b> is the 64 words of one summary word.
  */
-public final class IndexSet {
+public final class IndexSet implements CheckedState {
     public static final int WORD_SHIFT = 6;
     public static final int REGION_SHIFT = 2 * WORD_SHIFT;
     public static final int REGION_SIZE = 1 << REGION_SHIFT;
@@ -16,6 +16,9 @@ public final class IndexSet {
 
     /** Bit {@code i} is set if {@code words[i] != 0}. */
     private final long[] summary;
+
+    /** The expected sum of {@link #words} and {@link #summary}. */
+    private long checksum;
 
     /** The sum of the prefetched words. Storing it keeps the compiler from removing the loads. */
     long prefetchChecksum;
@@ -47,8 +50,8 @@ public final class IndexSet {
 
     public void add(int index) {
         int wordIndex = index >>> WORD_SHIFT;
-        words[wordIndex] |= 1L << index;
-        summary[wordIndex >>> WORD_SHIFT] |= 1L << wordIndex;
+        checksum +=
+                setBits(words, wordIndex, 1L << index) + setBits(summary, wordIndex >>> WORD_SHIFT, 1L << wordIndex);
     }
 
     /** Adds the first {@code count} of the strictly ascending {@code indexes}. */
@@ -57,17 +60,22 @@ public final class IndexSet {
             addRange(indexes[0], indexes[0] + count);
             return;
         }
+        long difference = 0;
         for (int position = 0; position < count; position++) {
-            words[indexes[position] >>> WORD_SHIFT] |= 1L << indexes[position];
+            difference += setBits(words, indexes[position] >>> WORD_SHIFT, 1L << indexes[position]);
         }
+        checksum += difference;
         updateSummary(indexes, count);
     }
 
     /** Toggles the first {@code count} of the ascending {@code indexes}. */
     public void toggleAscending(int[] indexes, int count) {
+        long difference = 0;
         for (int position = 0; position < count; position++) {
-            words[indexes[position] >>> WORD_SHIFT] ^= 1L << indexes[position];
+            int wordIndex = indexes[position] >>> WORD_SHIFT;
+            difference += replaceWord(words, wordIndex, words[wordIndex] ^ (1L << indexes[position]));
         }
+        checksum += difference;
         updateSummary(indexes, count);
     }
 
@@ -75,11 +83,11 @@ public final class IndexSet {
     public void prefetchIfDense(int accessCount) {
         int stride = NativeMemory.CACHE_LINE_BYTES / Long.BYTES;
         if (accessCount > words.length / stride) {
-            long checksum = 0;
+            long sum = 0;
             for (int wordIndex = 0; wordIndex < words.length; wordIndex += stride) {
-                checksum += words[wordIndex];
+                sum += words[wordIndex];
             }
-            prefetchChecksum = checksum;
+            prefetchChecksum = sum;
         }
     }
 
@@ -109,8 +117,8 @@ public final class IndexSet {
     }
 
     public void addWord(int wordIndex, long bits) {
-        words[wordIndex] |= bits;
-        summary[wordIndex >>> WORD_SHIFT] |= testNonZero(bits) << wordIndex;
+        checksum += setBits(words, wordIndex, bits)
+                + setBits(summary, wordIndex >>> WORD_SHIFT, testNonZero(bits) << wordIndex);
     }
 
     /** Returns the first non-empty word at or after {@code wordIndex}, or {@link #getWordCount}. */
@@ -151,7 +159,7 @@ public final class IndexSet {
     /** Replaces the members with the indexes outside {@code excluded}, up to the end of the last word. */
     public void setComplement(IndexSet excluded) {
         for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
-            words[wordIndex] = ~excluded.words[wordIndex];
+            checksum += replaceWord(words, wordIndex, ~excluded.words[wordIndex]);
         }
         updateRegions(0, summary.length);
     }
@@ -212,13 +220,13 @@ public final class IndexSet {
         int memberCount = 0;
         for (int region = 0; region < summary.length; region++) {
             long bits = summary[region] | source.summary[region];
-            summary[region] = source.summary[region];
+            checksum += replaceWord(summary, region, source.summary[region]);
             int[] values = addedMembers.resize(size + Long.bitCount(bits) * Long.SIZE);
             for (; bits != 0; bits &= bits - 1) {
                 int wordIndex = getWordIndex(region, bits);
                 long word = source.words[wordIndex];
                 size = IndexList.writeBits(wordIndex << WORD_SHIFT, word & ~words[wordIndex], values, size);
-                words[wordIndex] = word;
+                checksum += replaceWord(words, wordIndex, word);
                 memberCount += Long.bitCount(word);
             }
         }
@@ -248,6 +256,7 @@ public final class IndexSet {
             long bits = summary[region];
             if (bits != 0) {
                 int end = ((region + 1) << WORD_SHIFT) - Long.numberOfLeadingZeros(bits);
+                checksum -= bits + sumRange(words, getWordIndex(region, bits), end);
                 Arrays.fill(words, getWordIndex(region, bits), end, 0);
                 summary[region] = 0;
             }
@@ -273,10 +282,43 @@ public final class IndexSet {
         }
     }
 
+    @Override
+    public boolean isIntact() {
+        return checksum == sumRange(words, 0, words.length) + sumRange(summary, 0, summary.length);
+    }
+
+    @Override
+    public void flipBit(long bitIndex) {
+        if (words.length > 0) {
+            int wordIndex = (int) ((bitIndex >>> WORD_SHIFT) % (words.length + summary.length));
+            (wordIndex < words.length ? words : summary)[wordIndex % words.length] ^= 1L << bitIndex;
+        }
+    }
+
     private void setWord(int wordIndex, long bits) {
-        words[wordIndex] = bits;
         int summaryIndex = wordIndex >>> WORD_SHIFT;
-        summary[summaryIndex] = (summary[summaryIndex] & ~(1L << wordIndex)) | (testNonZero(bits) << wordIndex);
+        long summaryBits = (summary[summaryIndex] & ~(1L << wordIndex)) | (testNonZero(bits) << wordIndex);
+        checksum += replaceWord(words, wordIndex, bits) + replaceWord(summary, summaryIndex, summaryBits);
+    }
+
+    /** Sets {@code bits} in {@code array[index]}, and returns the change of the checksum. */
+    private static long setBits(long[] array, int index, long bits) {
+        return replaceWord(array, index, array[index] | bits);
+    }
+
+    /** Stores {@code word} in {@code array[index]}, and returns the change of the checksum. */
+    private static long replaceWord(long[] array, int index, long word) {
+        long difference = word - array[index];
+        array[index] = word;
+        return difference;
+    }
+
+    private static long sumRange(long[] array, int start, int end) {
+        long sum = 0;
+        for (int index = start; index < end; index++) {
+            sum += array[index];
+        }
+        return sum;
     }
 
     /**
@@ -301,7 +343,7 @@ public final class IndexSet {
             for (int index = Math.min(words.length, first + Long.SIZE) - 1; index >= first; index--) {
                 bits = 2 * bits + testNonZero(words[index]);
             }
-            summary[region] = bits;
+            checksum += replaceWord(summary, region, bits);
         }
     }
 

@@ -48,6 +48,15 @@ public final class NativeMemory {
         }
     }
 
+    /** Returns the wrapping sum of {@code wordCount} 64-bit words. */
+    public static long sumWords(long address, int wordCount) {
+        long sum = 0;
+        for (int index = 0; index < wordCount; index++) {
+            sum += UnsafeApi.getLong(address + (long) index * Long.BYTES);
+        }
+        return sum;
+    }
+
     /** Reads one byte per cache line of a range, as a prefetch. The caller must store the returned checksum. */
     public static int prefetchRange(long address, int sizeBytes) {
         int checksum = 0;

@@ -1,62 +1,55 @@
 package io.tickgraph.engine.output;
 
 import io.tickgraph.api.CounterTable;
+import io.tickgraph.api.Hashing;
 import io.tickgraph.engine.memory.ByteWriter;
-import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.graph.GraphShard;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import org.agrona.UnsafeApi;
 
-/** The counter deltas of one {@link CounterTable} in the current tick, by group. */
+/** The counter deltas of one {@link CounterTable} in the current tick, by group. It keeps nothing between ticks. */
 final class GroupedCounters {
     private static final int BATCH_SIZE = 256;
-    private static final int RETAINED_DELTA_COUNT = 1 << 16;
+    private static final int MIN_GROUP_CAPACITY = 16;
+    private static final int RETAINED_WORD_COUNT = 1 << 16;
 
     private final CounterTable table;
     private final GraphShard graph;
+    private final int keyLength;
     private final int rowLength;
 
     /** The position in the table of each of the model's counters, or -1. */
     private final int[] counterPositions;
 
-    /** The address of each vertex's 32-bit group number; 0 until it is first needed. */
-    private final long groupsAddress;
+    /** One row per group, in order of first addition: the attribute values, then the deltas. */
+    private long[] rows = new long[0];
 
-    private final Object2IntOpenHashMap<LongArrayList> groupsByValues = new Object2IntOpenHashMap<>();
-    private final List<LongArrayList> valuesByGroup = new ArrayList<>(List.of(new LongArrayList()));
+    /** An open-addressing hash table of row offsets plus one, at most half full. */
+    private int[] slots = new int[0];
 
-    /** The end of each group's row in {@link #deltas}; 0 if it has none. */
-    private final IntArrayList rowEnds = IntArrayList.of(0);
+    private int groupCount;
 
-    private final IntArrayList modifiedGroups = new IntArrayList();
-    private final LongArrayList deltas = new LongArrayList();
-
-    // Additions are applied in batches, so that the cache misses on the group numbers overlap.
+    // Additions are applied in batches, so that the cache misses on the attributes overlap.
     private final int[] batchVertices = new int[BATCH_SIZE];
-    private final int[] batchGroups = new int[BATCH_SIZE];
     private final int[] batchPositions = new int[BATCH_SIZE];
     private final long[] batchDeltas = new long[BATCH_SIZE];
+    private final long[] batchKeys;
     private int batchSize;
 
-    GroupedCounters(CounterTable table, int counterCount, GraphShard graph, NativeArena arena) {
+    GroupedCounters(CounterTable table, int counterCount, GraphShard graph) {
         this.table = table;
         this.graph = graph;
-        rowLength = table.counters().size();
+        keyLength = table.groupBy().size();
+        rowLength = keyLength + table.counters().size();
+        batchKeys = new long[BATCH_SIZE * keyLength];
         counterPositions = new int[counterCount];
         Arrays.fill(counterPositions, -1);
-        for (int position = 0; position < rowLength; position++) {
+        for (int position = 0; position < table.counters().size(); position++) {
             counterPositions[table.counters().get(position).index()] = position;
         }
-        groupsAddress = arena.allocateZeroed((long) graph.getVertexCount() * Integer.BYTES);
     }
 
     boolean isEmpty() {
-        return batchSize == 0 && modifiedGroups.isEmpty();
+        return batchSize == 0 && groupCount == 0;
     }
 
     void addDelta(int vertex, int counterIndex, long delta) {
@@ -71,69 +64,84 @@ final class GroupedCounters {
         }
     }
 
-    /** Writes the groups in order of their first addition in this tick, which does not depend on earlier ticks. */
+    /** Writes the groups in order of their first addition in this tick. */
     void drainTo(ByteWriter output) {
         applyBatch();
-        output.writeVarint(modifiedGroups.size());
-        for (int row = 0; row < modifiedGroups.size(); row++) {
-            int group = modifiedGroups.getInt(row);
-            rowEnds.set(group, 0);
-            for (long value : valuesByGroup.get(group).elements()) {
-                output.writeSigned(value);
+        output.writeVarint(groupCount);
+        for (int row = 0; row < groupCount * rowLength; row += rowLength) {
+            for (int column = 0; column < keyLength; column++) {
+                output.writeSigned(rows[row + column]);
             }
-            for (int position = 0; position < rowLength; position++) {
-                long delta = deltas.getLong(row * rowLength + position);
-                if (delta != 0) {
-                    output.writeVarint(position + 1L);
-                    output.writeSigned(delta);
+            for (int column = keyLength; column < rowLength; column++) {
+                if (rows[row + column] != 0) {
+                    output.writeVarint(column - keyLength + 1L);
+                    output.writeSigned(rows[row + column]);
                 }
             }
             output.writeVarint(0);
         }
-        modifiedGroups.clear();
-        deltas.clear();
-        deltas.trim(RETAINED_DELTA_COUNT);
+        groupCount = 0;
+        if (rows.length > RETAINED_WORD_COUNT) {
+            resizeTable(MIN_GROUP_CAPACITY);
+        }
     }
 
     private void applyBatch() {
-        for (int index = 0; index < batchSize; index++) {
-            batchGroups[index] = UnsafeApi.getInt(getGroupAddress(batchVertices[index]));
+        if (groupCount == 0) {
+            Arrays.fill(slots, 0);
         }
-        for (int index = 0; index < batchSize; index++) {
-            int group = batchGroups[index] == 0 ? assignGroup(batchVertices[index]) : batchGroups[index];
-            if (rowEnds.getInt(group) == 0) {
-                modifiedGroups.add(group);
-                deltas.size(Math.addExact(deltas.size(), rowLength));
-                rowEnds.set(group, deltas.size());
+        for (int column = 0; column < keyLength; column++) {
+            var attribute = graph.getVertexAttribute(table.groupBy().get(column).index());
+            for (int index = 0; index < batchSize; index++) {
+                batchKeys[index * keyLength + column] = attribute.getLong(batchVertices[index]);
             }
-            deltas.elements()[rowEnds.getInt(group) - rowLength + batchPositions[index]] += batchDeltas[index];
+        }
+        int row = 0;
+        for (int index = 0; index < batchSize; index++) {
+            if (index == 0 || batchVertices[index] != batchVertices[index - 1]) {
+                row = findOrAddRow(index * keyLength);
+            }
+            rows[row + keyLength + batchPositions[index]] += batchDeltas[index];
         }
         batchSize = 0;
     }
 
-    private int assignGroup(int vertex) {
-        int group = UnsafeApi.getInt(getGroupAddress(vertex));
-        if (group != 0) {
-            return group;
+    private int findOrAddRow(int keyOffset) {
+        if (2 * groupCount == slots.length) {
+            resizeTable(Math.max(MIN_GROUP_CAPACITY, 2 * groupCount));
         }
-        long[] values = new long[table.groupBy().size()];
-        Arrays.setAll(
-                values,
-                index -> graph.getVertexAttribute(table.groupBy().get(index).index())
-                        .getLong(vertex));
-        LongArrayList key = LongArrayList.wrap(values);
-        group = groupsByValues.getInt(key);
-        if (group == 0) {
-            group = valuesByGroup.size();
-            groupsByValues.put(key, group);
-            valuesByGroup.add(key);
-            rowEnds.add(0);
+        int slot = findSlot(batchKeys, keyOffset);
+        if (slots[slot] == 0) {
+            int row = groupCount++ * rowLength;
+            System.arraycopy(batchKeys, keyOffset, rows, row, keyLength);
+            Arrays.fill(rows, row + keyLength, row + rowLength, 0);
+            slots[slot] = row + 1;
         }
-        UnsafeApi.putInt(getGroupAddress(vertex), group);
-        return group;
+        return slots[slot] - 1;
     }
 
-    private long getGroupAddress(int vertex) {
-        return groupsAddress + (long) vertex * Integer.BYTES;
+    /** Returns the slot of the key at {@code keyOffset} of {@code keys}, or the empty slot in which to insert it. */
+    private int findSlot(long[] keys, int keyOffset) {
+        long hash = 0;
+        for (int column = 0; column < keyLength; column++) {
+            hash = Hashing.mix64(hash + keys[keyOffset + column]);
+        }
+        int slot = (int) hash & (slots.length - 1);
+        while (slots[slot] != 0 && !matchesKey(slots[slot] - 1, keys, keyOffset)) {
+            slot = (slot + 1) & (slots.length - 1);
+        }
+        return slot;
+    }
+
+    private boolean matchesKey(int row, long[] keys, int keyOffset) {
+        return Arrays.equals(rows, row, row + keyLength, keys, keyOffset, keyOffset + keyLength);
+    }
+
+    private void resizeTable(int groupCapacity) {
+        rows = Arrays.copyOf(rows, Math.multiplyExact(groupCapacity, rowLength));
+        slots = new int[2 * groupCapacity];
+        for (int row = 0; row < groupCount * rowLength; row += rowLength) {
+            slots[findSlot(rows, row)] = row + 1;
+        }
     }
 }

@@ -3,7 +3,6 @@ package io.tickgraph.engine.output;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.engine.memory.ByteWriter;
-import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.graph.GraphShard;
 
 /** Collects the output rows and grouped counters of one shard, and encodes them for {@link OutputDecoder}. */
@@ -13,10 +12,10 @@ public final class OutputCollector {
     private final RowBuffer[] rowBuffers;
     private final GroupedCounters[] groupedCounters;
 
-    public OutputCollector(ModelDefinition model, GraphShard graph, NativeArena arena) {
+    public OutputCollector(ModelDefinition model, GraphShard graph) {
         rowBuffers = model.rowTables().stream().map(RowBuffer::new).toArray(RowBuffer[]::new);
         groupedCounters = model.counterTables().stream()
-                .map(table -> new GroupedCounters(table, model.counters().size(), graph, arena))
+                .map(table -> new GroupedCounters(table, model.counters().size(), graph))
                 .toArray(GroupedCounters[]::new);
     }
 

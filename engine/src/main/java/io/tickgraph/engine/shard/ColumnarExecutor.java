@@ -4,6 +4,7 @@ import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.TickView;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.engine.BatchSet;
+import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.RejectedTickException;
 import io.tickgraph.engine.ShardExecutor;
@@ -13,6 +14,7 @@ import io.tickgraph.engine.global.DeclaredPlan;
 import io.tickgraph.engine.global.GlobalsView;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
+import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
@@ -50,7 +52,7 @@ final class ColumnarExecutor implements ShardExecutor {
     private final ShardSignals signals;
     private final OutputCollector output;
     private final ShardVertex cursor;
-    private int lastTick = -1;
+    private final CheckedLong lastTick = new CheckedLong();
 
     /** The view of the last tick that this executor ran itself. */
     private @Nullable TickView lastView;
@@ -61,6 +63,10 @@ final class ColumnarExecutor implements ShardExecutor {
     /** A failure in {@link #prepareNextTick}, which belongs to the next tick. */
     private @Nullable ModelException deferredFailure;
 
+    /** Whether the state has been accessed since its last verification. */
+    private boolean accessed;
+
+    private @Nullable CorruptStateException corruption;
     private boolean closed;
 
     ColumnarExecutor(ModelProgram program, ShardTopology topology, MemorySegment shardFile) {
@@ -72,8 +78,10 @@ final class ColumnarExecutor implements ShardExecutor {
         state = new ShardState(graph, model.fields(), arena);
         schedule = new ShardSchedule(model.timers(), state, graph.getVertexCount());
         signals = new ShardSignals(program.signalProgram(), topology, state, arena);
-        output = new OutputCollector(model, graph, arena);
+        output = new OutputCollector(model, graph);
         cursor = new ShardVertex(program, graph, state, schedule, signals, output);
+        lastTick.set(-1);
+        state.addCheckedState("last tick", lastTick);
     }
 
     @Override
@@ -92,7 +100,7 @@ final class ColumnarExecutor implements ShardExecutor {
         if (deferredFailure != null) {
             throw deferredFailure;
         }
-        checkArguments(tick, globals, inbox);
+        checkArguments(tick, globals, inbox, accessState(this::getNextWakeTick));
         return accessState(() -> computeTick(tick, globals, inbox));
     }
 
@@ -102,7 +110,7 @@ final class ColumnarExecutor implements ShardExecutor {
         state.beginTick();
         long[] contributions = cursor.beginTick(view);
         IndexSet activeVertices = schedule.beginTick();
-        if (tick > lastTick + 1) {
+        if (tick > getLastTick() + 1) {
             signals.skipTicks();
         }
         long appliedCount = signals.receiveSignals(plan.createPastView(tick - 1, globals), inbox, !startsFork);
@@ -117,7 +125,7 @@ final class ColumnarExecutor implements ShardExecutor {
             updateVertices(view, activeVertices);
         }
         long sentCount = signals.finishTick();
-        lastTick = tick;
+        lastTick.set(tick);
         lastView = view;
         return new TickResult(
                 signals.encodeOutbox(),
@@ -144,26 +152,32 @@ final class ColumnarExecutor implements ShardExecutor {
     }
 
     @Override
+    public void verifyState() {
+        if (corruption != null || closed) {
+            checkUsable();
+        }
+        if (accessed) {
+            verifyChecksums();
+        }
+    }
+
+    @Override
     public long computeFullDigest() {
         return accessState(state::computeFullDigest);
     }
 
     @Override
     public StateCapture captureState(boolean includeVertexIds) {
-        checkUsable();
-        var auxiliaryState = new ByteWriter();
-        auxiliaryState.writeVarint(graph.getShardIndex());
-        auxiliaryState.writeVarint(lastTick + 1L);
-        schedule.writeState(auxiliaryState);
-        signals.writeState(auxiliaryState);
-        return state.startCapture(includeVertexIds, auxiliaryState.copyBytes());
+        byte[] auxiliaryState = accessState(this::encodeAuxiliaryState);
+        verifyState();
+        return state.startCapture(includeVertexIds, auxiliaryState);
     }
 
     @Override
     public void restoreState(InputStream input) throws IOException {
-        if (lastTick >= 0) {
+        if (getLastTick() >= 0) {
             throw new IllegalStateException(
-                    "restoreState requires a new executor, but this one is at tick=" + lastTick);
+                    "restoreState requires a new executor, but this one is at tick=" + getLastTick());
         }
         try {
             modifyState(() -> restoreAuxiliaryState(new ByteReader(state.restoreColumns(input))));
@@ -175,7 +189,7 @@ final class ColumnarExecutor implements ShardExecutor {
 
     @Override
     public void flipStateBit(long bitIndex) {
-        modifyState(() -> state.flipFieldBit(bitIndex));
+        modifyState(() -> state.flipBit(bitIndex));
     }
 
     @Override
@@ -185,10 +199,19 @@ final class ColumnarExecutor implements ShardExecutor {
         arena.close();
     }
 
+    private byte[] encodeAuxiliaryState() {
+        var encoded = new ByteWriter();
+        encoded.writeVarint(graph.getShardIndex());
+        encoded.writeVarint(getLastTick() + 1L);
+        schedule.writeState(encoded);
+        signals.writeState(encoded);
+        return encoded.copyBytes();
+    }
+
     private void restoreAuxiliaryState(ByteReader input) {
         int capturedShard = input.readCount();
         ByteReader.checkFormat(capturedShard == graph.getShardIndex(), "the capture belongs to shard=" + capturedShard);
-        lastTick = input.readCount() - 1;
+        lastTick.set(input.readCount() - 1L);
         schedule.restoreState(input);
         signals.restoreState(input);
     }
@@ -247,22 +270,41 @@ final class ColumnarExecutor implements ShardExecutor {
         }
     }
 
-    private int getNextWakeTick() {
-        return lastTick < 0 || signals.needsNextTick() ? lastTick + 1 : schedule.getNextUpdateTick(lastTick);
+    private int getLastTick() {
+        return (int) lastTick.get();
     }
 
-    private void checkArguments(int tick, long[] globals, BatchSet inbox) {
-        if (tick <= lastTick
-                || tick > getNextWakeTick()
+    private int getNextWakeTick() {
+        int tick = getLastTick();
+        return tick < 0 || signals.needsNextTick() ? tick + 1 : schedule.getNextUpdateTick(tick);
+    }
+
+    private void checkArguments(int tick, long[] globals, BatchSet inbox, int nextWakeTick) {
+        if (tick <= getLastTick()
+                || tick > nextWakeTick
                 || inbox.getShardCount() != graph.getShardCount()
                 || plan.needsSetup(globals)) {
+            verifyChecksums();
             throw new RejectedTickException("shard=" + graph.getShardIndex() + " cannot execute tick=" + tick
-                    + ": lastTick=" + lastTick + ", nextWakeTick=" + getNextWakeTick() + ", inbox shardCount="
+                    + ": lastTick=" + getLastTick() + ", nextWakeTick=" + nextWakeTick + ", inbox shardCount="
                     + inbox.getShardCount() + ", needsSetup=" + plan.needsSetup(globals));
         }
     }
 
+    private void verifyChecksums() {
+        try {
+            state.verifyState();
+            accessed = false;
+        } catch (CorruptStateException exception) {
+            corruption = exception;
+            throw exception;
+        }
+    }
+
     private void checkUsable() {
+        if (corruption != null) {
+            throw corruption;
+        }
         boolean mapped = shardFile.scope().isAlive();
         if (closed || inconsistent || !mapped) {
             throw new IllegalStateException("The executor of shard=" + graph.getShardIndex() + " is unusable: closed="
@@ -273,10 +315,14 @@ final class ColumnarExecutor implements ShardExecutor {
     private <T, E extends Exception> T accessState(StateAccess<T, E> access) throws E {
         checkUsable();
         inconsistent = true;
+        accessed = true;
         try {
             T result = access.run();
             inconsistent = false;
             return result;
+        } catch (RuntimeException | OutOfMemoryError failure) {
+            verifyChecksums(); // A corrupt value can cause any failure.
+            throw failure;
         } finally {
             // The arena frees its blocks once it is unreachable, which must not happen during a call.
             Reference.reachabilityFence(this);

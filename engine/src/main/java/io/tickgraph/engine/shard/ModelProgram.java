@@ -77,7 +77,7 @@ record ModelProgram(
                 * (double) manifest.edgeCount()
                 / (double) Math.max(1, manifest.vertexCount());
         double cutDegree = meanDegree * manifest.cutFraction();
-        double vertexBytes = 1.0 + Integer.BYTES * model.counterTables().size();
+        double vertexBytes = 1.0;
         for (SignalType type : model.signalTypes()) {
             vertexBytes += 2
                     + (type.combined() ? type.wordCount() * Long.BYTES : Integer.BYTES)

@@ -33,10 +33,13 @@ final class ShardSchedule {
                 .toArray(TimerIndex[]::new);
         activeVertices = new IndexSet(vertexCount);
         nextActiveVertices = new IndexSet(vertexCount);
+        timers.forEach(timer -> state.addCheckedState("index of timer " + timer.name(), timerIndexes[timer.index()]));
+        state.addCheckedState("active vertices", activeVertices);
+        state.addCheckedState("active vertices", nextActiveVertices);
     }
 
     int getTimer(Timer timer, int vertex) {
-        return (int) timerColumns[timer.index()].get(vertex);
+        return (int) timerColumns[timer.index()].getAndMark(vertex);
     }
 
     void setTimer(Timer timer, int vertex, long vertexId, int dueTick) {

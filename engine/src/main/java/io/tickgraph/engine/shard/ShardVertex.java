@@ -133,7 +133,7 @@ final class ShardVertex implements Vertex {
 
     @Override
     public double getDouble(Field field) {
-        return Double.longBitsToDouble(getColumn(realFields, field).get(vertex));
+        return Double.longBitsToDouble(getColumn(realFields, field).getAndMark(vertex));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.state;
 
+import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.graph.GraphShard;
 import java.io.IOException;
@@ -8,9 +9,18 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 
-/** Writes a capture, one {@link RowGroup} at a time. Equal states give equal bytes. */
+/**
+ * Writes a capture, one {@link RowGroup} at a time. Equal states give equal bytes.
+ *
+ * @param remainingChecksums for each column, the checksum of the pages that have not been written yet
+ */
 record CaptureWriter(
-        CaptureHeader header, byte[] auxiliaryState, GraphShard graph, List<StateColumn> columns, PreservedPages pages)
+        CaptureHeader header,
+        byte[] auxiliaryState,
+        GraphShard graph,
+        List<StateColumn> columns,
+        long[] remainingChecksums,
+        PreservedPages pages)
         implements StateCapture {
     @Override
     public long writeTo(OutputStream output) throws IOException {
@@ -27,6 +37,7 @@ record CaptureWriter(
                 digest += packGroup(groupIndex, vertexIds, values, salts, buffer.clear());
                 blocks.writeBlock(buffer.array(), buffer.position());
             }
+            verifyChecksums();
             blocks.writeBlock(auxiliaryState, auxiliaryState.length);
             return digest;
         }
@@ -35,6 +46,16 @@ record CaptureWriter(
     @Override
     public void close() {
         pages.close();
+    }
+
+    /** Precedes the last block, without which a capture cannot be restored. */
+    private void verifyChecksums() {
+        for (StateColumn column : columns) {
+            if (remainingChecksums[column.getIndex()] != 0) {
+                throw new CorruptStateException(
+                        graph.getShardIndex(), column.getFormat().name());
+            }
+        }
     }
 
     /** Packs one row group and returns the digest of its fields. The arrays are scratch space. */
@@ -50,6 +71,7 @@ record CaptureWriter(
                 digest += StateDigest.sumTerms(vertexIds, column.getIndex(), values, salts, rowCount);
             }
             PagePacker.packPage(values, rowCount, output);
+            remainingChecksums[column.getIndex()] -= column.sumTerms(firstVertex, values, rowCount);
         }
         if (header.hasVertexIds()) {
             long previousId = firstVertex == 0 ? 0 : graph.getVertexId(firstVertex - 1);

@@ -21,6 +21,7 @@ public final class FieldColumn extends StateColumn {
                 vertexCount,
                 field.type().getSizeBytes(),
                 arena);
+        enableAccessTracking();
         this.field = field;
         int bitCount = field.type().getSizeBytes() * Byte.SIZE;
         bitMask = -1L >>> (Long.SIZE - bitCount);
@@ -29,7 +30,7 @@ public final class FieldColumn extends StateColumn {
     }
 
     public long getValue(int vertex) {
-        return (get(vertex) ^ signBit) - signBit;
+        return (getAndMark(vertex) ^ signBit) - signBit;
     }
 
     /** Returns the stored bits of {@code value}, which must be in the range of the field. */

@@ -1,5 +1,8 @@
 package io.tickgraph.engine.state;
 
+import io.tickgraph.engine.memory.CheckedLong;
+import io.tickgraph.engine.memory.CheckedState;
+
 /** A shard's digest. Field writes are buffered, so that their terms are computed in vectorized loops. */
 final class IncrementalDigest {
     private static final int MAX_BUFFERED_COUNT = 512;
@@ -8,7 +11,7 @@ final class IncrementalDigest {
     private final long[] oldValues;
     private final long[] newValues;
     private int bufferedCount;
-    private long digest;
+    private final CheckedLong digest = new CheckedLong();
 
     IncrementalDigest(int vertexCount) {
         saltInputs = new long[Math.clamp(vertexCount, 1, MAX_BUFFERED_COUNT)];
@@ -16,8 +19,12 @@ final class IncrementalDigest {
         newValues = new long[saltInputs.length];
     }
 
+    CheckedState getCheckedState() {
+        return digest;
+    }
+
     void addTerms(long sum) {
-        digest += sum;
+        digest.add(sum);
     }
 
     void recordWrite(long vertexId, int fieldIndex, long oldBits, long newBits) {
@@ -32,13 +39,13 @@ final class IncrementalDigest {
 
     long computeDigest() {
         applyWrites();
-        return digest;
+        return digest.get();
     }
 
     private void applyWrites() {
         StateDigest.convertToSalts(saltInputs, bufferedCount);
-        digest += StateDigest.sumSaltedTerms(saltInputs, newValues, bufferedCount)
-                - StateDigest.sumSaltedTerms(saltInputs, oldValues, bufferedCount);
+        digest.add(StateDigest.sumSaltedTerms(saltInputs, newValues, bufferedCount)
+                - StateDigest.sumSaltedTerms(saltInputs, oldValues, bufferedCount));
         bufferedCount = 0;
     }
 }

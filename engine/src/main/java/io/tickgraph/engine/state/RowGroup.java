@@ -46,15 +46,15 @@ final class RowGroup {
         return PagePacker.unpackValue(buffer, pageOffsets[page], bitWidths[page], row);
     }
 
-    /** Stores a page in an unmodified column, from {@code firstVertex}. */
-    void unpackPage(int page, StateColumn column, int firstVertex) {
+    /** Reads a page into {@code values}, and stores it in an unmodified column from {@code firstVertex}. */
+    void unpackPage(int page, long[] values, StateColumn column, int firstVertex) {
         int bitWidth = bitWidths[page];
+        int pageOffset = pageOffsets[page];
+        for (int row = 0; row < rowCount; row++) {
+            values[row] = PagePacker.unpackValue(buffer, pageOffset, bitWidth, row);
+        }
         if (bitWidth > 0) {
-            column.ensureAllocated();
-            int pageOffset = pageOffsets[page];
-            for (int row = 0; row < rowCount; row++) {
-                column.put(firstVertex + row, PagePacker.unpackValue(buffer, pageOffset, bitWidth, row));
-            }
+            column.initializeRange(firstVertex, values, rowCount);
         }
     }
 }

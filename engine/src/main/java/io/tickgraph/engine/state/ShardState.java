@@ -3,20 +3,20 @@ package io.tickgraph.engine.state;
 import io.tickgraph.api.Field;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.engine.memory.ByteReader;
+import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.graph.GraphShard;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The columns of one shard and their digest. The fields come first, in declaration order. */
+/** The columns of one shard, their digest and their verification. The fields come first, in declaration order. */
 public final class ShardState {
     private static final int DIGEST_BATCH_SIZE = 2048;
     private static final int MAX_PREFETCHED_COLUMN_COUNT = 16;
@@ -33,6 +33,7 @@ public final class ShardState {
     int prefetchChecksum;
 
     private final IncrementalDigest digest;
+    private final StateVerifier verifier;
     private @Nullable PreservedPages preservedPages;
 
     public ShardState(GraphShard graph, List<Field> declaredFields, NativeArena arena) {
@@ -42,14 +43,26 @@ public final class ShardState {
         fields = declaredFields.stream()
                 .map(field -> new FieldColumn(field, graph.getVertexCount(), arena))
                 .toArray(FieldColumn[]::new);
-        Collections.addAll(columns, fields);
+        verifier = new StateVerifier(graph.getShardIndex());
+        Arrays.stream(fields).forEach(this::registerColumn);
+        verifier.addPart("digest", digest.getCheckedState());
     }
 
     /** Adds a zeroed column that is captured but is outside the digest. {@code name} is part of the capture format. */
     public StateColumn addColumn(String name, int sizeBytes) {
         var column = new StateColumn(name, columns.size(), graph.getVertexCount(), sizeBytes, arena);
-        columns.add(column);
+        registerColumn(column);
         return column;
+    }
+
+    /** Includes {@code part} in {@link #verifyState}. {@code name} identifies it in an error message. */
+    public void addCheckedState(String name, CheckedState part) {
+        verifier.addPart(name, part);
+    }
+
+    /** Throws {@link io.tickgraph.engine.CorruptStateException} if memory accessed since the last call is corrupt. */
+    public void verifyState() {
+        verifier.verifyParts();
     }
 
     /** Returns the column of a field, for reading; {@link #setField} writes it. */
@@ -104,7 +117,13 @@ public final class ShardState {
                 columns.stream().map(StateColumn::getFormat).toList());
         var pages = new PreservedPages(header, columns, arena);
         setPreservedPages(pages);
-        return new CaptureWriter(header, auxiliaryState, graph, columns, pages);
+        return new CaptureWriter(
+                header,
+                auxiliaryState,
+                graph,
+                columns,
+                columns.stream().mapToLong(StateColumn::sumChecksums).toArray(),
+                pages);
     }
 
     /** Makes an open capture fail instead of reading the columns. Required before the arena is closed. */
@@ -135,29 +154,31 @@ public final class ShardState {
         }
         digestFieldCount = header.fieldCount();
         var group = new RowGroup(header);
+        long[] vertexIds = new long[header.getRowCount(0)];
+        long[] values = new long[vertexIds.length];
+        long[] salts = new long[vertexIds.length];
         for (int groupIndex = 0; groupIndex < header.getGroupCount(); groupIndex++) {
             group.readGroup(groupIndex, blocks);
+            int firstVertex = groupIndex << header.groupShift();
+            StateDigest.loadVertexIds(graph, firstVertex, group.getRowCount(), vertexIds);
             for (int index = 0; index < restoredColumns.size(); index++) {
-                group.unpackPage(index, restoredColumns.get(index), groupIndex << header.groupShift());
+                group.unpackPage(index, values, restoredColumns.get(index), firstVertex);
+                if (index < digestFieldCount) {
+                    digest.addTerms(StateDigest.sumTerms(vertexIds, index, values, salts, group.getRowCount()));
+                }
             }
         }
-        digest.addTerms(computeFullDigest());
         return blocks.readBlock();
     }
 
-    /** Inverts one bit of the fields without updating the digest. Does nothing if there are none. */
-    public void flipFieldBit(long bitIndex) {
-        long rowBits = Arrays.stream(fields).mapToLong(ShardState::getValueBits).sum();
-        if (rowBits == 0 || graph.getVertexCount() == 0) {
-            return;
-        }
-        int vertex = Math.floorMod(Math.floorDiv(bitIndex, rowBits), graph.getVertexCount());
-        long bitInRow = Math.floorMod(bitIndex, rowBits);
-        int fieldIndex = 0;
-        while (bitInRow >= getValueBits(fields[fieldIndex])) {
-            bitInRow -= getValueBits(fields[fieldIndex++]);
-        }
-        fields[fieldIndex].setBits(vertex, fields[fieldIndex].get(vertex) ^ (1L << bitInRow));
+    /** See {@link io.tickgraph.engine.ShardExecutor#flipStateBit}. */
+    public void flipBit(long bitIndex) {
+        verifier.flipBit(bitIndex);
+    }
+
+    private void registerColumn(StateColumn column) {
+        columns.add(column);
+        verifier.addPart(column.getFormat().name(), column);
     }
 
     private long computeDigest(int firstField, int endField) {
@@ -169,6 +190,7 @@ public final class ShardState {
             int count = Math.min(DIGEST_BATCH_SIZE, graph.getVertexCount() - firstVertex);
             StateDigest.loadVertexIds(graph, firstVertex, count, vertexIds);
             for (int fieldIndex = firstField; fieldIndex < endField; fieldIndex++) {
+                fields[fieldIndex].markAccessed(firstVertex, firstVertex + count);
                 fields[fieldIndex].getAll(firstVertex, count, bits);
                 sum += StateDigest.sumTerms(vertexIds, fieldIndex, bits, salts, count);
             }
@@ -179,9 +201,5 @@ public final class ShardState {
     private void setPreservedPages(@Nullable PreservedPages pages) {
         preservedPages = pages;
         columns.forEach(column -> column.setPreservedPages(pages));
-    }
-
-    private static long getValueBits(StateColumn column) {
-        return (long) Byte.SIZE << column.getFormat().sizeShift();
     }
 }

@@ -1,11 +1,11 @@
 package io.tickgraph.engine.state;
 
+import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.NativeArena;
-import io.tickgraph.engine.memory.NativeArray;
 import org.jspecify.annotations.Nullable;
 
 /** One value per vertex, included in captures. It must be written through {@link #setBits}, which has the barrier. */
-public class StateColumn extends NativeArray {
+public class StateColumn extends CheckedArray {
     private final ColumnFormat format;
     private final int index;
     private @Nullable PreservedPages preservedPages;
@@ -21,7 +21,7 @@ public class StateColumn extends NativeArray {
 
     public final void setBits(int vertex, long bits) {
         if (writable) {
-            put(vertex, bits);
+            set(vertex, bits);
         } else {
             setBitsWithBarrier(vertex, bits);
         }
@@ -41,7 +41,7 @@ public class StateColumn extends NativeArray {
     }
 
     private void setBitsWithBarrier(int vertex, long bits) {
-        if (bits == get(vertex)) {
+        if (bits == getAndMark(vertex)) {
             return;
         }
         if (preservedPages != null) {
@@ -49,6 +49,6 @@ public class StateColumn extends NativeArray {
         }
         ensureAllocated();
         writable = preservedPages == null;
-        put(vertex, bits);
+        set(vertex, bits);
     }
 }

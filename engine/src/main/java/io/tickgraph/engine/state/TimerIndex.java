@@ -1,6 +1,7 @@
 package io.tickgraph.engine.state;
 
 import io.tickgraph.engine.TickResult;
+import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.engine.memory.IndexSet;
 import java.util.Arrays;
 import org.agrona.UnsafeApi;
@@ -10,7 +11,7 @@ import org.agrona.UnsafeApi;
  * bound of the pending due ticks for each block of 64 vertices and each region of 64 blocks. Unlike a timer wheel it
  * has no scattered appends and no stale entries, and a dense scan prefetches the column (journal/engine-hot-path.md).
  */
-public final class TimerIndex {
+public final class TimerIndex implements CheckedState {
     private static final int FAN_OUT_SHIFT = IndexSet.WORD_SHIFT;
     private static final int FAN_OUT = 1 << FAN_OUT_SHIFT;
     private static final int PREFETCH_STRIDE = 16;
@@ -27,12 +28,16 @@ public final class TimerIndex {
     /** The regions in which so many timers fired last time that the bounds of their blocks would skip little. */
     private final boolean[] denseRegions;
 
+    /** The expected sum of all bounds. */
+    private int boundChecksum;
+
     /** The sum of the prefetched values. Storing it keeps the compiler from removing the loads. */
     int prefetchChecksum;
 
     /** Indexes a column of non-negative 32-bit ticks. It may be restored until the first other call. */
     public TimerIndex(StateColumn column, int vertexCount) {
         this.column = column;
+        column.enableAccessTracking();
         blockBounds = new int[IndexSet.countWords(vertexCount)];
         regionBounds = new int[IndexSet.countWords(blockBounds.length)];
         denseRegions = new boolean[regionBounds.length];
@@ -43,8 +48,9 @@ public final class TimerIndex {
         int block = vertex >>> FAN_OUT_SHIFT;
         // A region's bound never exceeds those of its blocks.
         if (dueTick < blockBounds[block]) {
-            blockBounds[block] = dueTick;
-            regionBounds[block >>> FAN_OUT_SHIFT] = Math.min(regionBounds[block >>> FAN_OUT_SHIFT], dueTick);
+            int region = block >>> FAN_OUT_SHIFT;
+            setBound(blockBounds, block, dueTick);
+            setBound(regionBounds, region, Math.min(regionBounds[region], dueTick));
         }
     }
 
@@ -75,6 +81,25 @@ public final class TimerIndex {
         }
     }
 
+    @Override
+    public boolean isIntact() {
+        return boundChecksum
+                == sumBounds(blockBounds, 0, blockBounds.length) + sumBounds(regionBounds, 0, regionBounds.length);
+    }
+
+    @Override
+    public void flipBit(long bitIndex) {
+        if (blockBounds.length > 0) {
+            int index = (int) (bitIndex / Integer.SIZE % (blockBounds.length + regionBounds.length));
+            (index < blockBounds.length ? blockBounds : regionBounds)[index % blockBounds.length] ^= 1 << bitIndex;
+        }
+    }
+
+    private void setBound(int[] bounds, int index, int bound) {
+        boundChecksum += bound - bounds[index];
+        bounds[index] = bound;
+    }
+
     private void fireRegion(int region, int tick, IndexSet dueVertices) {
         int dueCount = denseRegions[region]
                 ? fireAllBlocks(region, tick, dueVertices)
@@ -94,8 +119,10 @@ public final class TimerIndex {
             dueVertices.addWord(firstBlock + offset, due);
             dueCount += Long.bitCount(due);
         }
+        column.markAccessed(firstBlock << FAN_OUT_SHIFT, (firstBlock + blockCount) << FAN_OUT_SHIFT);
+        boundChecksum += blockCount * (tick + 1) - sumBounds(blockBounds, firstBlock, firstBlock + blockCount);
         Arrays.fill(blockBounds, firstBlock, firstBlock + blockCount, tick + 1);
-        regionBounds[region] = tick + 1;
+        setBound(regionBounds, region, tick + 1);
         return dueCount;
     }
 
@@ -109,7 +136,7 @@ public final class TimerIndex {
             dueVertices.addWord(block, due);
             dueCount += Long.bitCount(due);
             // A block with a due timer probably has one in the next tick too, so its minimum is not computed.
-            blockBounds[block] = due != 0 ? tick + 1 : computeBlockMinimum(block, tick);
+            setBound(blockBounds, block, due != 0 ? tick + 1 : computeBlockMinimum(block, tick));
         }
         updateRegionBound(region);
         return dueCount;
@@ -119,7 +146,7 @@ public final class TimerIndex {
     private int tightenRegion(int region, int lastTick) {
         int candidateCount = selectCandidates(region, regionBounds[region]);
         for (int index = 0; index < candidateCount; index++) {
-            blockBounds[candidateBlocks[index]] = computeBlockMinimum(candidateBlocks[index], lastTick);
+            setBound(blockBounds, candidateBlocks[index], computeBlockMinimum(candidateBlocks[index], lastTick));
         }
         return updateRegionBound(region);
     }
@@ -133,6 +160,7 @@ public final class TimerIndex {
         }
         int checksum = 0;
         for (int index = 0; index < candidateCount; index++) {
+            column.markAccessed(candidateBlocks[index] << FAN_OUT_SHIFT);
             long address = column.getAddress(candidateBlocks[index] << FAN_OUT_SHIFT);
             for (int offset = 0; offset < FAN_OUT; offset += PREFETCH_STRIDE) {
                 checksum += UnsafeApi.getInt(address + (long) offset * Integer.BYTES);
@@ -167,12 +195,20 @@ public final class TimerIndex {
     }
 
     private int updateRegionBound(int region) {
-        regionBounds[region] = findMinimum(blockBounds, region << FAN_OUT_SHIFT, getEndBlock(region));
+        setBound(regionBounds, region, findMinimum(blockBounds, region << FAN_OUT_SHIFT, getEndBlock(region)));
         return regionBounds[region];
     }
 
     private int getEndBlock(int region) {
         return Math.min(blockBounds.length, (region + 1) << FAN_OUT_SHIFT);
+    }
+
+    private static int sumBounds(int[] bounds, int start, int end) {
+        int sum = 0;
+        for (int index = start; index < end; index++) {
+            sum += bounds[index];
+        }
+        return sum;
     }
 
     private static int findMinimum(int[] bounds, int start, int end) {

@@ -12,6 +12,7 @@ import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.RandomStream;
+import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.engine.local.LocalRun;
@@ -84,16 +85,18 @@ final class CaptureTest {
     }
 
     @Test
-    void flippedBitChangesRecomputedDigests() throws IOException {
+    void refusesToCaptureFlippedBitThatNoTickRead() throws IOException {
         try (TestGraph graph = TestGraph.createStar(directory, 10, 1);
                 LocalRun run = graph.startRun(graph.loadEveryFeatureModel())) {
             long digest = run.executeNextTick().digest();
             ShardExecutor executor = run.getExecutor(0);
-            executor.flipStateBit(-123_456_789);
-            assertNotEquals(digest, executor.computeFullDigest());
             try (StateCapture capture = executor.captureState(false)) {
-                assertEquals(executor.computeFullDigest(), capture.writeTo(OutputStream.nullOutputStream()));
+                executor.flipStateBit(123_456_789);
+                var output = new ByteArrayOutputStream();
+                assertThrows(CorruptStateException.class, () -> capture.writeTo(output));
+                assertRestoreFails(graph, graph.loadEveryFeatureModel(), 0, output.toByteArray());
             }
+            assertNotEquals(digest, executor.computeFullDigest());
         }
     }
 

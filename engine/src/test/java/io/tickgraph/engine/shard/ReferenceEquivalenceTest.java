@@ -110,7 +110,7 @@ final class ReferenceEquivalenceTest {
                 formatEpidemicTable(seed));
     }
 
-    private static String formatEpidemicTable(int seed) {
+    static String formatEpidemicTable(int seed) {
         return """
         name = 'epidemic'
         states = ['S', 'I', 'R']
@@ -179,7 +179,7 @@ final class ReferenceEquivalenceTest {
         assertEquals(expectedOutput, actualOutput);
     }
 
-    private static List<Object> describeTick(TickTotals totals, boolean includeCosts) {
+    static List<Object> describeTick(TickTotals totals, boolean includeCosts) {
         return List.of(
                 totals.tick(),
                 totals.digest(),
@@ -213,7 +213,7 @@ final class ReferenceEquivalenceTest {
         return TestGraph.createRandom(directory, seed, VERTEX_COUNTS[seed % VERTEX_COUNTS.length], shardCount);
     }
 
-    private static String formatModelTable(int seed) {
+    static String formatModelTable(int seed) {
         return "name = '" + EveryFeatureModel.class.getName() + "'\nmean_action_interval = "
                 + MEAN_ACTION_INTERVALS[seed % MEAN_ACTION_INTERVALS.length];
     }

@@ -1,0 +1,132 @@
+package io.tickgraph.engine.shard;
+
+import static io.tickgraph.engine.testing.ScriptedModel.defineModel;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.api.Counter;
+import io.tickgraph.api.Field;
+import io.tickgraph.api.FieldType;
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.engine.CorruptStateException;
+import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.engine.local.LocalRun;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The detection of flipped bits in an executor's memory. */
+final class CorruptionTest {
+    private static final int TICK_COUNT = 10;
+    private static final int SHARD_COUNT = 2;
+    private static final int TRIAL_COUNT = Integer.getInteger("trialCount", 400);
+
+    @TempDir
+    Path directory;
+
+    static Stream<String> listModelTables() {
+        return Stream.of(
+                ReferenceEquivalenceTest.formatModelTable(0),
+                ReferenceEquivalenceTest.formatEpidemicTable(0),
+                ReferenceEquivalenceTest.formatEpidemicTable(1),
+                "name = 'signal-audit'\nhistory_words = 3",
+                "name = 'signal-audit'\nperiod = 4\nstride = 29\ncombine = false");
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("listModelTables")
+    void everyFlipIsDetectedOrHarmless(String modelTable) throws IOException {
+        try (TestGraph graph = TestGraph.createRandom(directory, 5, 90, SHARD_COUNT)) {
+            ShardProgram program = graph.createProgram(graph.loadModel(1, modelTable));
+            List<List<Object>> expected = executeVerifiedTicks(graph, program, 0, false);
+            assertEquals(TICK_COUNT, expected.size());
+            int detectedCount = 0;
+            for (int seed = 0; seed < TRIAL_COUNT; seed++) {
+                List<List<Object>> actual = executeVerifiedTicks(graph, program, seed, true);
+                assertEquals(expected.subList(0, actual.size()), actual, "seed=" + seed);
+                detectedCount += actual.size() < TICK_COUNT ? 1 : 0;
+            }
+            assertTrue(detectedCount > TRIAL_COUNT / 4, "detectedCount=" + detectedCount);
+        }
+    }
+
+    @Test
+    void detectsFlippedValueThatWasReadAndOverwritten() throws IOException {
+        try (TestGraph graph = TestGraph.createStar(directory, 2000, 1);
+                LocalRun run = graph.startRun(defineReadAndReset(graph))) {
+            run.executeNextTick();
+            run.verifyState();
+            run.getExecutor(0).flipStateBit(3);
+            assertEquals(8, run.executeNextTick().counters()[0]);
+            assertEquals(0, run.executeNextTick().counters()[0]);
+            String message =
+                    assertThrows(CorruptStateException.class, run::verifyState).toString();
+            assertTrue(message.contains("shard=0") && message.contains("field 0 value"), message);
+            assertThrows(CorruptStateException.class, run::executeNextTick);
+        }
+    }
+
+    @Test
+    void leavesUnreadPagesToNextCapture() throws IOException {
+        try (TestGraph graph = TestGraph.createStar(directory, 2000, 1);
+                LocalRun run = graph.startRun(defineReadAndReset(graph))) {
+            run.executeNextTick();
+            run.verifyState();
+            run.getExecutor(0).flipStateBit(1999L * Long.SIZE);
+            assertEquals(0, run.executeNextTick().counters()[0]);
+            run.verifyState();
+            ShardProgram program = graph.createProgram(defineReadAndReset(graph));
+            assertThrows(CorruptStateException.class, () -> run.reloadShard(0, program));
+        }
+    }
+
+    /** In every tick, vertex 0 adds its field to a counter and sets it to zero. */
+    private static ModelDefinition defineReadAndReset(TestGraph graph) {
+        return defineModel(graph.graph(), builder -> {
+            Field field = builder.addField("value", FieldType.INT64);
+            Counter total = builder.addCounter("total");
+            return vertex -> {
+                if (vertex.getId() == 0) {
+                    vertex.addToCounter(total, vertex.getLong(field));
+                    vertex.setLong(field, 0);
+                    vertex.stayActive();
+                }
+            };
+        });
+    }
+
+    /** Returns the ticks that precede the last successful verification, with restores at random ticks. */
+    private static List<List<Object>> executeVerifiedTicks(
+            TestGraph graph, ShardProgram program, int seed, boolean flipsBit) {
+        var random = new SplittableRandom(seed);
+        int flipTick = flipsBit ? random.nextInt(TICK_COUNT) : -1;
+        var ticks = new ArrayList<List<Object>>();
+        int verifiedCount = 0;
+        try (var run = new LocalRun(program, graph.shardFiles(), 1)) {
+            for (int tick = 0; tick < TICK_COUNT; tick++) {
+                if (tick == flipTick) {
+                    run.getExecutor(random.nextInt(SHARD_COUNT)).flipStateBit(random.nextLong());
+                }
+                if (random.nextInt(8) == 0) {
+                    run.reloadShard(random.nextInt(SHARD_COUNT), program);
+                }
+                ticks.add(ReferenceEquivalenceTest.describeTick(run.executeNextTick(), true));
+                if (random.nextInt(3) == 0 || tick == TICK_COUNT - 1) {
+                    run.verifyState();
+                    verifiedCount = ticks.size();
+                }
+            }
+            return ticks;
+        } catch (CorruptStateException _) {
+            return ticks.subList(0, verifiedCount);
+        }
+    }
+}
