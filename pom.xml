@@ -17,7 +17,10 @@
     <module>api</module>
     <module>models</module>
     <module>graph</module>
+    <module>scenario</module>
+    <module>reference</module>
     <module>engine</module>
+    <module>results</module>
     <module>storage</module>
     <module>protocol</module>
     <module>server</module>
@@ -35,8 +38,11 @@
     <modules.through.api>io.tickgraph:tickgraph-api</modules.through.api>
     <modules.through.models>${modules.through.api},io.tickgraph:tickgraph-models</modules.through.models>
     <modules.through.graph>${modules.through.models},io.tickgraph:tickgraph-graph</modules.through.graph>
-    <modules.through.engine>${modules.through.graph},io.tickgraph:tickgraph-engine</modules.through.engine>
-    <modules.through.storage>${modules.through.engine},io.tickgraph:tickgraph-storage</modules.through.storage>
+    <modules.through.scenario>${modules.through.graph},io.tickgraph:tickgraph-scenario</modules.through.scenario>
+    <modules.through.reference>${modules.through.scenario},io.tickgraph:tickgraph-reference</modules.through.reference>
+    <modules.through.engine>${modules.through.reference},io.tickgraph:tickgraph-engine</modules.through.engine>
+    <modules.through.results>${modules.through.engine},io.tickgraph:tickgraph-results</modules.through.results>
+    <modules.through.storage>${modules.through.results},io.tickgraph:tickgraph-storage</modules.through.storage>
     <modules.through.protocol>${modules.through.storage},io.tickgraph:tickgraph-protocol</modules.through.protocol>
     <modules.through.server>${modules.through.protocol},io.tickgraph:tickgraph-server</modules.through.server>
     <modules.through.cli>${modules.through.server},io.tickgraph:tickgraph-cli</modules.through.cli>

@@ -9,51 +9,25 @@
   <artifactId>tickgraph-engine</artifactId>
 
   <properties>
-    <dependencies.allowed>${modules.through.graph}</dependencies.allowed>
+    <dependencies.allowed>${modules.through.reference}</dependencies.allowed>
   </properties>
 
   <dependencies>
     <dependency>
       <groupId>io.tickgraph</groupId>
-      <artifactId>tickgraph-api</artifactId>
+      <artifactId>tickgraph-scenario</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.tickgraph</groupId>
-      <artifactId>tickgraph-graph</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.tickgraph</groupId>
-      <artifactId>tickgraph-models</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.tomlj</groupId>
-      <artifactId>tomlj</artifactId>
-      <version>2.2.0</version>
-    </dependency>
-    <dependency>
-      <groupId>org.duckdb</groupId>
-      <artifactId>duckdb_jdbc</artifactId>
     </dependency>
     <dependency>
       <groupId>at.yawk.lz4</groupId>
       <artifactId>lz4-java</artifactId>
       <version>1.14.1</version>
     </dependency>
+    <dependency>
+      <groupId>io.tickgraph</groupId>
+      <artifactId>tickgraph-reference</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
-
-  <build>
-    <resources>
-      <resource>
-        <directory>src/main/resources</directory>
-        <filtering>true</filtering>
-      </resource>
-    </resources>
-  </build>
 </project>
