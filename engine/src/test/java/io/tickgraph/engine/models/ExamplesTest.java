@@ -81,8 +81,10 @@ class ExamplesTest extends ModelTestBase {
                 ".");
         Path scenario = Files.copy(project.resolve("scenario.toml"), directory.resolve("scenario.toml"));
 
-        long[] adopters = ModelRun.runScenario(generateRegionalGraph(10_000), Scenario.readFile(scenario, List.of()))
-                .getSeries("adopters");
+        ModelRun run = ModelRun.runScenario(generateRegionalGraph(10_000), Scenario.readFile(scenario, List.of()));
+        long[] adopters = run.getSeries("adopters");
+
+        assertEquals("4b1bf8a4b39877c2", ReleaseDigestsTest.formatSum(run.listDigests()), "digests of release 0.1.0");
 
         assertBinomial(10_000, 0.02, adopters[0]);
         assertEquals(adopters[0], adopters[1]);

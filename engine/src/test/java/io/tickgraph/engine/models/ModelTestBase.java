@@ -87,9 +87,14 @@ abstract class ModelTestBase {
     }
 
     Graph generateRegionalGraph(int vertexCount) throws IOException {
+        return generateRegionalGraph(vertexCount, true);
+    }
+
+    Graph generateRegionalGraph(int vertexCount, boolean weighted) throws IOException {
         String unweighted =
                 GeneratorSpec.of(Profile.REGIONAL, vertexCount, SHARD_COUNT, 1).toJson();
-        new GraphGenerator(GeneratorSpec.parseJson(unweighted.replace("\"weighted\":false", "\"weighted\":true")))
+        new GraphGenerator(
+                        GeneratorSpec.parseJson(unweighted.replace("\"weighted\":false", "\"weighted\":" + weighted)))
                 .writeGraph(getGraphPath(graphs.size()));
         return openNextGraph();
     }
