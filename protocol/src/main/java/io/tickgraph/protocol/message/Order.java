@@ -7,6 +7,7 @@ import io.tickgraph.protocol.state.Progress;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.LogPosition;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -23,11 +24,34 @@ public sealed interface Order extends Message {
      * Assigns replicas and roles.
      *
      * @param version grows within an epoch
+     * @param relayVersion changes when the set of workers with primaries does
      * @param workers the table to which the members refer
      */
     record Placement(
-            RunEpoch run, int version, int committedTick, List<NodeIdentity> workers, List<ShardPlacement> shards)
+            RunEpoch run,
+            int version,
+            int relayVersion,
+            int committedTick,
+            List<NodeIdentity> workers,
+            List<ShardPlacement> shards)
             implements Order {}
+
+    /** The difference from placement {@code version - 1}. A worker without that one ignores it and gets a whole one. */
+    record PlacementChange(
+            RunEpoch run,
+            int version,
+            int relayVersion,
+            int committedTick,
+            int[] shardIndexes,
+            List<ShardPlacement> shards) {
+        public Placement applyTo(Placement previous) {
+            var merged = new ArrayList<>(previous.shards());
+            for (int index = 0; index < shardIndexes.length; index++) {
+                merged.set(shardIndexes[index], shards.get(index));
+            }
+            return new Placement(run, version, relayVersion, committedTick, previous.workers(), merged);
+        }
+    }
 
     /**
      * The members of one shard.

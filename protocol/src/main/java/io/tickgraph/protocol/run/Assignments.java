@@ -206,6 +206,6 @@ final class Assignments {
                         shard.defersTopology,
                         shard.snapshot))
                 .toList();
-        return new Order.Placement(ledger.epoch, ++version, committed.tick(), workers, placements);
+        return new Order.Placement(ledger.epoch, ++version, version, committed.tick(), workers, placements);
     }
 }
