@@ -36,6 +36,9 @@ Check each of these when Ratis is upgraded.
 | A delayed append removes later configurations | Source | Requests are ordered by term and call id |
 | Index 0 is acknowledged before its flush | Source | The reply waits for the flush |
 | No fsync of the directory after a new segment or a vote, and none of a received snapshot | Source | Added before the reply. Not tested with real power loss |
+| A truncation at a segment's first entry deletes the file and creates it under the same name. The correction above compared file names, and missed this | Source (`SegmentedRaftLogWorker.TruncateLog`), then a test that records fsyncs with JFR | The directory is synced after every request that overlaps the log |
+| Each interrupted snapshot transfer leaves a directory in `tmp`: `deleteOnExit` removes only empty ones | Source (`SnapshotManager`), then a test | They are deleted when the next transfer starts, and at startup |
+| A crash between the two renames that install a snapshot leaves no `sm` directory, so the log cannot be opened | Source, then a test | `StorageRepair` renames the previous directory back |
 | A failed write leaves `raft-meta` empty | Independent check: an election on a full disk | `VoteFile` keeps a hard link to the last version in use |
 | A failed write of `raft-meta.conf` is ignored, and leaves it empty or outdated | Source, then a test | Snapshots hold their configuration, from which `StorageRepair` rewrites the file. A backup of the file could have paired an old configuration with a newer snapshot |
 | A snapshot is sent with the leader's current configuration, which the follower adopts even from a rejected chunk | Source | The snapshot's own configuration, on the last chunk only |

@@ -339,7 +339,8 @@ final class Member implements AutoCloseable {
     private byte[] appendEntries(AppendEntriesRequestProto request) throws IOException, InterruptedException {
         RaftLog log = division.getRaftLog();
         List<LogEntryProto> entries = request.getEntriesList();
-        if (!entries.isEmpty() && entries.getFirst().getIndex() < log.getNextIndex()) {
+        boolean mayTruncate = !entries.isEmpty() && entries.getFirst().getIndex() < log.getNextIndex();
+        if (mayTruncate) {
             // Ratis 3.2.2 forgets the configurations of a request that truncates the log. Repeating it restores them.
             submitAppend(request.toBuilder()
                     .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
@@ -360,6 +361,11 @@ final class Member implements AutoCloseable {
             while (log.getFlushIndex() < reply.getMatchIndex()) {
                 checkUsable();
                 Thread.sleep(1);
+            }
+            if (mayTruncate) {
+                // A segment that is deleted and created again keeps its name, so RatisStateMachine.flush sees no
+                // change.
+                stateMachine.syncLogDirectory();
             }
             String leaderId = request.getServerRequest().getRequestorId().toStringUtf8();
             leaderContact = new LeaderContact(leaderId, System.nanoTime());

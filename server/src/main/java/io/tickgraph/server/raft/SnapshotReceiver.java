@@ -27,10 +27,17 @@ final class SnapshotReceiver {
         InstallSnapshotRequestProto.Builder data = request.toBuilder().clearLastRaftConfigurationLogEntryProto();
         data.getSnapshotChunkBuilder().setDone(false).getFileChunksBuilder(0).setDone(false);
         InstallSnapshotReplyProto reply = division.getRaftServer().installSnapshot(data.build());
+        Path transferDirectory =
+                division.getRaftStorage().getStorageDir().getTmpDir().toPath();
+        if (request.getSnapshotChunk().getRequestIndex() == 0 && reply.getResult() == InstallSnapshotResult.SUCCESS) {
+            // Ratis has one directory per transfer, and never deletes that of an interrupted one.
+            String currentName = "snapshot-" + request.getSnapshotChunk().getRequestId();
+            StorageRepair.deleteEntries(transferDirectory, name -> !name.equals(currentName));
+        }
         if (!request.getSnapshotChunk().getDone() || reply.getResult() != InstallSnapshotResult.SUCCESS) {
             return reply;
         }
-        syncTree(division.getRaftStorage().getStorageDir().getTmpDir().toPath());
+        syncTree(transferDirectory);
         reply = division.getRaftServer().installSnapshot(createEmptySuccessor(request));
         if (reply.getResult() != InstallSnapshotResult.SUCCESS) {
             throw new IOException("The snapshot at index=" + index + " was not installed: " + reply.getResult());

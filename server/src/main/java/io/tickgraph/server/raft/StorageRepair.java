@@ -3,12 +3,15 @@ package io.tickgraph.server.raft;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.util.FileUtils;
 
 /** Repairs what a crash or a full disk can leave in a member's directory, before Ratis opens it. */
 final class StorageRepair {
@@ -18,10 +21,33 @@ final class StorageRepair {
 
     static void repairDirectory(Path groupDirectory, long clusterId) throws IOException {
         new VoteFile(groupDirectory).restoreIfEmpty();
+        removeIncompleteSnapshots(groupDirectory);
         restoreConfiguration(groupDirectory, clusterId);
-        for (Path segment : listFiles(groupDirectory.resolve("current"), OPEN_SEGMENT_NAME)) {
+        for (Path segment : listFiles(groupDirectory.resolve("current"), OPEN_SEGMENT_NAME.asMatchPredicate())) {
             OpenSegment.truncateTornWrite(segment);
         }
+    }
+
+    static void deleteEntries(Path directory, Predicate<String> nameFilter) throws IOException {
+        for (Path entry : listFiles(directory, nameFilter)) {
+            FileUtils.deleteFully(entry);
+        }
+    }
+
+    /**
+     * Ratis installs a snapshot by renaming {@code sm} to {@code sm.tmpTIME}, and then the received directory to {@code
+     * sm}. After a crash between the two, the log still continues the previous snapshot.
+     */
+    private static void removeIncompleteSnapshots(Path groupDirectory) throws IOException {
+        Path snapshotDirectory = groupDirectory.resolve("sm");
+        Predicate<String> isReplacedDirectory = name -> name.startsWith("sm.tmp");
+        List<Path> replacedDirectories = listFiles(groupDirectory, isReplacedDirectory);
+        if (!replacedDirectories.isEmpty() && !Files.exists(snapshotDirectory)) {
+            Files.move(Collections.max(replacedDirectories), snapshotDirectory);
+        }
+        deleteEntries(groupDirectory, isReplacedDirectory);
+        deleteEntries(groupDirectory.resolve("tmp"), _ -> true);
+        deleteEntries(snapshotDirectory, name -> name.endsWith(".tmp"));
     }
 
     /**
@@ -31,7 +57,8 @@ final class StorageRepair {
     private static void restoreConfiguration(Path groupDirectory, long clusterId) throws IOException {
         Path configurationFile = groupDirectory.resolve("current", "raft-meta.conf");
         Optional<Path> snapshot =
-                listFiles(groupDirectory.resolve("sm"), SimpleStateMachineStorage.SNAPSHOT_REGEX).stream()
+                listFiles(groupDirectory.resolve("sm"), SimpleStateMachineStorage.SNAPSHOT_REGEX.asMatchPredicate())
+                        .stream()
                         .max(Comparator.comparing(
                                 file -> SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile())));
         if (snapshot.isPresent()) {
@@ -45,13 +72,12 @@ final class StorageRepair {
         }
     }
 
-    private static List<Path> listFiles(Path directory, Pattern fileName) throws IOException {
+    private static List<Path> listFiles(Path directory, Predicate<String> nameFilter) throws IOException {
         if (!Files.isDirectory(directory)) {
             return List.of();
         }
         try (Stream<Path> files = Files.list(directory)) {
-            return files.filter(file ->
-                            fileName.matcher(file.getFileName().toString()).matches())
+            return files.filter(file -> nameFilter.test(file.getFileName().toString()))
                     .toList();
         }
     }

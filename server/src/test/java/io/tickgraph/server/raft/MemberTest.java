@@ -1,11 +1,13 @@
 package io.tickgraph.server.raft;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.server.security.ClusterCredentials;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
@@ -46,6 +51,43 @@ class MemberTest {
             appendConfiguration(member, 2, 1, 1, "replacement");
             assertEquals(List.of("replacement"), getVoterIds(member));
         }
+    }
+
+    @Test
+    void syncsTheDirectoryAfterRecreatingASegment() throws Exception {
+        Path recordingFile = directory.resolve("fsyncs.jfr");
+        try (Member member = createPassiveMember();
+                var recording = new Recording()) {
+            appendConfiguration(member, 1, 1, 0, "first");
+            // This request is rejected, but stores term 2, which syncs the directory by itself.
+            appendConfiguration(member, 2, 1, 5, "gap");
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            appendConfiguration(member, 2, 2, 0, "replacement");
+            recording.dump(recordingFile);
+        }
+        List<String> syncedNames = RecordingFile.readAllEvents(recordingFile).stream()
+                .map(event -> Path.of(event.getString("path")))
+                .filter(path -> path.startsWith(directory))
+                .map(path -> path.getFileName().toString())
+                .toList();
+        assertTrue(syncedNames.containsAll(List.of("log_inprogress_0", "current")), "syncedNames=" + syncedNames);
+    }
+
+    @Test
+    void deletesInterruptedSnapshotTransfers() throws Exception {
+        File transferDirectory;
+        try (Member member = createPassiveMember()) {
+            appendConfiguration(member, 1, 1, 0, "first");
+            for (int callId = 2; callId <= 4; callId++) {
+                sendFirstSnapshotChunk(member, callId);
+            }
+            transferDirectory =
+                    member.getDivision().getRaftStorage().getStorageDir().getTmpDir();
+            assertArrayEquals(new String[] {"snapshot-4"}, transferDirectory.list());
+        }
+        Member.recover(createContext(), FOLLOWER_ID).close();
+        assertArrayEquals(new String[0], transferDirectory.list());
     }
 
     @Test
@@ -153,6 +195,22 @@ class MemberTest {
         }
 
         assertTrue(closer.join(Duration.ofSeconds(30)), "the member did not stop");
+    }
+
+    private static void sendFirstSnapshotChunk(Member member, int callId) throws Exception {
+        var request = InstallSnapshotRequestProto.newBuilder()
+                .setServerRequest(createHeader(member, "leader-1").setCallId(callId))
+                .setLeaderTerm(1);
+        request.getSnapshotChunkBuilder()
+                .setRequestId(Integer.toString(callId))
+                .setTermIndex(TermIndex.valueOf(1, 9).toProto())
+                .addFileChunksBuilder()
+                .setFilename("sm/snapshot.1_9")
+                .setData(ByteString.copyFromUtf8("partial"));
+        member.handleCall(new PeerRequest.RatisCall(
+                FOLLOWER_ID,
+                PeerRequest.RatisCall.Method.INSTALL_SNAPSHOT,
+                request.build().toByteArray()));
     }
 
     private static boolean requestVote(Member member, String candidateId, long term, long lastIndex) throws Exception {

@@ -33,6 +33,17 @@ class StorageRepairTest {
     }
 
     @Test
+    void votersRestartAfterACrashBetweenTheRenamesOfASnapshot() throws Throwable {
+        try (TestCluster cluster = TestCluster.createRunning(directory, 4)) {
+            cluster.commitValues("A", 1500);
+            assertRecoversFrom(cluster, "raft-meta", file -> {
+                Path snapshotDirectory = file.resolveSibling("../sm").normalize();
+                Files.move(snapshotDirectory, snapshotDirectory.resolveSibling("sm.tmp20250101-000000_000"));
+            });
+        }
+    }
+
+    @Test
     void votersIgnoreAnOutdatedConfigurationFile() throws Throwable {
         try (TestCluster cluster = TestCluster.createRunning(directory, 4)) {
             cluster.commitValues("A", 5);
