@@ -17,7 +17,7 @@ Trimming reuses this: record versions, have three machines confirm, delete what 
 each other's three copies, because each would have had to record after the other confirmed.
 
 One race is invisible here: a blob is confirmed for a new reference while an old one exists, the old one is deleted, and
-the new command commits late. The state machine rejects that command (`Command.UnlessDeletedSince`), and a minimum age
+the new command commits late. The state machine rejects that command (`Command.Fenced`), and a minimum age
 of 45 s is a second guard. One timing assumption remains: a command commits within an hour of its confirmation.
 
 ## What failed

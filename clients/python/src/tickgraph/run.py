@@ -35,6 +35,12 @@ class RunStatus:
     request_id: str
     graph_id: str
     first_suspect_tick: int
+    parent_run_id: int
+
+    def check_no_suspect_ticks(self) -> None:
+        """Raises RunFailedError if committed ticks may be wrong, which is also possible in a COMPLETED run."""
+        if self.first_suspect_tick >= 0:
+            raise RunFailedError(f"Tick {self.first_suspect_tick} of run {self.run_id} could not be reproduced")
 
     @classmethod
     def from_json(cls, status: dict[str, Any]) -> "RunStatus":
@@ -79,6 +85,7 @@ class Run:
                     if status.state in ("FAILED", "CANCELLED"):
                         raise RunFailedError(f"Run {self.run_id} ended at tick {status.committed_tick}: {description}")
                     if status.state == "COMPLETED":
+                        status.check_no_suspect_ticks()
                         progress_bar.set_postfix_str(description)
                         return self
                 progress_bar.set_postfix_str(description)
@@ -107,9 +114,7 @@ class Run:
     def read_ticks(self) -> pd.DataFrame:
         """Returns the committed ticks, with the columns of ticks.csv. Raises RunFailedError if some may be wrong."""
         ticks = self._session.send_request("GET", f"{self._path}/ticks")
-        suspect_tick = self.get_status().first_suspect_tick
-        if suspect_tick >= 0:
-            raise RunFailedError(f"Tick {suspect_tick} of run {self.run_id} could not be reproduced")
+        self.get_status().check_no_suspect_ticks()
         counter_names = list(ticks[-1]["counters"]) if ticks else []
         return pd.DataFrame(
             [

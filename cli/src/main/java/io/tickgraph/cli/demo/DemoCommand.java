@@ -10,7 +10,6 @@ import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.graph.generate.Profile;
-import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.server.api.EventStatus;
 import io.tickgraph.server.api.GraphStatus;
 import io.tickgraph.server.api.RunStatus;
@@ -92,7 +91,7 @@ public final class DemoCommand implements Callable<Integer> {
                                 + " with SIGKILL after tick " + status.committedTick());
                     }
                 });
-        if (run.state() != RunState.COMPLETED) {
+        if (!run.hasSucceeded()) {
             throw new IOException(RunWatcher.formatState(run));
         }
         return run;

@@ -5,7 +5,6 @@ import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.client.ClusterUnavailableException;
 import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.cli.console.TextTable;
-import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -54,14 +53,19 @@ public final class RunWatcher {
 
     /** Prints how a run ended, and returns the exit status. */
     static int reportOutcome(RunStatus status) {
-        boolean isCompleted = status.state() == RunState.COMPLETED;
-        System.err.println((isCompleted ? "" : "error: ") + formatState(status));
-        return isCompleted ? ExitCode.OK : ExitCode.SOFTWARE;
+        System.err.println((status.hasSucceeded() ? "" : "error: ") + formatState(status));
+        return status.hasSucceeded() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
     public static String formatState(RunStatus status) {
         return "Run " + status.runId() + " is " + status.state()
                 + (status.committedTick() < 0 ? "" : " at tick " + status.committedTick())
+                + formatSuspectTicks(status)
                 + (status.reason().isEmpty() ? "" : ": " + TextTable.sanitizeText(status.reason()));
+    }
+
+    /** Returns the text that must follow the state of a run with suspect ticks; otherwise an empty string. */
+    static String formatSuspectTicks(RunStatus status) {
+        return status.hasSuspectTicks() ? " (SUSPECT from tick " + status.firstSuspectTick() + ")" : "";
     }
 }

@@ -78,7 +78,7 @@ public final class StatusCommand extends ClientCommand {
         var table = new TextTable("RUN", "STATE", "TICK", "GRAPH", "SUBMITTED", "REASON");
         runs.forEach(run -> table.addRow(
                 run.runId(),
-                run.state(),
+                run.state() + RunWatcher.formatSuspectTicks(run),
                 run.committedTick() + "/" + run.finalTick(),
                 StoredGraphCommands.abbreviateId(run.graphId()),
                 run.submittedAt(),
@@ -88,8 +88,15 @@ public final class StatusCommand extends ClientCommand {
 
     private static void printRun(RunStatus run, List<ShardStatus> shards, TickTimings timings) {
         var table = new TextTable(
-                "Run", run.runId() + (run.forkTick() < 0 ? "" : " (forked at tick " + run.forkTick() + ")"));
-        table.addRow("State", run.state() + (run.reason().isEmpty() ? "" : ": " + run.reason()));
+                "Run",
+                run.runId()
+                        + (run.forkTick() < 0
+                                ? ""
+                                : " (forked" + (run.parentRunId() < 0 ? "" : " from run " + run.parentRunId())
+                                        + " at tick " + run.forkTick() + ")"));
+        table.addRow(
+                "State",
+                run.state() + RunWatcher.formatSuspectTicks(run) + (run.reason().isEmpty() ? "" : ": " + run.reason()));
         table.addRow("Committed tick", run.committedTick() + " of " + run.finalTick());
         table.addRow("Submitted", run.submittedAt());
         table.addRow("Graph", StoredGraphCommands.abbreviateId(run.graphId()));

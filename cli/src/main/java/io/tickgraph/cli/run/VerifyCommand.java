@@ -4,6 +4,7 @@ import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.client.RunResults;
 import io.tickgraph.cli.client.RunVerifier;
 import io.tickgraph.cli.console.ProgressBar;
+import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -29,7 +30,8 @@ public final class VerifyCommand extends ExistingRunCommand {
     /** Prints the result, and returns the exit status. */
     public static int verifyRun(ClusterClient client, long runId, Path graphDirectory) throws IOException {
         var results = new RunResults(client, runId);
-        int lastTick = results.readCommittedTick();
+        RunStatus status = client.getRun(runId);
+        int lastTick = status.hasSuspectTicks() ? status.firstSuspectTick() - 1 : results.readCommittedTick();
         Optional<String> mismatch;
         try (ProgressBar progressBar = ProgressBar.createForTicks("reference")) {
             mismatch = RunVerifier.findMismatch(
@@ -38,6 +40,11 @@ public final class VerifyCommand extends ExistingRunCommand {
         if (mismatch.isPresent()) {
             System.err.println("error: Run " + runId + " differs from the reference engine: " + mismatch.get());
             return ExitCode.SOFTWARE;
+        }
+        if (status.hasSuspectTicks()) {
+            System.err.println(
+                    "Only the " + (lastTick + 1) + " ticks before the first suspect one were compared, and match");
+            return RunWatcher.reportOutcome(status);
         }
         System.out.println("Run " + runId + " matches the reference engine in ticks 0.." + lastTick);
         return ExitCode.OK;

@@ -10,7 +10,9 @@ import io.tickgraph.server.api.ClusterStatus;
 import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -31,7 +33,7 @@ final class ClusterBackend implements RunBackend {
     private final String graphId;
     private final String requestIdPrefix;
 
-    /** The request ids of runs that had failed or been cancelled when this command started. */
+    /** The request ids of runs that had failed, been cancelled or become suspect when this command started. */
     private final Set<String> abortedRequestIds;
 
     ClusterBackend(
@@ -49,7 +51,7 @@ final class ClusterBackend implements RunBackend {
                 : Math.clamp((long) RUNS_PER_CORE * countCores(client), MIN_PARALLELISM, MAX_PARALLELISM);
         requestIdPrefix = "sweep-" + sweepId + "-";
         abortedRequestIds = listOwnRuns().stream()
-                .filter(run -> run.state().isTerminal() && run.state() != RunState.COMPLETED)
+                .filter(run -> run.state().isTerminal() && !run.hasSucceeded())
                 .map(RunStatus::requestId)
                 .collect(Collectors.toUnmodifiableSet());
     }
@@ -83,6 +85,18 @@ final class ClusterBackend implements RunBackend {
                 messageListener.accept("Still waiting. " + exception.getMessage());
             }
         }
+    }
+
+    @Override
+    public Map<String, String> findSuspectTasks() throws IOException {
+        var latestAttempts = new TreeMap<String, RunStatus>();
+        for (RunStatus run : listOwnRuns()) {
+            latestAttempts.put(
+                    run.requestId().substring(requestIdPrefix.length()).split("-", 2)[0], run);
+        }
+        return latestAttempts.entrySet().stream()
+                .filter(entry -> entry.getValue().hasSuspectTicks())
+                .collect(Collectors.toMap(Map.Entry::getKey, entry -> RunWatcher.formatState(entry.getValue())));
     }
 
     /** Deletes every run that was submitted for this output directory. */
@@ -119,7 +133,7 @@ final class ClusterBackend implements RunBackend {
             }
             return false;
         });
-        if (ended.state() != RunState.COMPLETED) {
+        if (!ended.hasSucceeded()) {
             throw new IOException(RunWatcher.formatState(ended));
         }
         return ended.runId();

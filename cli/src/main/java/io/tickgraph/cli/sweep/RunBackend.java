@@ -1,6 +1,7 @@
 package io.tickgraph.cli.sweep;
 
 import java.io.IOException;
+import java.util.Map;
 
 /** Executes the runs of a sweep. All implementations write byte-identical files. */
 interface RunBackend {
@@ -9,4 +10,9 @@ interface RunBackend {
 
     /** Blocks until the results are in the task's directory; writes {@code manifest.json} last. Thread-safe and interruptible. */
     void executeRun(RunTask task) throws IOException;
+
+    /** Returns the cause for each task, by its hash, whose results were found suspect after its run had completed. */
+    default Map<String, String> findSuspectTasks() throws IOException {
+        return Map.of();
+    }
 }

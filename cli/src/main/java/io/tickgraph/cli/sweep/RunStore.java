@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.commons.codec.digest.DigestUtils;
 
 /** Keeps each run's results in a directory named by the hash of its inputs, so a changed input never reuses a result. */
@@ -37,6 +38,14 @@ final class RunStore {
     boolean isComplete(RunTask task) {
         return Files.exists(task.directory().resolve("manifest.json"))
                 && Files.exists(task.directory().resolve(TicksReader.FILE_NAME));
+    }
+
+    /** Makes the tasks with {@code hashes} incomplete, so that they are executed again. */
+    void discardResults(Set<String> hashes) throws IOException {
+        for (String hash : hashes) {
+            Files.deleteIfExists(directory.resolve(hash, "manifest.json"));
+            Files.deleteIfExists(directory.resolve(hash, TicksReader.FILE_NAME));
+        }
     }
 
     /** Returns the id that distinguishes this sweep's runs from all others on a cluster; creates it on first use. */

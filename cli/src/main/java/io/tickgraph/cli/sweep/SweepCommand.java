@@ -15,6 +15,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -125,7 +126,12 @@ public final class SweepCommand implements Callable<Integer> {
             Sweep sweep, SweepModels models, RunStore store, RunBackend backend, ProgressBar progressBar)
             throws IOException {
         var scheduler = new SweepScheduler(sweep, models, store, backend, progressBar);
+        store.discardResults(backend.findSuspectTasks().keySet());
         List<List<List<SweepRun>>> runs = scheduler.executeRuns();
+        Collection<String> suspectRuns = backend.findSuspectTasks().values();
+        if (!suspectRuns.isEmpty()) {
+            throw new IOException(suspectRuns.iterator().next() + " Repeat the command to execute it again.");
+        }
         List<GroupSummary> summaries = new SweepTables(sweep, models, outputDirectory).writeTables(runs);
         new SweepReport(sweep, models.getReportCounterNames())
                 .writeReport(

@@ -172,6 +172,7 @@ class CheckCommandTest {
                     3,
                     -1,
                     "",
+                    -1,
                     -1);
         }
         Matcher range = TICK_RANGE.matcher(uri);

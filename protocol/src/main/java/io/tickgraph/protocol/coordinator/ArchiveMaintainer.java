@@ -8,7 +8,6 @@ import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
-import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
@@ -69,7 +68,7 @@ final class ArchiveMaintainer {
         boolean isUnsealed = run.lifecycle().isRetired() && run.getOutputTick() < run.getCommittedTick();
         if ((lostParts.isEmpty() && !isUnsealed)
                 || run.isInternal()
-                || run.lifecycle().phase() == RunState.FAILED
+                || !run.lifecycle().recomputesOutputs()
                 || !state.getRecomputations(run.id()).isEmpty()) {
             return Optional.empty();
         }

@@ -9,6 +9,7 @@ import io.tickgraph.protocol.message.ClusterMessage;
 import io.tickgraph.protocol.run.RunServices;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.FenceKey;
 import io.tickgraph.protocol.state.HistoryFile;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.TickHistory;
@@ -104,7 +105,9 @@ final class HistoryMaintainer {
                     var command = new Command.StoreHistory(
                             history.storedSegments(), new TickHistory.Segment(run.id(), blob, history.getLastTick()));
                     services.commitLog()
-                            .propose(new Command.UnlessDeletedSince(readSequence, command), _ -> isStoring = false);
+                            .propose(
+                                    new Command.Fenced(readSequence, command, List.of(FenceKey.HISTORY_FILES)),
+                                    _ -> isStoring = false);
                 }),
                 failure -> {
                     logger.logWarning("Cannot store the history of runId={}: {}", run.id(), failure.toString());

@@ -79,7 +79,7 @@ public record Archive(List<Snapshot> snapshots, List<OutputPart> outputParts, in
                 Math.max(sealedTick, lastTick));
     }
 
-    Archive truncateAfter(int tick) {
+    public Archive truncateAfter(int tick) {
         return new Archive(
                 snapshots.stream()
                         .filter(snapshot -> snapshot.getTick() <= tick)

@@ -5,29 +5,54 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The state of the commit log. Immutable.
  *
  * @param sequence the number of commands applied
- * @param deletionSequence the sequence of the last deletion, pause, resumption or drain
+ * @param fenceSequence the sequence at which every key that is not in {@code fences} counts as fenced
  * @param nextRunId every lower id belongs to a run that exists or was deleted
  * @param runs ascending by id, including internal runs
+ * @param formatVersion 0 until a command of format version 2 or later has been applied
+ * @param fences the most recently fenced keys, oldest first
  */
 public record ClusterState(
         long sequence,
-        long deletionSequence,
+        long fenceSequence,
         long nextRunId,
         List<GraphRecord> graphs,
         List<RunRecord> runs,
-        List<String> drainedWorkerNames) {
-    public static final ClusterState INITIAL = new ClusterState(0, 0, 1, List.of(), List.of(), List.of());
+        List<String> drainedWorkerNames,
+        int formatVersion,
+        List<Fence> fences) {
+    public static final ClusterState INITIAL = new ClusterState(0, 0, 1, List.of(), List.of(), List.of(), 0, List.of());
 
     /** Above this size, runs pause. Coordinators hold the state on the heap and send it in a frame of at most 1 GiB. */
     public static final long MAX_SIZE_BYTES = 384L << 20;
 
     /** Leaves room for the runs that are already submitted. */
     public static final long MAX_SIZE_BYTES_AT_SUBMISSION = 256L << 20;
+
+    static final int MAX_FENCE_COUNT = 4096;
+
+    /** The last command that invalidated earlier reads of {@code key}. */
+    public record Fence(FenceKey key, long sequence) {}
+
+    /** Returns whether one of {@code keys} was fenced after {@code readSequence}. */
+    public boolean isFenced(long readSequence, List<FenceKey> keys) {
+        return fenceSequence > readSequence
+                || fences.reversed().stream()
+                        .takeWhile(fence -> fence.sequence() > readSequence)
+                        .anyMatch(fence -> keys.contains(fence.key()));
+    }
+
+    /** Returns whether all commands so far have format version 1, whose rules then apply. */
+    public boolean isVersionOne() {
+        return formatVersion == 0;
+    }
 
     /** Returns the approximate encoded size of the runs. */
     public long estimateSizeBytes() {
@@ -84,9 +109,7 @@ public record ClusterState(
         graphs.forEach(graph -> groups.add(graph.shards()));
         getHistoryBlobs().forEach(blob -> groups.add(List.of(blob)));
         for (RunRecord run : runs) {
-            for (RunSpec spec : run.getSpec().listLineage()) {
-                spec.modelJar().ifPresent(jar -> groups.add(List.of(jar)));
-            }
+            run.getSpec().listModelJars().forEach(jar -> groups.add(List.of(jar)));
         }
         return List.copyOf(groups);
     }
@@ -112,38 +135,94 @@ public record ClusterState(
         } else {
             newRuns.replaceAll(other -> other.id() == run.id() ? run : other);
         }
-        return new ClusterState(
-                sequence, deletionSequence, Math.max(nextRunId, run.id() + 1), graphs, newRuns, drainedWorkerNames);
+        return copyWith(copy -> {
+            copy.runs = newRuns;
+            copy.nextRunId = Math.max(nextRunId, run.id() + 1);
+        });
     }
 
     /** Removes a run, and the recomputations that serve it directly or indirectly. */
     ClusterState removeRun(long runId) {
-        var state = new ClusterState(
-                sequence,
-                deletionSequence,
-                nextRunId,
-                graphs,
-                runs.stream().filter(run -> run.id() != runId).toList(),
-                drainedWorkerNames);
+        ClusterState state =
+                withRuns(runs.stream().filter(run -> run.id() != runId).toList());
         for (RunRecord recomputation : getRecomputations(runId)) {
             state = state.removeRun(recomputation.id());
         }
         return state;
     }
 
+    public ClusterState withRuns(List<RunRecord> value) {
+        return copyWith(copy -> copy.runs = value);
+    }
+
     ClusterState withGraphs(List<GraphRecord> value) {
-        return new ClusterState(sequence, deletionSequence, nextRunId, value, runs, drainedWorkerNames);
+        return copyWith(copy -> copy.graphs = value);
     }
 
     ClusterState withDrainedWorkers(List<String> value) {
-        return new ClusterState(sequence, deletionSequence, nextRunId, graphs, runs, value);
+        return copyWith(copy -> copy.drainedWorkerNames = value);
     }
 
-    ClusterState advanceFence() {
-        return new ClusterState(sequence, sequence, nextRunId, graphs, runs, drainedWorkerNames);
+    /** Invalidates earlier reads of {@code keys}. Format version 1 has one fence for all keys. */
+    ClusterState advanceFences(List<FenceKey> keys) {
+        if (isVersionOne()) {
+            return copyWith(copy -> copy.fenceSequence = sequence);
+        }
+        Set<FenceKey> keySet = Set.copyOf(keys);
+        List<Fence> allFences = Stream.concat(
+                        fences.stream().filter(fence -> !keySet.contains(fence.key())),
+                        keys.stream().map(key -> new Fence(key, sequence)))
+                .toList();
+        int excessCount = Math.max(0, allFences.size() - MAX_FENCE_COUNT);
+        return copyWith(copy -> {
+            copy.fences = List.copyOf(allFences.subList(excessCount, allFences.size()));
+            copy.fenceSequence = excessCount == 0
+                    ? fenceSequence
+                    : allFences.get(excessCount - 1).sequence();
+        });
     }
 
-    ClusterState incrementSequence() {
-        return new ClusterState(sequence + 1, deletionSequence, nextRunId, graphs, runs, drainedWorkerNames);
+    ClusterState incrementSequence(int commandFormatVersion) {
+        return copyWith(copy -> {
+            copy.sequence++;
+            copy.formatVersion = Math.max(formatVersion, commandFormatVersion);
+        });
+    }
+
+    private ClusterState copyWith(Consumer<Components> change) {
+        var copy = new Components(this);
+        change.accept(copy);
+        return new ClusterState(
+                copy.sequence,
+                copy.fenceSequence,
+                copy.nextRunId,
+                copy.graphs,
+                copy.runs,
+                copy.drainedWorkerNames,
+                copy.formatVersion,
+                copy.fences);
+    }
+
+    /** A mutable copy of the components. */
+    private static final class Components {
+        long sequence;
+        long fenceSequence;
+        long nextRunId;
+        List<GraphRecord> graphs;
+        List<RunRecord> runs;
+        List<String> drainedWorkerNames;
+        int formatVersion;
+        List<Fence> fences;
+
+        Components(ClusterState state) {
+            sequence = state.sequence;
+            fenceSequence = state.fenceSequence;
+            nextRunId = state.nextRunId;
+            graphs = state.graphs;
+            runs = state.runs;
+            drainedWorkerNames = state.drainedWorkerNames;
+            formatVersion = state.formatVersion;
+            fences = state.fences;
+        }
     }
 }

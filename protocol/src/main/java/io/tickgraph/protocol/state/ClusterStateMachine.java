@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.state;
 
 import io.tickgraph.protocol.StateMachine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -20,31 +21,41 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
 
     @Override
     public ClusterState apply(ClusterState previous, Command command) {
-        return applyCommand(previous.incrementSequence(), command);
+        ClusterState state = previous.incrementSequence(
+                command instanceof Command.FromVersionOne ? 0 : VersionedCodec.FORMAT_VERSION);
+        if (previous.isVersionOne() && !state.isVersionOne()) {
+            for (RunRecord run : previous.runs()) {
+                state = SuspectTicks.markRelatives(state, run);
+            }
+        }
+        return applyCommand(state, command);
     }
 
     private static ClusterState applyCommand(ClusterState state, Command command) {
         return switch (command) {
-            case Command.UnlessDeletedSince guarded ->
-                state.deletionSequence() > guarded.readSequence() ? state : applyCommand(state, guarded.command());
+            case Command.FromVersionOne(Command decoded) -> applyCommand(state, decoded);
+            case Command.Fenced fenced ->
+                state.isFenced(fenced.readSequence(), fenced.keys()) ? state : applyCommand(state, fenced.command());
             case Command.RegisterGraph(GraphRecord graph) -> registerGraph(state, graph);
             case Command.DeleteGraph(String graphId) ->
-                deleteGraph(state, graphId).advanceFence();
+                deleteGraph(state, graphId).advanceFences(List.of(FenceKey.forGraph(graphId), FenceKey.GRAPH_FILES));
             case Command.SubmitRun submit -> submitRun(state, submit);
             case Command.SetPaused(long runId, boolean isPaused) ->
                 changeRun(state, runId, run -> run.withLifecycle(run.lifecycle().withUserPause(isPaused)))
-                        .advanceFence();
+                        .advanceFences(List.of(FenceKey.forRun(runId)));
             case Command.CancelRun(long runId) -> changeRun(state, runId, ClusterStateMachine::cancelRun);
-            case Command.DeleteRun(long runId) -> state.removeRun(runId).advanceFence();
+            case Command.DeleteRun(long runId) -> deleteRun(state, runId);
             case Command.Recompute recompute ->
                 Recomputations.startRecomputation(state, recompute.purpose(), recompute.tick());
             case Command.DropSnapshot(long runId, int tick) ->
                 changeRun(state, runId, run -> run.withArchive(run.archive().removeSnapshot(tick)));
             case Command.StoreHistory store -> StoredHistories.storeHistory(state, store);
             case Command.RestoreHistory restore -> StoredHistories.restoreHistory(state, restore);
-            case Command.SetDrained drain -> setDrained(state, drain).advanceFence();
+            case Command.SetDrained drain ->
+                setDrained(state, drain).advanceFences(List.of(FenceKey.forWorker(drain.workerName())));
             case Command.AdmitRun admit ->
                 changeRun(state, admit.runId(), run -> state.isAwaitingHistory(run) ? run : admitRun(run, admit));
+            case Command.SetSuspension suspend -> changeRun(state, suspend.runId(), run -> setSuspension(run, suspend));
             case Command.AssignRun assign -> changeRun(state, assign.runId(), run -> assignRun(run, assign));
             case Command.UpdateRun update ->
                 Recomputations.applyRetirement(
@@ -73,6 +84,21 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                 .toList());
     }
 
+    /** Fences the run's request id, and the blobs that have lost their last reference. */
+    private static ClusterState deleteRun(ClusterState state, long runId) {
+        ClusterState remaining = state.removeRun(runId);
+        var keys = new ArrayList<FenceKey>();
+        state.findRun(runId).ifPresent(run -> {
+            keys.add(FenceKey.forRequest(run.submission().requestId()));
+            keys.add(FenceKey.HISTORY_FILES);
+            run.getSpec().listModelJars().stream()
+                    .filter(jar -> remaining.runs().stream()
+                            .noneMatch(other -> other.getSpec().listModelJars().contains(jar)))
+                    .forEach(jar -> keys.add(FenceKey.forModelJar(jar)));
+        });
+        return remaining.advanceFences(keys);
+    }
+
     private static ClusterState submitRun(ClusterState state, Command.SubmitRun submit) {
         RunSpec spec = submit.spec();
         if (state.findRunByRequest(submit.requestId()).isPresent()
@@ -88,11 +114,16 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
             if (parent == null
                     || tick < 0
                     || tick > Math.min(parent.getCommittedTick(), spec.finalTick())
+                    || (parent.lifecycle().isSuspect(tick) && !state.isVersionOne())
                     || !parent.getSpec().graphId().equals(spec.graphId())
                     || parent.getSpec().getSpecAt(tick).listLineage().size() > RunSpec.MAX_ANCESTOR_COUNT) {
                 return state;
             }
-            spec = spec.withOrigin(new RunSpec.Origin(parent.getSpec().getSpecAt(tick), tick));
+            RunSpec originSpec = parent.getSpec().getSpecAt(tick);
+            spec = spec.withOrigin(
+                    state.isVersionOne()
+                            ? new RunSpec.Origin(originSpec, tick, RunSpec.UNKNOWN_RUN_ID, RunSpec.UNKNOWN_RUN_ID)
+                            : new RunSpec.Origin(originSpec, tick, parent.getExecutingRunId(tick), parent.id()));
             archive = parent.archive().truncateAfter(tick);
             progress = new Progress(
                     parent.progress().history().truncateAfter(tick),
@@ -133,6 +164,15 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                 .withActivity(run.activity().withLayout(admit.workerNames(), List.of()));
     }
 
+    private static RunRecord setSuspension(RunRecord run, Command.SetSuspension command) {
+        if (!run.lifecycle().isLive() || run.ownership().epoch() != command.expectedEpoch()) {
+            return run;
+        }
+        return run.withLifecycle(run.lifecycle().withSuspension(command.suspension()))
+                .withOwnership(run.ownership().startNextEpoch(run.ownership().coordinator()))
+                .withActivity(run.activity().addEvents(List.of(command.event())));
+    }
+
     private static RunRecord assignRun(RunRecord run, Command.AssignRun assign) {
         if (!run.lifecycle().isLive() || run.ownership().epoch() != assign.expectedEpoch()) {
             return run;
@@ -157,6 +197,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
 
     @Override
     public Command decodeCommand(byte[] encoded) {
-        return COMMAND_CODEC.decodeValue(encoded);
+        Command command = COMMAND_CODEC.decodeValue(encoded);
+        return VersionedCodec.isVersionOne(encoded) ? new Command.FromVersionOne(command) : command;
     }
 }

@@ -15,11 +15,15 @@ public sealed interface Command {
     record RegisterGraph(GraphRecord graph) implements Command {}
 
     /**
-     * Applies {@code command} unless a deletion, pause, resumption or drain was applied after {@code readSequence}. A
-     * deletion may have collected the blobs that the command refers to, and a delayed command must not undo a later one.
+     * Applies {@code command} unless one of {@code keys} was fenced after {@code readSequence}. A deletion may have
+     * collected the blobs that the command refers to, and a delayed command must not undo a later one.
      */
     @StoredTag(0xd2aa52f5)
-    record UnlessDeletedSince(long readSequence, Command command) implements Command {}
+    record Fenced(long readSequence, Command command, List<FenceKey> keys) implements Command {}
+
+    /** A command that was decoded from format version 1, and must have the effect that it had when it was committed. */
+    @StoredTag(1)
+    record FromVersionOne(Command command) implements Command {}
 
     /** Deletes a graph that no run uses. */
     @StoredTag(0x151fd1a7)
@@ -82,6 +86,11 @@ public sealed interface Command {
     /** Starts a queued run on the named workers. */
     @StoredTag(0xca45130d)
     record AdmitRun(long runId, List<String> workerNames) implements Command {}
+
+    /** Pre-empts or resumes a live run under the next epoch, if {@code expectedEpoch} is current. */
+    @StoredTag(2)
+    record SetSuspension(long runId, int expectedEpoch, Lifecycle.Suspension suspension, RunEvent event)
+            implements Command {}
 
     /** Gives a live run to {@code coordinator} under the next epoch, if {@code expectedEpoch} is current. */
     @StoredTag(0x8e2ac289)

@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.state;
 
+import io.tickgraph.storage.StoredTag;
 import java.util.Optional;
 import java.util.OptionalInt;
 
@@ -16,18 +17,51 @@ public record Lifecycle(
         boolean isPausedByUser,
         Optional<Stall> stall,
         boolean isRetired,
-        OptionalInt firstSuspectTick) {
+        OptionalInt firstSuspectTick,
+        Suspension suspension) {
     static final Lifecycle QUEUED =
-            new Lifecycle(RunState.QUEUED, "", false, Optional.empty(), false, OptionalInt.empty());
+            new Lifecycle(RunState.QUEUED, "", false, Optional.empty(), false, OptionalInt.empty(), Suspension.NONE);
+
+    /** What an admitted run has given up for other runs. */
+    public enum Suspension {
+        @StoredTag(1)
+        NONE,
+        /** The run keeps its replicas on disk, and replays their logs when it resumes. */
+        @StoredTag(2)
+        EXECUTORS,
+        /** The run holds nothing, and recomputes its committed ticks from the latest snapshot when it resumes. */
+        @StoredTag(3)
+        REPLICAS
+    }
+
+    public boolean isSuspended() {
+        return suspension != Suspension.NONE;
+    }
+
+    /** Returns whether the run has failed, which may also happen after it has completed or was cancelled. */
+    public boolean hasFailure() {
+        return !failure.isEmpty();
+    }
+
+    /** Returns whether lost or unsealed output rows are regenerated. */
+    public boolean recomputesOutputs() {
+        return !hasFailure() && firstSuspectTick.isEmpty();
+    }
 
     public RunState getState() {
+        if (isSuspended() && !phase.isTerminal() && !isPausedByUser) {
+            return RunState.QUEUED;
+        }
         return !phase.isTerminal() && (isPausedByUser || stall.isPresent()) ? RunState.PAUSED : phase;
     }
 
     /** Returns why the run has failed, is paused, or cannot store its last snapshot; otherwise an empty string. */
     public String getReason() {
-        if (!failure.isEmpty()) {
+        if (hasFailure()) {
             return failure;
+        }
+        if (firstSuspectTick.isPresent()) {
+            return "A recomputation of tick " + firstSuspectTick.getAsInt() + " differs from the committed result.";
         }
         return isPausedByUser && !phase.isTerminal()
                 ? "Paused by the user"
@@ -45,23 +79,29 @@ public record Lifecycle(
     }
 
     public boolean acceptsCommits() {
-        return phase == RunState.RUNNING && !isPausedByUser;
+        return phase == RunState.RUNNING && !isPausedByUser && !isSuspended();
     }
 
     Lifecycle withPhase(RunState newPhase) {
-        return new Lifecycle(newPhase, failure, isPausedByUser, Optional.empty(), isRetired, firstSuspectTick);
+        return new Lifecycle(
+                newPhase, failure, isPausedByUser, Optional.empty(), isRetired, firstSuspectTick, suspension);
     }
 
     Lifecycle withUserPause(boolean isPaused) {
-        return new Lifecycle(phase, failure, isPaused, stall, isRetired, firstSuspectTick);
+        return new Lifecycle(phase, failure, isPaused, stall, isRetired, firstSuspectTick, suspension);
     }
 
     Lifecycle withStall(Optional<Stall> newStall) {
-        return new Lifecycle(phase, failure, isPausedByUser, newStall, isRetired, firstSuspectTick);
+        return new Lifecycle(phase, failure, isPausedByUser, newStall, isRetired, firstSuspectTick, suspension);
+    }
+
+    Lifecycle withSuspension(Suspension newSuspension) {
+        return new Lifecycle(
+                phase, failure, isPausedByUser, Optional.empty(), isRetired, firstSuspectTick, newSuspension);
     }
 
     Lifecycle markRetired() {
-        return new Lifecycle(phase, failure, false, Optional.empty(), true, firstSuspectTick);
+        return new Lifecycle(phase, failure, false, Optional.empty(), true, firstSuspectTick, Suspension.NONE);
     }
 
     Lifecycle withSuspectTick(int tick) {
@@ -71,10 +111,19 @@ public record Lifecycle(
                 isPausedByUser,
                 stall,
                 isRetired,
-                OptionalInt.of(Math.min(tick, firstSuspectTick.orElse(tick))));
+                OptionalInt.of(Math.min(tick, firstSuspectTick.orElse(tick))),
+                suspension);
     }
 
+    /** A terminal phase never changes, because a client may have seen it. */
     Lifecycle withFailure(String reason) {
-        return new Lifecycle(RunState.FAILED, reason, false, Optional.empty(), true, firstSuspectTick);
+        return new Lifecycle(
+                phase.isTerminal() ? phase : RunState.FAILED,
+                reason,
+                false,
+                Optional.empty(),
+                true,
+                firstSuspectTick,
+                Suspension.NONE);
     }
 }

@@ -56,20 +56,25 @@ final class Recomputations {
         if (run == null || !run.lifecycle().isRetired()) {
             return original;
         }
+        ClusterState state = removeRecoveries(original, runId);
+        return run.isInternal() ? deliverResult(state, run) : SuspectTicks.markRelatives(state, run);
+    }
+
+    static ClusterState removeRecoveries(ClusterState original, long runId) {
         ClusterState state = original;
         for (RunRecord recomputation : original.getRecomputations(runId)) {
             if (recomputation.submission().hasGoal(Submission.Goal.RECOVERY)) {
                 state = state.removeRun(recomputation.id());
             }
         }
-        return run.isInternal() ? deliverResult(state, run) : state;
+        return state;
     }
 
     private static ClusterState deliverResult(ClusterState state, RunRecord run) {
         Submission.Recomputation purpose = run.submission().recomputation().orElseThrow();
         RunRecord target = state.findRun(purpose.targetRunId()).orElseThrow();
         OptionalInt mismatchTick = findMismatch(run, target);
-        if (mismatchTick.isPresent() || run.lifecycle().phase() == RunState.FAILED) {
+        if (mismatchTick.isPresent() || run.lifecycle().hasFailure()) {
             // The first fault may be the recomputation's own, which says nothing about the target.
             return purpose.isRetry()
                     ? deliverFailure(state, run, target, mismatchTick)
@@ -104,8 +109,9 @@ final class Recomputations {
         }
         ClusterState marked = state.putRun(
                 run.withLifecycle(run.lifecycle().withFailure(reason)).withArchive(Archive.EMPTY));
+        RunRecord markedTarget = target.withLifecycle(lifecycle);
         return lifecycle.phase().isTerminal() && !target.isInternal()
-                ? marked.putRun(target.withLifecycle(lifecycle))
+                ? SuspectTicks.markRelatives(marked.putRun(markedTarget), markedTarget)
                 : applyRetirement(
                         marked.putRun(RunUpdates.retireRun(target, lifecycle.withFailure(reason))), target.id());
     }

@@ -56,6 +56,20 @@ public record RunRecord(
         return progress.history().getLastTick();
     }
 
+    /** Returns the last committed tick that is not suspect, or -1. No later tick may be shown as a result. */
+    public int getLastTrustedTick() {
+        return Math.min(getCommittedTick(), lifecycle.firstSuspectTick().orElse(Integer.MAX_VALUE) - 1);
+    }
+
+    /** Returns the id of the run, this one or an ancestor, that executed {@code tick}. */
+    public long getExecutingRunId(int tick) {
+        return getSpec().listLineage().stream()
+                .flatMap(spec -> spec.origin().stream())
+                .takeWhile(origin -> tick <= origin.tick())
+                .mapToLong(RunSpec.Origin::executingRunId)
+                .reduce(id, (_, ancestorId) -> ancestorId);
+    }
+
     /** Returns the last tick up to which the archive holds every output row. */
     public int getOutputTick() {
         boolean isSealed = progress.frontier()

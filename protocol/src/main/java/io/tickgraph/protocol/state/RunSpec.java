@@ -34,8 +34,16 @@ public record RunSpec(
 
     private static final long MIN_HEAVY_STATE_BYTES = 64L << 20;
 
-    /** Ticks up to {@code tick} inclusive were executed under {@code spec}. */
-    public record Origin(RunSpec spec, int tick) {}
+    /** Stands for the run ids that format version 1 did not record. */
+    public static final long UNKNOWN_RUN_ID = 0;
+
+    /**
+     * Ticks up to {@code tick} inclusive were executed under {@code spec}.
+     *
+     * @param executingRunId the run that executed {@code tick}
+     * @param parentRunId the run that was forked, which may itself share {@code tick} with an ancestor
+     */
+    public record Origin(RunSpec spec, int tick, long executingRunId, long parentRunId) {}
 
     /** The keys of a scenario that the protocol interprets. */
     public record Schedule(int finalTick, List<Integer> snapshotTicks, boolean verifiesAll) {}
@@ -118,6 +126,14 @@ public record RunSpec(
             lineage.add(spec);
         }
         return lineage;
+    }
+
+    /** Returns the distinct model jars of this spec and of its ancestors. */
+    public List<BlobRef> listModelJars() {
+        return listLineage().stream()
+                .flatMap(spec -> spec.modelJar().stream())
+                .distinct()
+                .toList();
     }
 
     /** Returns the spec, this one or an ancestor's, under which {@code tick} is executed. */

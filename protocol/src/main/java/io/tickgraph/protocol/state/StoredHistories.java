@@ -32,7 +32,7 @@ final class StoredHistories {
         List<RunEvent> events = segment.runId() == run.id()
                 ? command.content().events()
                 : run.activity().events();
-        return state.putRun(replaceHistory(run, history, events)).advanceFence();
+        return state.putRun(replaceHistory(run, history, events)).advanceFences(List.of(FenceKey.HISTORY_FILES));
     }
 
     private static RunRecord replaceHistory(RunRecord run, TickHistory history, List<RunEvent> events) {

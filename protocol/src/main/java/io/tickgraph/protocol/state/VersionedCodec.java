@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 
 /** The stored form of states, commands and histories: one byte with the format version, then the record. */
 final class VersionedCodec<T> {
-    private static final byte FORMAT_VERSION = 1;
+    static final byte FORMAT_VERSION = 2;
 
     private final String typeName;
     private final RecordCodec<T> codec;
@@ -24,11 +24,15 @@ final class VersionedCodec<T> {
     }
 
     T decodeValue(byte[] encoded) {
-        if (encoded.length == 0 || encoded[0] != FORMAT_VERSION) {
+        if (encoded.length == 0 || encoded[0] < 1 || encoded[0] > FORMAT_VERSION) {
             throw new IllegalStateException("A stored " + typeName + " has formatVersion="
-                    + (encoded.length == 0 ? "none" : encoded[0]) + ", expected " + FORMAT_VERSION
+                    + (encoded.length == 0 ? "none" : encoded[0]) + ", expected 1.." + FORMAT_VERSION
                     + ". Start this coordinator with the release that wrote it, or a later one.");
         }
         return codec.decodeSegments(ByteBuffer.wrap(encoded).position(1));
+    }
+
+    static boolean isVersionOne(byte[] encoded) {
+        return encoded[0] == 1;
     }
 }

@@ -231,7 +231,7 @@ class PlanningTest {
                 run.archive(),
                 run.activity());
         ClusterState original = planning.ledger().cluster;
-        planning.ledger().cluster = new ClusterState(0, 0, 3, original.graphs(), List.of(run, large), List.of());
+        planning.ledger().cluster = original.withRuns(List.of(run, large));
         services.nowNanos += SECOND_NANOS;
         planner.planRound();
         assertFalse(planner.isOperational());

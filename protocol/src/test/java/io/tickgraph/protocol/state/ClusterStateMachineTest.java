@@ -44,7 +44,8 @@ class ClusterStateMachineTest {
 
     @Test
     void delayedPauseDoesNotUndoLaterResumption() {
-        var pause = new Command.UnlessDeletedSince(fixture.state.sequence(), new Command.SetPaused(runId, true));
+        var pause = new Command.Fenced(
+                fixture.state.sequence(), new Command.SetPaused(runId, true), List.of(FenceKey.forRun(runId)));
         fixture.applyCommand(pause);
         fixture.applyCommand(new Command.SetPaused(runId, false));
         fixture.applyCommand(pause);
@@ -57,6 +58,93 @@ class ClusterStateMachineTest {
         fixture.updateRun(runId, createCommit(0, FINAL_TICK), new RunChange.Complete());
         assertEquals(-1, getRun().getCommittedTick());
         assertLifecycle(RunState.CANCELLED, OptionalInt.empty());
+    }
+
+    @Test
+    void fencesOnlyTheChangedRun() {
+        long otherRunId = fixture.startNewRun();
+        var pause = new Command.Fenced(
+                fixture.state.sequence(), new Command.SetPaused(runId, true), List.of(FenceKey.forRun(runId)));
+        fixture.applyCommand(new Command.SetPaused(otherRunId, true));
+        fixture.applyCommand(new Command.DeleteRun(otherRunId));
+        fixture.applyCommand(new Command.SetDrained("worker", true));
+        fixture.applyCommand(pause);
+        assertLifecycle(RunState.PAUSED, OptionalInt.empty());
+    }
+
+    @Test
+    void evictedKeyStaysFenced() {
+        long readSequence = fixture.state.sequence();
+        for (long id = runId; id <= runId + ClusterState.MAX_FENCE_COUNT; id++) {
+            fixture.applyCommand(new Command.SetPaused(id, false));
+        }
+        assertEquals(ClusterState.MAX_FENCE_COUNT, fixture.state.fences().size());
+        assertTrue(fixture.state.isFenced(readSequence, List.of(FenceKey.forRun(runId))));
+    }
+
+    @Test
+    void cancelledRunStaysCancelledAfterFailure() {
+        for (RunChange change : List.of(
+                new RunChange.Fail("fault"),
+                new RunChange.ReportFault(4, "fault"),
+                new RunChange.ReportFault(2, "fault"))) {
+            long id = fixture.startNewRun();
+            fixture.updateRun(id, createCommit(0, 3), new RunChange.ReportFault(4, "fault"));
+            fixture.applyCommand(new Command.CancelRun(id));
+            fixture.updateRun(id, change);
+            assertEquals(RunState.CANCELLED, fixture.getRun(id).lifecycle().getState(), change.toString());
+            assertTrue(fixture.getRun(id).lifecycle().isRetired());
+        }
+    }
+
+    @Test
+    void completedRunStaysCompletedAndBecomesSuspect() {
+        fixture.updateRun(runId, createCommit(0, FINAL_TICK), new RunChange.Complete());
+        fixture.updateRun(runId, new RunChange.ReportFault(2, "fault"));
+        assertLifecycle(RunState.COMPLETED, OptionalInt.of(2));
+    }
+
+    @Test
+    void marksExactlyTheRunsThatShareASuspectTick() {
+        long unrelatedId = fixture.startNewRun();
+        fixture.updateRun(unrelatedId, createCommit(0, 8));
+        fixture.updateRun(runId, createCommit(0, 8), createSnapshot(6));
+        long earlyForkId = forkRun(runId, 3);
+        long siblingId = forkRun(runId, 4);
+        long forkId = fixture.startRun(forkRun(runId, 6));
+        fixture.updateRun(forkId, createCommit(7, 8));
+        long childId = forkRun(forkId, 8);
+        fixture.updateRun(forkId, new RunChange.ReportFault(4, "fault"));
+        for (long id : List.of(runId, siblingId, forkId, childId)) {
+            assertEquals(3, fixture.getRun(id).getLastTrustedTick(), "runId=" + id);
+            assertEquals(RunState.FAILED, fixture.getRun(id).lifecycle().getState(), "runId=" + id);
+        }
+        for (long id : List.of(unrelatedId, earlyForkId)) {
+            assertEquals(OptionalInt.empty(), fixture.getRun(id).lifecycle().firstSuspectTick(), "runId=" + id);
+        }
+    }
+
+    @Test
+    void forksSuspectRunOnlyBeforeItsSuspectTick() {
+        fixture.updateRun(runId, createCommit(0, 3), new RunChange.ReportFault(2, "fault"));
+        long refusedId = forkRun(runId, 2);
+        assertEquals(Optional.empty(), fixture.state.findRun(refusedId));
+        assertEquals(1, fixture.getRun(forkRun(runId, 1)).getLastTrustedTick());
+    }
+
+    @Test
+    void replaysVersionOneWithItsRulesAndThenMarksForks() {
+        fixture.updateRun(runId, createCommit(0, 3));
+        fixture.state = ClusterState.INITIAL.withGraphs(fixture.state.graphs()).putRun(getRun());
+        var fork = new Command.SubmitRun("fork", 0, StateFixture.SPEC, 3, Optional.of(new Command.ForkPoint(runId, 3)));
+        fixture.applyVersionOne(new Command.SetDrained("worker", true));
+        fixture.applyVersionOne(new Command.Fenced(0, fork, List.of()));
+        assertEquals(1, fixture.state.runs().size());
+        fixture.applyVersionOne(fork);
+        fixture.applyVersionOne(fixture.createUpdate(runId, new RunChange.ReportFault(2, "fault")));
+        assertEquals(3, fixture.getRun(runId + 1).getLastTrustedTick());
+        fixture.applyCommand(new Command.SetDrained("worker", false));
+        assertEquals(1, fixture.getRun(runId + 1).getLastTrustedTick());
     }
 
     @Test
@@ -131,6 +219,10 @@ class ClusterStateMachineTest {
             assertArrayEquals(encoded, MACHINE.encodeState(MACHINE.decodeState(encoded)));
         }
         assertEquals(RunSpec.MAX_ANCESTOR_COUNT + 1, fixture.state.runs().size());
+    }
+
+    private long forkRun(long parentRunId, int tick) {
+        return fixture.submitRun(Optional.of(new Command.ForkPoint(parentRunId, tick)));
     }
 
     private void recomputeTwiceWithMismatch() {

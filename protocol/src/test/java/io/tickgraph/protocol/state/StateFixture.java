@@ -27,6 +27,13 @@ public final class StateFixture {
         state = MACHINE.apply(MACHINE.apply(state, decoded), decoded);
     }
 
+    /** Applies {@code command} as an entry of format version 1. */
+    void applyVersionOne(Command command) {
+        byte[] encoded = MACHINE.encodeCommand(command);
+        encoded[0] = 1;
+        state = MACHINE.apply(state, MACHINE.decodeCommand(encoded));
+    }
+
     public RunRecord getRun(long runId) {
         return state.findRun(runId).orElseThrow();
     }

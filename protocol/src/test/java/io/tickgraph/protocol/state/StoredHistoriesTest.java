@@ -72,7 +72,10 @@ class StoredHistoriesTest {
 
     private Command createStoreCommand(RunRecord run) {
         var segment = new TickHistory.Segment(run.id(), new BlobRef("1".repeat(64), run.id()), run.getCommittedTick());
-        return new Command.UnlessDeletedSince(fixture.state.sequence(), new Command.StoreHistory(List.of(), segment));
+        return new Command.Fenced(
+                fixture.state.sequence(),
+                new Command.StoreHistory(List.of(), segment),
+                List.of(FenceKey.HISTORY_FILES));
     }
 
     private void restoreHistory(long runId, RunRecord storedRun) {

@@ -13,7 +13,7 @@ class StoredTagsTest {
     @Test
     void commandsKeepTheirTags() {
         assertTag(0xe079ed3a, Command.RegisterGraph.class);
-        assertTag(0xd2aa52f5, Command.UnlessDeletedSince.class);
+        assertTag(0xd2aa52f5, Command.Fenced.class);
         assertTag(0x151fd1a7, Command.DeleteGraph.class);
         assertTag(0x163f892e, Command.SubmitRun.class);
         assertTag(0x0bcf9545, Command.SetPaused.class);

@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
  * What determines the results of a run.
  *
  * @param segments one for a plain run; for a fork, its ancestors' followed by its own
+ * @param parentRunId as in {@link RunStatus}
  */
-public record RunInputs(String graphId, List<Segment> segments) {
-    /** The scenario that governs the ticks from {@code firstTick} up to the next segment. */
+public record RunInputs(String graphId, List<Segment> segments, long parentRunId) {
+    /** The scenario that governs the ticks from {@code firstTick} up to the next segment, and the run that executed them, or -1. */
     public record Segment(
-            int firstTick, String scenarioJson, @Nullable BlobRef modelJar) {}
+            int firstTick, String scenarioJson, @Nullable BlobRef modelJar, long runId) {}
 }

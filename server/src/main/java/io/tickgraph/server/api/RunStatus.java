@@ -11,6 +11,7 @@ import io.tickgraph.protocol.state.RunState;
  * @param replicaCount the copies of each shard; below 3 if the cluster had fewer machines at submission
  * @param forkTick the last tick that a fork shares with its parent; -1 in any other run
  * @param firstSuspectTick the first committed tick that another execution did not reproduce, or -1
+ * @param parentRunId the run that was forked, which may have been deleted; -1 if there is none or it is unknown
  */
 public record RunStatus(
         long runId,
@@ -25,4 +26,14 @@ public record RunStatus(
         int replicaCount,
         int forkTick,
         String submittedAt,
-        int firstSuspectTick) {}
+        int firstSuspectTick,
+        long parentRunId) {
+    public boolean hasSuspectTicks() {
+        return firstSuspectTick >= 0;
+    }
+
+    /** Returns whether the run has completed and all of its results may be used. */
+    public boolean hasSucceeded() {
+        return state == RunState.COMPLETED && !hasSuspectTicks();
+    }
+}

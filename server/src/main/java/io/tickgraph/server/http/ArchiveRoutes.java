@@ -58,20 +58,22 @@ final class ArchiveRoutes {
     private OutputStatus listOutputs(Context context) {
         ClusterState state = cluster.readState();
         RunRecord run = Requests.requireRun(state, Requests.parseRunId(context));
-        List<Archive.OutputPart> parts = run.archive().outputParts();
+        List<Archive.OutputPart> parts =
+                run.archive().truncateAfter(run.getLastTrustedTick()).outputParts();
         String reason =
                 describeMissing(parts.stream().map(Archive.OutputPart::blob).toList());
-        RunState phase = run.lifecycle().phase();
-        boolean isSealing = (phase == RunState.COMPLETED || phase == RunState.CANCELLED)
+        Lifecycle lifecycle = run.lifecycle();
+        boolean isSealing = lifecycle.phase().isTerminal()
+                && lifecycle.recomputesOutputs()
                 && run.getOutputTick() < run.getCommittedTick();
         boolean isReady = reason.isEmpty() && !isSealing;
-        if (!isReady && phase == RunState.FAILED) {
+        if (!isReady && !lifecycle.recomputesOutputs()) {
             throw new FailedDependencyResponse(reason + ", and the outputs of a failed run are not recomputed");
         }
         if (!isReady) {
             state.getRecomputations(run.id()).forEach(ArchiveRoutes::checkNotFailed);
         }
-        return new OutputStatus(isReady, reason, run.getOutputTick(), parts);
+        return new OutputStatus(isReady, reason, Math.min(run.getOutputTick(), run.getLastTrustedTick()), parts);
     }
 
     private String describeMissing(List<BlobRef> required) {
@@ -96,7 +98,7 @@ final class ArchiveRoutes {
     }
 
     private static void checkNotFailed(RunRecord recomputation) {
-        if (recomputation.lifecycle().phase() == RunState.FAILED) {
+        if (recomputation.lifecycle().hasFailure()) {
             throw new InternalServerErrorResponse(
                     "Cannot recompute tick " + recomputation.getSpec().finalTick() + ": "
                             + recomputation.lifecycle().getReason());

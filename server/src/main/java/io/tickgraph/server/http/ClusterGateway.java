@@ -6,8 +6,10 @@ import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.FenceKey;
 import io.tickgraph.server.raft.RatisCommitLog;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +54,7 @@ final class ClusterGateway {
     }
 
     /**
-     * Proposes a command that must not take effect after a later deletion, pause, resumption or drain. Without that
+     * Proposes a command that must not take effect after a later change of {@code key}. Without that
      * fence, a request that a stopped coordinator held could undo what its client did after retrying elsewhere.
      *
      * @param clientSequence the fence that the client chose; without one, this method reads its own and retries
@@ -62,16 +64,16 @@ final class ClusterGateway {
      */
     ClusterState proposeFenced(
             OptionalLong clientSequence,
+            FenceKey key,
             Predicate<ClusterState> isApplied,
             Function<ClusterState, Command> createCommand) {
-        int attemptCount = clientSequence.isPresent() ? 1 : MAX_FENCED_ATTEMPTS;
         ClusterState state = readState();
         for (int attempt = 0; !isApplied.test(state); attempt++) {
-            if (attempt == attemptCount) {
+            long sequence = Math.min(state.sequence(), clientSequence.orElse(Long.MAX_VALUE));
+            if (attempt == MAX_FENCED_ATTEMPTS || state.isFenced(sequence, List.of(key))) {
                 throw new ServiceUnavailableResponse("A concurrent change preceded this one; repeat the request");
             }
-            long sequence = Math.min(state.sequence(), clientSequence.orElse(Long.MAX_VALUE));
-            state = proposeCommand(new Command.UnlessDeletedSince(sequence, createCommand.apply(state)));
+            state = proposeCommand(new Command.Fenced(sequence, createCommand.apply(state), List.of(key)));
         }
         return state;
     }

@@ -10,6 +10,7 @@ import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.directory.WorkerView;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.FenceKey;
 import io.tickgraph.server.api.ClusterStatus;
 import io.tickgraph.server.api.DrainStatus;
 import io.tickgraph.server.api.Readiness;
@@ -74,6 +75,7 @@ final class ClusterRoutes {
         String name = requireWorkerName(context, cluster.readState());
         cluster.proposeFenced(
                 Requests.findClientSequence(context),
+                FenceKey.forWorker(name),
                 state -> state.drainedWorkerNames().contains(name) == isDrained,
                 _ -> new Command.SetDrained(name, isDrained));
         context.status(HttpStatus.NO_CONTENT);

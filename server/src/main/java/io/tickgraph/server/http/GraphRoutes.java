@@ -12,6 +12,7 @@ import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.FenceKey;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.server.api.GraphStatus;
@@ -60,10 +61,12 @@ final class GraphRoutes {
         GraphRecord graph = RunSpecs.createGraphRecord(manifest);
         ClusterState result = cluster.proposeFenced(
                 Requests.findClientSequence(context),
+                FenceKey.forGraph(graph.id()),
                 state -> state.findGraph(graph.id()).isPresent(),
-                _ -> {
+                state -> {
                     blobs.replicateBlobs(graph.shards());
-                    return new Command.RegisterGraph(graph);
+                    return new Command.Fenced(
+                            state.sequence(), new Command.RegisterGraph(graph), List.of(FenceKey.GRAPH_FILES));
                 });
         context.json(describeGraph(result, manifest));
     }
@@ -78,6 +81,7 @@ final class GraphRoutes {
         String graphId = context.pathParam("graph");
         cluster.proposeFenced(
                 Requests.findClientSequence(context),
+                FenceKey.forGraph(graphId),
                 state -> state.findGraph(graphId).isEmpty(),
                 state -> {
                     List<Long> runIds = listRunIds(state, graphId);

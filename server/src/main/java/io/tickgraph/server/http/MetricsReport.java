@@ -92,11 +92,21 @@ final class MetricsReport {
                 .addGauge("runs", "Runs in each state", state -> (double) allRuns.stream()
                         .filter(run -> run.lifecycle().getState() == state)
                         .count());
+        new Series<>(
+                        allRuns.stream()
+                                .filter(run ->
+                                        run.lifecycle().firstSuspectTick().isPresent())
+                                .toList(),
+                        MetricsReport::createRunLabels)
+                .addGauge(
+                        "run_first_suspect_tick",
+                        "First committed tick that may be wrong",
+                        run -> run.getLastTrustedTick() + 1);
         var runs = new Series<>(
                 allRuns.stream()
                         .filter(run -> !run.lifecycle().phase().isTerminal())
                         .toList(),
-                run -> Labels.of("run", Long.toString(run.id())));
+                MetricsReport::createRunLabels);
         runs.addGauge("run_committed_tick", "Last committed tick", RunRecord::getCommittedTick);
         runs.addGauge(
                 "run_final_tick",
@@ -110,6 +120,10 @@ final class MetricsReport {
                 "run_" + phase + "_seconds",
                 "Time in the " + phase + " phase, summed over ticks",
                 run -> nanos.applyAsDouble(run.activity().timings()) / 1e9));
+    }
+
+    private static Labels createRunLabels(RunRecord run) {
+        return Labels.of("run", Long.toString(run.id()));
     }
 
     /** Adds metrics that have one sample per element of {@code subjects}. */

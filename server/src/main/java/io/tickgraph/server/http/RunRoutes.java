@@ -7,6 +7,7 @@ import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.Engine;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.FenceKey;
 import io.tickgraph.protocol.state.HistoryFile;
 import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.protocol.state.RunEvent;
@@ -101,6 +102,7 @@ final class RunRoutes {
         long runId = Requests.parseRunId(context);
         ClusterState result = cluster.proposeFenced(
                 Requests.findClientSequence(context),
+                FenceKey.forRun(runId),
                 state -> {
                     Lifecycle lifecycle = Requests.requireRun(state, runId).lifecycle();
                     return lifecycle.phase().isTerminal() || lifecycle.isPausedByUser() == isPaused;

@@ -65,7 +65,8 @@ final class RunViews {
                 submission.replicaCount(),
                 spec.getForkTick(),
                 Instant.ofEpochMilli(submission.epochMillis()).toString(),
-                run.lifecycle().firstSuspectTick().orElse(-1));
+                run.lifecycle().firstSuspectTick().orElse(-1),
+                getParentRunId(run));
     }
 
     static RunInputs describeInputs(RunRecord run) {
@@ -75,8 +76,19 @@ final class RunViews {
                         .map(entry -> new RunInputs.Segment(
                                 entry.getKey(),
                                 entry.getValue().scenarioJson(),
-                                entry.getValue().modelJar().orElse(null)))
-                        .toList());
+                                entry.getValue().modelJar().orElse(null),
+                                describeRunId(run.getExecutingRunId(entry.getKey()))))
+                        .toList(),
+                getParentRunId(run));
+    }
+
+    private static long getParentRunId(RunRecord run) {
+        return describeRunId(
+                run.getSpec().origin().map(RunSpec.Origin::parentRunId).orElse(RunSpec.UNKNOWN_RUN_ID));
+    }
+
+    private static long describeRunId(long runId) {
+        return runId == RunSpec.UNKNOWN_RUN_ID ? -1 : runId;
     }
 
     static List<ShardStatus> describeShards(RunRecord run) {
@@ -111,14 +123,14 @@ final class RunViews {
                 .toList();
     }
 
-    /** Returns the committed ticks in {@code fromTick..toTick} inclusive, which it decodes one page at a time. */
+    /** Returns the trusted ticks in {@code fromTick..toTick} inclusive, which it decodes one page at a time. */
     static Stream<CommittedTick> streamTicks(
             RunRecord run, TickHistory history, Engine engine, int fromTick, int toTick) {
         NavigableMap<Integer, List<String>> counterNames = new TreeMap<>();
         indexSpecsByFirstTick(run)
                 .forEach((firstTick, spec) -> counterNames.put(
                         firstTick, engine.decodeGlobalPlan(spec.globalPlan()).getCounterNames()));
-        int lastTick = Math.min(toTick, run.getCommittedTick());
+        int lastTick = Math.min(toTick, run.getLastTrustedTick());
         return Stream.iterate(Math.max(0, fromTick), tick -> tick <= lastTick, tick -> tick + TICKS_PER_PAGE)
                 .flatMap(tick -> history.getRange(tick, Math.min(lastTick, tick + TICKS_PER_PAGE - 1)).stream())
                 .map(summary -> describeTick(

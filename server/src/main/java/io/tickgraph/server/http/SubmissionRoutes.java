@@ -12,6 +12,7 @@ import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.directory.WorkerView;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.FenceKey;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
@@ -122,8 +123,11 @@ final class SubmissionRoutes {
             throw new InvalidInputException(
                     "request_id has " + requestId.length() + " characters, expected 1.." + MAX_REQUEST_ID_LENGTH);
         }
+        // Validation can take seconds, so it is not repeated with the proposal.
+        Map<String, RunSpec> specsByRequestId = new HashMap<>();
         ClusterState result = cluster.proposeFenced(
                 Requests.findClientSequence(context),
+                FenceKey.forRequest(requestId),
                 state -> state.findRunByRequest(requestId).isPresent(),
                 state -> {
                     if (state.estimateSizeBytes() > ClusterState.MAX_SIZE_BYTES_AT_SUBMISSION) {
@@ -131,10 +135,16 @@ final class SubmissionRoutes {
                                 + (ClusterState.MAX_SIZE_BYTES_AT_SUBMISSION >> 20)
                                 + " MiB in the commit log. Delete runs first");
                     }
-                    RunSpec spec = createSpec.apply(state);
+                    RunSpec spec = specsByRequestId.computeIfAbsent(requestId, _ -> createSpec.apply(state));
+                    GraphRoutes.requireGraph(state, spec.graphId());
+                    forkPoint.ifPresent(point -> Requests.requireCommittedTick(
+                            Requests.requireRun(state, point.parentRunId()), point.tick()));
                     spec.modelJar().map(List::of).ifPresent(blobs::replicateBlobs);
-                    return new Command.SubmitRun(
-                            requestId, System.currentTimeMillis(), spec, countMachines(state), forkPoint);
+                    return new Command.Fenced(
+                            state.sequence(),
+                            new Command.SubmitRun(
+                                    requestId, System.currentTimeMillis(), spec, countMachines(state), forkPoint),
+                            spec.modelJar().map(FenceKey::forModelJar).stream().toList());
                 });
         return result.findRunByRequest(requestId).orElseThrow();
     }

@@ -14,10 +14,12 @@ const POLL_INTERVAL_MILLIS = 1000;
 let curves;
 
 async function refreshRun(run, cluster) {
-  const runCurves = curves?.runId === run.run_id ? curves : new Curves(run.run_id);
+  const lastTrustedTick = run.first_suspect_tick < 0 ? run.committed_tick : run.first_suspect_tick - 1;
+  const isReusable = curves?.runId === run.run_id && (curves.lastTick?.tick ?? -1) <= lastTrustedTick;
+  const runCurves = isReusable ? curves : new Curves(run.run_id);
   const views = ["shards", "events", "timings"].map((view) => fetchJson(`runs/${run.run_id}/${view}`));
   const [shards, events, timings] = await Promise.all(views);
-  await runCurves.fetchNewTicks(run.committed_tick);
+  await runCurves.fetchNewTicks(lastTrustedTick);
   if (curves !== runCurves) {
     curves?.destroyChart();
     curves = runCurves;

@@ -51,8 +51,13 @@ function formatProgress(run) {
   return `${run.committed_tick < 0 ? NO_VALUE : formatInteger(run.committed_tick)} / ${formatInteger(run.final_tick)}`;
 }
 
+/** A run can become suspect after it has completed. */
+function getStateLabel(run) {
+  return run.first_suspect_tick >= 0 ? "suspect" : run.state.toLowerCase();
+}
+
 function createProgressMeter(run) {
-  return createMeter((run.committed_tick + 1) / (run.final_tick + 1), run.state.toLowerCase());
+  return createMeter((run.committed_tick + 1) / (run.final_tick + 1), getStateLabel(run));
 }
 
 function createListEntry(run, isSelected) {
@@ -60,7 +65,7 @@ function createListEntry(run, isSelected) {
   const link = createElement(
     "a",
     isSelected ? "card selected" : "card",
-    createElement("span", "row", createElement("b", "", `Run ${run.run_id}`), createBadge(run.state.toLowerCase())),
+    createElement("span", "row", createElement("b", "", `Run ${run.run_id}`), createBadge(getStateLabel(run))),
     createProgressMeter(run),
     createElement("span", "row muted", formatProgress(run), createElement("span", "", timeLeft && `${timeLeft} left`)),
   );
@@ -100,11 +105,12 @@ export function renderRunSummary(run, lastTick, shards) {
     createElement(
       "div",
       "row",
-      createElement("h1", "", `Run ${run.run_id} `, createBadge(run.state.toLowerCase())),
+      createElement("h1", "", `Run ${run.run_id} `, createBadge(getStateLabel(run))),
       createElement("span", "muted", details.filter(Boolean).join(" · ")),
     ),
     createProgressMeter(run),
     createElement("div", "statistics", ...Object.entries(statistics).map(createStatistic)),
   );
-  showMessage("run-reason", run.reason);
+  const warning = `Ticks from ${formatInteger(run.first_suspect_tick)} on may be wrong and are not shown. `;
+  showMessage("run-reason", (run.first_suspect_tick >= 0 ? warning : "") + run.reason);
 }

@@ -13,6 +13,9 @@ import io.tickgraph.graph.ShardStatistics;
 import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.graph.generate.Profile;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.server.api.BlobList;
 import io.tickgraph.storage.BlobRef;
 import java.io.ByteArrayInputStream;
@@ -178,6 +181,61 @@ class HttpApiTest {
         assertFalse(api.assertStatus(200, "GET", RUNS)
                 .findValuesAsText("request_id")
                 .contains("deleted"));
+    }
+
+    @Test
+    void acceptsSubmissionAfterChangesOfOtherRuns() throws Exception {
+        String otherRun = submitRun("unrelated", LONG_RUN_OVERRIDE);
+        String fence = readFence();
+        api.assertStatus(200, "POST", otherRun + "/pause");
+        api.assertStatus(200, "POST", otherRun + "/resume");
+        api.assertStatus(204, "DELETE", otherRun);
+        api.assertStatus(200, "POST", RUNS + fence, createRequest("concurrent"));
+    }
+
+    @Test
+    void withholdsSuspectTicksOfRunAndFork() throws Exception {
+        String run = submitRun("suspect", LONG_RUN_OVERRIDE);
+        api.waitUntil("GET", run, status -> status.path("committed_tick").asInt() >= 8);
+        api.assertStatus(200, "POST", run + "/pause");
+        String fork = RUNS + "/"
+                + api.assertStatus(200, "POST", run + "/fork", Map.of("tick", 8, "overrides", List.of("ticks=10")))
+                        .path("run_id");
+        api.waitUntil("GET", fork, status -> status.path("state").asText().equals("COMPLETED"));
+        RunRecord parent =
+                api.getCommitLog().getLocalState().findRunByRequest("suspect").orElseThrow();
+        api.getCommitLog()
+                .propose(
+                        new Command.UpdateRun(
+                                parent.id(),
+                                parent.ownership().epoch(),
+                                Long.MAX_VALUE,
+                                List.of(new RunChange.ReportFault(5, "fault"))),
+                        _ -> {});
+        for (String path : List.of(run, fork)) {
+            api.waitUntil(
+                    "GET", path, status -> status.path("first_suspect_tick").asInt() == 5);
+            assertEquals(
+                    List.of("3", "4"),
+                    api.assertStatus(200, "GET", path + "/ticks?from=3").findValuesAsText("tick"));
+            assertEquals(
+                    4,
+                    api.assertStatus(200, "GET", path + "/outputs")
+                            .path("output_tick")
+                            .asInt());
+            api.assertStatus(400, "POST", path + "/snapshots/8");
+            api.assertStatus(400, "POST", path + "/fork", Map.of("tick", 5));
+        }
+        assertTrue(readMetrics().contains("tickgraph_run_first_suspect_tick{run=\"" + parent.id() + "\"} 5.0"));
+        api.assertStatus(204, "DELETE", run);
+        assertEquals(
+                parent.id(),
+                api.assertStatus(200, "GET", fork).path("parent_run_id").asLong());
+        assertEquals(
+                parent.id(),
+                api.assertStatus(200, "GET", fork + "/inputs")
+                        .at("/segments/0/run_id")
+                        .asLong());
     }
 
     @Test
