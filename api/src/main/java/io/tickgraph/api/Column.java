@@ -21,4 +21,10 @@ public record Column(String name, ValueType type, List<String> labels) {
     public static Column ofCategory(String name, List<String> labels) {
         return new Column(name, ValueType.CATEGORY, List.copyOf(labels));
     }
+
+    /** Excludes the components whose hash codes differ between processes. */
+    @Override
+    public int hashCode() {
+        return name.hashCode();
+    }
 }

@@ -8,4 +8,10 @@ import java.util.List;
  * @param index the position in declaration order, which is the field index of the digest
  * @param labels for an enumeration, the exported text of each value; otherwise empty
  */
-public record Field(int index, String name, FieldType type, List<String> labels) {}
+public record Field(int index, String name, FieldType type, List<String> labels) {
+    /** Excludes the components whose hash codes differ between processes. */
+    @Override
+    public int hashCode() {
+        return name.hashCode();
+    }
+}

@@ -11,4 +11,10 @@ public record Sample(int index, String name, long count, Predicate<VertexView> p
     public long computeRank(long vertexId) {
         return RandomStream.drawWithKey(key, vertexId);
     }
+
+    /** Excludes the components whose hash codes differ between processes. */
+    @Override
+    public int hashCode() {
+        return name.hashCode();
+    }
 }

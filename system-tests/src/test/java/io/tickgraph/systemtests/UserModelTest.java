@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UserModelTest extends SystemTestBase {
     private static final String HEAP_EXHAUSTION =
             "for (var list = new java.util.ArrayList<long[]>(); ; ) list.add(new long[10_000_000]);";
+    private static final String STATIC_STATE_READ = "vertex.setLong(value, COUNTER.incrementAndGet());";
     private static final String INFINITE_LOOP =
             "while (true) java.util.concurrent.locks.LockSupport.parkNanos(1_000_000);";
 
@@ -51,14 +52,19 @@ class UserModelTest extends SystemTestBase {
     @Test
     void failsOnlyRunWhoseModelReadsClock() throws Exception {
         assertMatches(
-                "shard \\d+ at tick \\d+",
+                "shard \\d+ at tick \\d+.*System.nanoTime at FaultyModel",
                 runFaultyModel("vertex.setLong(value, System.nanoTime());").reason());
     }
 
     @Test
+    void failsOnlyRunWhoseModelHasMutableStaticState() throws Exception {
+        assertMatches(
+                "shard \\d+ at tick \\d+", runFaultyModel(STATIC_STATE_READ).reason());
+    }
+
+    @Test
     void discardsLocalClusterOfIrreproducibleRun() throws Exception {
-        Workload workload =
-                createJarWorkload(buildFaultyJar("", "vertex.setLong(value, System.nanoTime());"), "FaultyModel");
+        Workload workload = createJarWorkload(buildFaultyJar("", STATIC_STATE_READ), "FaultyModel");
         Path results = createPath("results");
 
         Cli.Invocation command = cli.startCommand("run", workload.listArguments(), "--output", results);
@@ -145,6 +151,8 @@ class UserModelTest extends SystemTestBase {
 
                 public final class FaultyModel implements Model {
                     static final java.util.Queue<Object> HISTORY = new java.util.concurrent.ConcurrentLinkedQueue<>();
+                    static final java.util.concurrent.atomic.AtomicLong COUNTER =
+                            new java.util.concurrent.atomic.AtomicLong(new int[0].toString().hashCode());
 
                     public String getName() {
                         return "faulty";

@@ -121,6 +121,6 @@ class ModelIsolationTest {
 
     private static Object loadProgram(Path scenarioFile) {
         Scenario scenario = Scenario.readFile(scenarioFile, List.of());
-        return ModelLoader.loadModel(scenario, GRAPH, scenario.getModelJar()).program();
+        return ModelJars.getJarProgram(ModelLoader.loadModel(scenario, GRAPH, scenario.getModelJar()));
     }
 }

@@ -46,7 +46,7 @@ class ModelJarTest {
 
     @Test
     void exposesOnlyTheApiAndTheJdk() throws ClassNotFoundException {
-        ClassLoader loader = loadModel().program().getClass().getClassLoader();
+        ClassLoader loader = ModelJars.getJarProgram(loadModel()).getClass().getClassLoader();
         assertEquals(Model.class, loader.loadClass(Model.class.getName()));
         assertThrows(ClassNotFoundException.class, () -> loader.loadClass(Scenario.class.getName()));
         assertThrows(ClassNotFoundException.class, () -> loader.loadClass("org.tomlj.Toml"));

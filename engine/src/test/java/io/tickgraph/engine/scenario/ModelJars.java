@@ -3,12 +3,18 @@ package io.tickgraph.engine.scenario;
 import static io.tickgraph.engine.testing.JdkTools.runTool;
 
 import io.tickgraph.api.Model;
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.engine.jar.runtime.IdentityHashes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
 final class ModelJars {
     private ModelJars() {}
+
+    static Object getJarProgram(ModelDefinition definition) {
+        return ((IdentityHashes.ScopedProgram) definition.program()).program();
+    }
 
     /** Writes {@code directory/model.jar}. {@code source} declares the model {@code lab.Custom}. */
     static void buildJar(Path directory, String source) throws IOException {

@@ -1,7 +1,11 @@
 package io.tickgraph.engine.guard;
 
-import io.tickgraph.api.Model;
+import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.engine.jar.ClassHierarchy;
+import io.tickgraph.engine.jar.ClassRewriter;
+import io.tickgraph.engine.jar.JarContent;
+import io.tickgraph.engine.jar.runtime.NondeterminismError;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,16 +15,16 @@ import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLConnection;
 import java.net.URLStreamHandler;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Enumeration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.TimeZone;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipException;
-import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,29 +33,26 @@ import org.jspecify.annotations.Nullable;
  * This is not a sandbox: model code has the process's permissions.
  */
 public final class ModelClassLoader extends ClassLoader {
-    private static final int MAX_UNCOMPRESSED_BYTES = 256 << 20;
-    private static final String API_PREFIX = Model.class.getPackageName() + ".";
+    static {
+        // The JDK reads these defaults in too many methods to replace each call.
+        Locale.setDefault(Locale.US);
+        TimeZone.setDefault(TimeZone.getTimeZone("UTC"));
+    }
 
-    private final Map<String, byte[]> entries = new HashMap<>();
+    private final JarContent entries;
+    private final ClassRewriter rewriter;
     private final Collection<Class<?>> classes = new ConcurrentLinkedQueue<>();
     private volatile @Nullable RetainedMemory retainedMemory;
 
     public ModelClassLoader(byte[] jar) throws IOException {
-        super("model-jar", ClassLoader.getPlatformClassLoader());
-        int remainingBytes = MAX_UNCOMPRESSED_BYTES;
-        try (var input = new ZipInputStream(new ByteArrayInputStream(jar))) {
-            for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
-                byte[] content = input.readNBytes(remainingBytes + 1);
-                remainingBytes -= content.length;
-                if (remainingBytes < 0) {
-                    throw new ZipException("its content exceeds " + (MAX_UNCOMPRESSED_BYTES >> 20) + " MiB");
-                }
-                entries.put(entry.getName(), content);
-            }
+        super(NondeterminismError.JAR_LOADER_NAME, ClassLoader.getPlatformClassLoader());
+        if (!Charset.defaultCharset().equals(StandardCharsets.UTF_8)) {
+            throw new InvalidInputException("A model jar requires the default charset UTF-8, found "
+                    + Charset.defaultCharset() + ". Remove the JVM option -Dfile.encoding.");
         }
-        if (entries.isEmpty()) {
-            throw new ZipException("it has no ZIP entries");
-        }
+        entries = new JarContent(jar);
+        rewriter = new ClassRewriter(entries);
+        clearAssertionStatus();
     }
 
     /**
@@ -69,15 +70,19 @@ public final class ModelClassLoader extends ClassLoader {
 
     @Override
     protected Class<?> findClass(String name) throws ClassNotFoundException {
-        if (name.startsWith(API_PREFIX) || name.equals(ModelHooks.class.getName())) {
-            return Class.forName(name, false, ModelHooks.class.getClassLoader());
+        if (name.equals(ModelHooks.class.getName())) {
+            return ModelHooks.class;
         }
-        byte[] classFile = entries.get(name.replace('.', '/') + ".class");
+        Optional<Class<?>> provided = ClassHierarchy.findProvidedClass(name);
+        if (provided.isPresent()) {
+            return provided.get();
+        }
+        byte[] classFile = entries.findEntry(name.replace('.', '/') + ".class");
         if (classFile == null) {
             throw new ClassNotFoundException(name);
         }
         try {
-            classFile = ModelInstrumenter.instrumentClass(classFile);
+            classFile = ModelInstrumenter.instrumentClass(rewriter.rewriteClass(classFile));
         } catch (IllegalArgumentException exception) {
             throw new LinkageError(
                     "Cannot load class " + name + " of the model jar: " + exception.getMessage(), exception);
@@ -89,7 +94,7 @@ public final class ModelClassLoader extends ClassLoader {
 
     @Override
     protected @Nullable URL findResource(String name) {
-        byte[] content = entries.get(name);
+        byte[] content = entries.findEntry(name);
         try {
             return content == null ? null : URL.of(new URI("model-jar", null, "/" + name, null), new Handler(content));
         } catch (MalformedURLException | URISyntaxException exception) {

@@ -3,16 +3,35 @@ package io.tickgraph.engine.scenario;
 import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.Model;
+import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.Models;
 import io.tickgraph.api.Parameter;
+import io.tickgraph.api.VertexProgram;
 import io.tickgraph.engine.guard.ModelClassLoader;
+import io.tickgraph.engine.jar.runtime.IdentityHashes;
 import io.tickgraph.graph.GraphManifest;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 
 /** Finds the model of a scenario and configures it for a graph. */
 public final class ModelLoader {
+    private static final String CONFIGURE_SCOPE_NAME = "<configure>";
+
+    private record ScopedModel(Model model) implements Model {
+        @Override
+        public String getName() {
+            return model.getName();
+        }
+
+        @Override
+        public VertexProgram configure(ModelBuilder builder) {
+            return new IdentityHashes.ScopedProgram(
+                    Objects.requireNonNull(model.configure(builder), "configure returned null"));
+        }
+    }
+
     private ModelLoader() {}
 
     /** See {@link #loadModel(Scenario, GraphSchema, byte[])}. */
@@ -30,11 +49,9 @@ public final class ModelLoader {
         TrackedParameter parameters = scenario.createModelParameters();
         ModelDefinition definition;
         try {
-            Model model = findModel(parameters, modelJar);
-            definition = ModelDefinition.configure(model, parameters, graph, scenario.getSeed());
-            if (model.getClass().getClassLoader() instanceof ModelClassLoader loader) {
-                loader.recordDefinition(definition);
-            }
+            definition = parameters.getKeys().contains(Scenario.JAR_HASH_KEY)
+                    ? configureJarModel(parameters, modelJar, graph, scenario.getSeed())
+                    : ModelDefinition.configure(findBuiltInModel(parameters), parameters, graph, scenario.getSeed());
         } catch (InvalidInputException exception) {
             throw exception;
         } catch (RuntimeException | Error exception) {
@@ -48,16 +65,30 @@ public final class ModelLoader {
         return definition;
     }
 
-    private static Model findModel(Parameter parameters, byte[] modelJar) {
+    private static Model findBuiltInModel(Parameter parameters) {
         Parameter name = parameters.get("name");
-        if (!parameters.getKeys().contains(Scenario.JAR_HASH_KEY)) {
-            if (!name.isPresent()) {
-                throw parameters.createError("expected 'name' for a built-in model, or 'jar' for your own");
-            }
-            return findNamedModel(name, ModelLoader.class.getClassLoader());
+        if (!name.isPresent()) {
+            throw parameters.createError("expected 'name' for a built-in model, or 'jar' for your own");
         }
-        Parameter jarHash = parameters.get(Scenario.JAR_HASH_KEY);
-        ClassLoader loader = openJar(jarHash, modelJar);
+        return findNamedModel(name, ModelLoader.class.getClassLoader());
+    }
+
+    private static ModelDefinition configureJarModel(
+            Parameter parameters, byte[] modelJar, GraphSchema graph, long seed) {
+        ModelClassLoader loader = openJar(parameters.get(Scenario.JAR_HASH_KEY), modelJar);
+        IdentityHashes.enterInitializer(CONFIGURE_SCOPE_NAME);
+        try {
+            ModelDefinition definition = ModelDefinition.configure(
+                    new ScopedModel(findJarModel(parameters, loader)), parameters, graph, seed);
+            loader.recordDefinition(definition);
+            return definition;
+        } finally {
+            IdentityHashes.exitInitializer(CONFIGURE_SCOPE_NAME);
+        }
+    }
+
+    private static Model findJarModel(Parameter parameters, ClassLoader loader) {
+        Parameter name = parameters.get("name");
         Parameter className = parameters.get("class");
         if (className.isPresent() || name.isPresent()) {
             return findNamedModel(className.isPresent() ? className : name, loader);
@@ -70,7 +101,7 @@ public final class ModelLoader {
         return models.getFirst();
     }
 
-    private static ClassLoader openJar(Parameter jarHash, byte[] modelJar) {
+    private static ModelClassLoader openJar(Parameter jarHash, byte[] modelJar) {
         String actualHash = ScenarioFiles.computeSha256(modelJar);
         if (!actualHash.equals(jarHash.asString())) {
             throw jarHash.createError("expected a jar with SHA-256 " + jarHash.asString() + ", found "

@@ -1,0 +1,26 @@
+package io.tickgraph.engine.jar;
+
+import java.lang.classfile.CodeBuilder;
+import java.util.regex.Pattern;
+
+/**
+ * Code to emit for the calls whose signature begins with a match of {@code pattern}. A signature has the form {@code
+ * static java/lang/Math.exp(D)D}. Its first word is {@code static}, {@code virtual} or {@code special}, and a pattern may
+ * omit it. A class of the jar appears as its nearest superclass outside the jar.
+ */
+record CallRule(Pattern pattern, Emitter emitter) {
+    /** Emits code without branches, so that the method's stack map frames remain valid. */
+    @FunctionalInterface
+    interface Emitter {
+        /** The local variables from {@code freeSlot} on are unused. */
+        void emitCode(CodeBuilder code, Call call, int freeSlot);
+    }
+
+    static CallRule create(Emitter emitter, String... patterns) {
+        return new CallRule(Pattern.compile("(\\w+ )?(" + String.join("|", patterns) + ")"), emitter);
+    }
+
+    boolean matchesSignature(String signature) {
+        return pattern.matcher(signature).lookingAt();
+    }
+}

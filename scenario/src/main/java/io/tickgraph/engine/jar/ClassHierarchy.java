@@ -1,0 +1,58 @@
+package io.tickgraph.engine.jar;
+
+import io.tickgraph.api.Model;
+import io.tickgraph.engine.jar.runtime.PlatformCalls;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Resolves internal class names without loading a jar's classes. Thread-safe. */
+public final class ClassHierarchy {
+    private final JarContent content;
+    private final Map<String, Optional<Class<?>>> providedAncestors = new ConcurrentHashMap<>();
+
+    ClassHierarchy(JarContent content) {
+        this.content = content;
+    }
+
+    /** Returns a class that is provided to every jar: one of the JDK, the model API or the package {@code runtime}. */
+    public static Optional<Class<?>> findProvidedClass(String name) {
+        String binaryName = name.replace('/', '.');
+        boolean isExported = binaryName.startsWith(Model.class.getPackageName() + ".")
+                || binaryName.startsWith(PlatformCalls.class.getPackageName() + ".");
+        try {
+            return Optional.of(Class.forName(
+                    binaryName,
+                    false,
+                    isExported ? PlatformCalls.class.getClassLoader() : ClassLoader.getPlatformClassLoader()));
+        } catch (ClassNotFoundException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** Returns the class itself or its nearest superclass that is provided; empty if the jar lacks a class in between. */
+    Optional<Class<?>> findProvidedAncestor(String internalName) {
+        return providedAncestors.computeIfAbsent(internalName, this::searchSuperclasses);
+    }
+
+    private Optional<Class<?>> searchSuperclasses(String internalName) {
+        var visitedNames = new HashSet<String>();
+        String name = internalName;
+        while (visitedNames.add(name)) {
+            Optional<Class<?>> provided = findProvidedClass(name);
+            byte[] classFile = content.findEntry(name + ".class");
+            if (provided.isPresent() || classFile == null) {
+                return provided;
+            }
+            name = ClassFile.of()
+                    .parse(classFile)
+                    .superclass()
+                    .map(ClassEntry::asInternalName)
+                    .orElse(name);
+        }
+        return Optional.empty();
+    }
+}
