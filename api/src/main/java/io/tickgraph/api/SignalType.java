@@ -36,6 +36,13 @@ public record SignalType(
         return Math.ceilDiv(payloadBytes, Long.BYTES);
     }
 
+    /** Returns the wake function, or null unless the type has both a wake function and a {@link RandomWake}. */
+    public @Nullable WakeFunction findWakeFunction() {
+        return randomWake != null && edgeFunction instanceof StaticWakeEdgeFunction function
+                ? function.wakeFunction()
+                : null;
+    }
+
     /** Options of a signal type. {@link #buildCombined} or {@link #buildUncombined} completes the declaration. */
     public static final class Builder {
         private final ModelBuilder model;

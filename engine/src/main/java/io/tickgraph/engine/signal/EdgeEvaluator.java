@@ -9,6 +9,7 @@ import io.tickgraph.api.Reduction;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
 import io.tickgraph.api.Trigger;
+import io.tickgraph.api.WakeFunction;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.graph.GraphShard;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class EdgeEvaluator extends ShardEdge implements EdgeSignal {
     private static final int OUTPUT_ROW_COUNT = 512;
 
+    private final SignalType type;
+    private final Inbox failureInbox;
+    private boolean skipsTargets;
     private final EdgeLoop loop;
     private final int payloadWordCount;
     private final long[] unsetWords;
@@ -38,8 +42,10 @@ final class EdgeEvaluator extends ShardEdge implements EdgeSignal {
     private int position;
     private int outputOffset;
 
-    EdgeEvaluator(SignalType type, EdgeLoop loop, GraphShard graph) {
+    EdgeEvaluator(SignalType type, EdgeLoop loop, GraphShard graph, Inbox failureInbox) {
         super(graph);
+        this.type = type;
+        this.failureInbox = failureInbox;
         this.loop = loop;
         RandomWake randomWake = type.randomWake();
         defaultWakeUnits = randomWake == null ? 0 : RandomWake.convertToUnits(randomWake.probability());
@@ -63,19 +69,13 @@ final class EdgeEvaluator extends ShardEdge implements EdgeSignal {
         positions = workspace.selectedPositions.resize(input.targetCount);
         int selectedCount = selectEdges(input.targets, input.targetCount, skippedTargets, positions);
         row = 0;
+        skipsTargets = skippedTargets != null;
         wakeUnits = workspace.wakeUnits.resize(OUTPUT_ROW_COUNT);
         output = workspace.evaluatedEdges;
         for (int first = 0; first < selectedCount; first += OUTPUT_ROW_COUNT) {
             output.resetRows(input.remote, OUTPUT_ROW_COUNT, unsetWords.length);
             outputWords = output.words;
-            try {
-                loop.evaluateEdges(this, first, Math.min(selectedCount, first + OUTPUT_ROW_COUNT));
-            } catch (Throwable failure) {
-                throw ModelException.wrapFailure(
-                        "The edge function failed for the signal from vertex id=" + getSourceId() + " to id="
-                                + getTargetId() + " in shard=" + graph.getShardIndex() + ", sent at tick=" + tick,
-                        failure);
-            }
+            loop.evaluateEdges(this, first, Math.min(selectedCount, first + OUTPUT_ROW_COUNT));
             inbox.deliverEvaluated(output, wakeUnits);
         }
     }
@@ -99,6 +99,26 @@ final class EdgeEvaluator extends ShardEdge implements EdgeSignal {
     void acceptSignal() {
         wakeUnits[output.rowCount] = currentWakeUnits;
         output.appendEdge(input.sources[row], input.targets[position]);
+    }
+
+    /** Throws {@code cause}, or records it if the rule of {@link io.tickgraph.api.EdgeFunction} may ignore it. */
+    void acceptFailedSignal(Throwable cause) {
+        ModelException failure = ModelException.wrapFailure(
+                "The edge function failed for the signal from vertex id=" + getSourceId() + " to id=" + getTargetId()
+                        + " in shard=" + graph.getShardIndex() + ", sent at tick=" + tick,
+                cause);
+        WakeFunction wakeFunction = type.findWakeFunction();
+        if (wakeFunction != null) {
+            try {
+                setWakeProbability(wakeFunction.computeProbability(this, payloadWordCount > 0 ? getPayload(0) : 0));
+            } catch (Throwable _) {
+                setWakeProbability(1);
+            }
+        } else if (skipsTargets || !type.wakingOnly()) {
+            throw failure;
+        }
+        failureInbox.recordFailure(input.targets[position], failure);
+        acceptSignal();
     }
 
     private static int selectEdges(int[] targets, int targetCount, @Nullable IndexSet skippedTargets, int[] positions) {

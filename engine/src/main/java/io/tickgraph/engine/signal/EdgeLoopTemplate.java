@@ -22,8 +22,12 @@ final class EdgeLoopTemplate implements EdgeLoop {
     public void evaluateEdges(EdgeEvaluator evaluator, int start, int end) {
         for (int index = start; index < end; index++) {
             evaluator.moveTo(index);
-            if ((CONSTANT == null ? function : CONSTANT).apply(evaluator)) {
-                evaluator.acceptSignal();
+            try {
+                if ((CONSTANT == null ? function : CONSTANT).apply(evaluator)) {
+                    evaluator.acceptSignal();
+                }
+            } catch (Throwable failure) {
+                evaluator.acceptFailedSignal(failure);
             }
         }
     }

@@ -2,12 +2,14 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.SignalType;
+import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.graph.GraphShard;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,8 @@ public final class Inbox {
 
     /** The vertices that cannot be recipients. */
     private final IndexSet excluded;
+
+    private final Int2ObjectOpenHashMap<ModelException> failures = new Int2ObjectOpenHashMap<>();
 
     /** Includes the padding of chunks. */
     private long signalCount;
@@ -61,6 +65,7 @@ public final class Inbox {
     }
 
     public int getSignalCount(int vertex) {
+        checkFailure(vertex);
         return recipients.contains(vertex) ? counts.getCount(vertex) : 0;
     }
 
@@ -68,6 +73,7 @@ public final class Inbox {
         if (lists != null) {
             throw new IllegalArgumentException("Signal type '" + type.name() + "' is uncombined; use getSignalWord");
         }
+        checkFailure(vertex);
         return accumulators[wordIndex].getCombined(vertex, recipients.contains(vertex));
     }
 
@@ -170,6 +176,29 @@ public final class Inbox {
 
     /** Adds the vertices that the delivered signals wake to {@code activeVertices}. */
     void wakeRecipients(int tick, IndexSet activeVertices) {
+        addWokenVertices(tick, activeVertices);
+        if (!failures.isEmpty()) {
+            var wokenVertices = new IndexSet(vertexCount);
+            addWokenVertices(tick, wokenVertices);
+            for (int vertex : failures.keySet().toIntArray()) {
+                if (type.findWakeFunction() == null || wokenVertices.contains(vertex)) {
+                    checkFailure(vertex);
+                }
+            }
+        }
+    }
+
+    void recordFailure(int vertex, ModelException failure) {
+        failures.putIfAbsent(vertex, failure);
+    }
+
+    private void checkFailure(int vertex) {
+        if (!failures.isEmpty() && recipients.contains(vertex) && failures.containsKey(vertex)) {
+            throw failures.get(vertex);
+        }
+    }
+
+    private void addWokenVertices(int tick, IndexSet activeVertices) {
         if (signalCount == 0) {
             return;
         }
@@ -252,6 +281,7 @@ public final class Inbox {
             accumulator.clearWords(modified);
         }
         targets.clear();
+        failures.clear();
         signalCount = 0;
     }
 

@@ -46,7 +46,7 @@ final class SignalChannel {
         this.inbox = inbox;
         sections = new SectionReader(type, graph);
         repeats = new RemoteRepeats(new PayloadFormat(type), graph, arena);
-        evaluator = edgeLoop == null ? null : new EdgeEvaluator(type, edgeLoop, graph);
+        evaluator = edgeLoop == null ? null : new EdgeEvaluator(type, edgeLoop, graph, inbox);
         deferred = edgeLoop != null && SignalProgram.isDeferrable(type)
                 ? new DeferredSignals(Objects.requireNonNull(type.randomWake()).stream(), edgeLoop, graph, arena)
                 : null;
