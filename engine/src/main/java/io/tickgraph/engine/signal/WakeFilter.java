@@ -69,7 +69,7 @@ final class WakeFilter {
                 && !unitSums.isAllocated()
                 && graph.hasContiguousIds()
                 && graph.getVertexCount() - nonWaking.countMembers() > minCount
-                && VectorSupport.HAS_WIDE_VECTORS;
+                && VectorSupport.hasWideVectors();
     }
 
     private void drawInBulk(IndexSet nonWaking, SignalCounts counts, IndexSet activeVertices, WakeDraws draws) {
