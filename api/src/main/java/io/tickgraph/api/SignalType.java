@@ -43,6 +43,12 @@ public record SignalType(
                 : null;
     }
 
+    /** Excludes the components whose hash codes differ between processes. */
+    @Override
+    public int hashCode() {
+        return name.hashCode();
+    }
+
     /** Options of a signal type. {@link #buildCombined} or {@link #buildUncombined} completes the declaration. */
     public static final class Builder {
         private final ModelBuilder model;

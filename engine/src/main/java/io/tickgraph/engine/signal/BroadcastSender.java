@@ -68,6 +68,8 @@ public final class BroadcastSender implements Sender {
         outbox = new BoundaryOutbox(type, topology, payloads);
         senders = new IndexSet(graph.getVertexCount());
         onceSenders = new IndexSet(graph.getVertexCount());
+        state.addCheckedState("senders " + type.name(), senders);
+        state.addCheckedState("once senders " + type.name(), onceSenders);
     }
 
     /**

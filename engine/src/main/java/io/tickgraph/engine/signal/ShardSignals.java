@@ -45,6 +45,7 @@ public final class ShardSignals {
             inboxes[index] = new Inbox(type, graph, topology.getMaxDegree(), arena);
             channels[index] =
                     new SignalChannel(type, program.getEdgeLoop(type), graph, senders[index], inboxes[index], arena);
+            channels[index].registerState(state);
         }
     }
 

@@ -7,6 +7,7 @@ import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeArray;
+import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.graph.GraphShard;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,11 @@ final class SignalChannel {
         localCache = cacheable ? new TargetCache(graph, false, arena) : null;
         remoteCache = cacheable ? new TargetCache(graph, true, arena) : null;
         onceGroups = new IndexSet(cacheable ? graph.getGroupCount() : 0);
+    }
+
+    void registerState(ShardState state) {
+        state.addCheckedState("wake flags " + type.name(), inbox.getNonWaking());
+        state.addCheckedState("remote repeats " + type.name(), repeats.getGroups());
     }
 
     SignalType getType() {

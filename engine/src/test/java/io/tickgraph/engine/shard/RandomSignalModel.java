@@ -58,7 +58,7 @@ final class RandomSignalModel implements Consumer<Vertex> {
         Arrays.setAll(
                 combiners,
                 _ -> new Combiner(
-                        sumsOnly ? Reduction.SUM : Reduction.values()[formats.nextInt(4)],
+                        sumsOnly ? Reduction.SUM : List.of(Reduction.values()).get(formats.nextInt(4)),
                         (long) selectValue(formats, Combiner.UNBOUNDED, 200, 200)));
         SignalType.Builder type = builder.addSignalType("type" + types.size(), payloadBytes);
         if (hasFunction && options.nextInt(3) > 0) {
@@ -126,7 +126,8 @@ final class RandomSignalModel implements Consumer<Vertex> {
     }
 
     private void changeSignals(Vertex vertex, SignalType type, SplittableRandom random) {
-        var phase = new SplittableRandom(Hashing.mix64(seed * TYPE_COUNT + type.index()) + vertex.getTick() / PHASE_TICKS);
+        var phase =
+                new SplittableRandom(Hashing.mix64(seed * TYPE_COUNT + type.index()) + vertex.getTick() / PHASE_TICKS);
         double repeatProbability = selectValue(phase, 0, 0.003, 0.1, 0.5, 1);
         double onceProbability = selectValue(phase, 0, 0, 0.003, 0.2, 1);
         double callProbability = vertex.getTick() % PHASE_TICKS < 4 ? 1 : selectValue(phase, 0.05, 0.3, 1);

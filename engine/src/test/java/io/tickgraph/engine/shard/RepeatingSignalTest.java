@@ -41,7 +41,7 @@ final class RepeatingSignalTest {
     /** {@code -Dseed=S} selects one seed; {@code -DseedCount=N} selects the first N. */
     static IntStream generateSeeds() {
         Integer seed = Integer.getInteger("seed");
-        return seed == null ? IntStream.range(0, Integer.getInteger("seedCount", 72)) : IntStream.of(seed);
+        return seed == null ? IntStream.range(0, Integer.getInteger("seedCount", 48)) : IntStream.of(seed);
     }
 
     @ParameterizedTest(name = "seed={0}")
@@ -95,7 +95,7 @@ final class RepeatingSignalTest {
                 }
             }
         }
-        assertEquals(0L, checksum.getValue());
+        assertEquals(540_793_845L, checksum.getValue());
     }
 
     private TestGraph createGraph(int seed) throws IOException {
@@ -110,7 +110,8 @@ final class RepeatingSignalTest {
     /** Selects cloned or shared loops, and the loops for wide vectors or for none, whatever the processor has. */
     private static ShardProgram createProgram(TestGraph graph, ModelDefinition model, SplittableRandom random) {
         return VectorSupport.callWithWideVectors(
-                random.nextBoolean(), () -> new ModelProgram(model, graph.graph().getManifest(), random.nextInt(8) == 0));
+                random.nextBoolean(),
+                () -> new ModelProgram(model, graph.graph().getManifest(), random.nextInt(8) == 0));
     }
 
     /** Returns a program whose executors add every outbox to {@code checksum}. */

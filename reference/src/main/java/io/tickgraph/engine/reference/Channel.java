@@ -5,11 +5,14 @@ import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
+import io.tickgraph.api.WakeFunction;
 import io.tickgraph.engine.reference.Outbox.SentSignals;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers the signals of one type from the outbox of one tick to the inbox of the next. */
@@ -19,6 +22,9 @@ final class Channel {
     private final VertexRanges ranges;
     private final Outbox outbox;
     private final byte[] wakeFlags;
+    /** For each recipient of a failed signal that counts only if it is observed, an evaluation of it, which throws. */
+    private final Map<Integer, Runnable> failedSignals = new ConcurrentHashMap<>();
+
     /** Allocated when the first signal is delivered. */
     private @Nullable Inbox inbox;
 
@@ -49,7 +55,9 @@ final class Channel {
         return Objects.requireNonNull(inbox);
     }
 
+    /** Every read of a vertex's signals starts with this call. */
     int getSignalCount(int vertex) {
+        throwIfSignalFailed(vertex);
         return inbox == null ? 0 : inbox.getCount(vertex);
     }
 
@@ -77,6 +85,7 @@ final class Channel {
                         : inbox.getCount(vertex) * unitsPerSignal;
                 double draw = RandomStream.toUnitInterval(randomWake.stream().draw(cursor.getId(), tick, 0));
                 if (draw < (double) units / RandomWake.UNIT_COUNT) {
+                    throwIfSignalFailed(vertex);
                     awake[vertex - start] = 1;
                 }
             }
@@ -85,6 +94,7 @@ final class Channel {
 
     /** Replaces the inbox by the signals that were sent in {@code sendingTick}. */
     void deliverSignals(TickView sendingTick) {
+        failedSignals.clear();
         if (inbox == null && outbox.hasSentSignals()) {
             inbox = new Inbox(type, graph.getVertexCount(), ranges.getRangeCount());
         }
@@ -143,13 +153,45 @@ final class Channel {
             sent.payloads().getElements(index * payload.length, payload, 0, payload.length);
             for (int edgeIndex = 0, degree = source.getOutDegree(); edgeIndex < degree; edgeIndex++) {
                 edge.selectEdge(edgeIndex);
-                if (acceptsSignals(edge.getTarget()) && edge.applyFunction(function)) {
-                    getInbox().addSignal(rangeIndex, source.getId(), edge.getTarget(), edge.getWords(), 0);
-                    if (type.randomWake() != null) {
-                        getInbox().addWakeUnits(edge.getTarget(), edge.getWakeUnits());
+                try {
+                    deliverEdge(rangeIndex, edge, function);
+                } catch (ModelFailureException failure) {
+                    WakeFunction wakeFunction = type.findWakeFunction();
+                    if (wakeFunction == null) {
+                        throw failure;
                     }
+                    getInbox().addWakeUnits(edge.getTarget(), edge.computeFailedWakeUnits(wakeFunction));
+                    failedSignals.put(
+                            edge.getTarget(),
+                            createEvaluation(source.getVertex(), edgeIndex, payload.clone(), sendingTick));
                 }
             }
+        }
+    }
+
+    private void deliverEdge(int rangeIndex, EdgeSignalCursor edge, EdgeFunction function) {
+        if (acceptsSignals(edge.getTarget()) && edge.applyFunction(function)) {
+            getInbox().addSignal(rangeIndex, edge.getSourceId(), edge.getTarget(), edge.getWords(), 0);
+            if (type.randomWake() != null) {
+                getInbox().addWakeUnits(edge.getTarget(), edge.getWakeUnits());
+            }
+        }
+    }
+
+    /** Returns a task that applies the edge function again. It takes far less memory than the function's exception. */
+    private Runnable createEvaluation(int sourceVertex, int edgeIndex, long[] payload, TickView sendingTick) {
+        return () -> {
+            var source = new GraphCursor(graph);
+            source.selectVertex(sourceVertex);
+            var edge = new EdgeSignalCursor(source, sendingTick, type, payload);
+            edge.selectEdge(edgeIndex);
+            edge.applyFunction(Objects.requireNonNull(type.edgeFunction()));
+        };
+    }
+
+    private void throwIfSignalFailed(int vertex) {
+        if (!failedSignals.isEmpty() && failedSignals.containsKey(vertex)) {
+            failedSignals.get(vertex).run();
         }
     }
 

@@ -7,6 +7,7 @@ import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
 import io.tickgraph.api.Trigger;
+import io.tickgraph.api.WakeFunction;
 
 /** The argument of an edge function: it reads {@code payload} and writes {@code words}. */
 final class EdgeSignalCursor extends EdgeCursor implements EdgeSignal {
@@ -38,6 +39,15 @@ final class EdgeSignalCursor extends EdgeCursor implements EdgeSignal {
             return function.apply(this);
         } catch (Throwable cause) {
             throw ModelFailureException.wrapFailure(getTick(), getSourceId(), cause);
+        }
+    }
+
+    /** Returns the wake probability, in units, of the selected edge's signal after it has failed. */
+    int computeFailedWakeUnits(WakeFunction function) {
+        try {
+            return RandomWake.convertToUnits(function.computeProbability(this, payload.length == 0 ? 0 : payload[0]));
+        } catch (Throwable _) {
+            return RandomWake.UNIT_COUNT;
         }
     }
 
