@@ -27,7 +27,8 @@ final class FaultInjector {
     private final Map<String, NavigableMap<String, Inode>> oldImages = new HashMap<>();
     private final double meanGapMillis;
     private boolean isStopped;
-    private boolean hasFlippedState;
+    private boolean hasMiscalculated;
+    private int remainingFlipCount = 12;
 
     private enum Kind {
         KILL,
@@ -52,6 +53,7 @@ final class FaultInjector {
         SLOW_CPU,
         CONGESTED_NETWORK,
         STATE_BIT_FLIP,
+        MISCALCULATION,
         USER_PAUSE,
         DRAIN,
         SMALL_HEAP
@@ -160,6 +162,7 @@ final class FaultInjector {
             case CONGESTED_NETWORK ->
                 enableFault(isOn -> network.nanosPerBatchByte = isOn ? world.drawNanos(0.1, 10) : 0);
             case STATE_BIT_FLIP -> enableFault(_ -> flipStateBit());
+            case MISCALCULATION -> enableFault(_ -> miscalculateTick());
             case SMALL_HEAP ->
                 enableFault(isOn -> {
                     host.heapBytes = isOn ? world.random.nextLong(10_000) : SimulatedCluster.AMPLE_MEMORY_BYTES;
@@ -237,15 +240,22 @@ final class FaultInjector {
         return cluster.network.cutRoutes(routes);
     }
 
-    /** Only {@code verify = "all"} promises to catch a flip before its commit, and a recurring fault fails the run. */
+    /** Only {@code verify = "all"} promises to catch this before its commit, and a recurring fault fails the run. */
+    private void miscalculateTick() {
+        if (cluster.workload.spec.verifiesAll() && !hasMiscalculated) {
+            hasMiscalculated = true;
+            cluster.engine.miscalculatingShard = world.random.nextInt(cluster.workload.spec.getShardCount());
+        }
+    }
+
+    /** The number of flips is limited, because a run fails if memory is corrupt in every attempt. */
     private void flipStateBit() {
-        if (cluster.workload.spec.verifiesAll() && !hasFlippedState) {
-            hasFlippedState = true;
+        if (remainingFlipCount-- > 0) {
             client.findRun()
                     .ifPresent(run -> cluster.callCoordinator(service -> service.injectBitFlip(
                             run.id(),
                             world.random.nextInt(run.getSpec().getShardCount()),
-                            world.random.nextInt(1 << 20))));
+                            world.random.nextLong(Long.MAX_VALUE))));
         }
     }
 }

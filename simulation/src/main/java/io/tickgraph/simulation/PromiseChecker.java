@@ -23,6 +23,9 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
     /** The machines on which files were damaged behind a running process. They may hold copies that cannot be seen. */
     final Set<String> damagedMachines = new HashSet<>();
 
+    /** False after a fault that the promises do not cover. */
+    boolean isEnabled = true;
+
     private final World world;
     private final Workload workload;
     private final DurabilityOracle durability;
@@ -38,6 +41,9 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
 
     @Override
     public void handleCommand(ClusterState before, Command command, ClusterState after) {
+        if (!isEnabled) {
+            return;
+        }
         for (RunRecord run : after.runs()) {
             RunRecord previous = before.findRun(run.id()).orElse(null);
             if (previous == null) {

@@ -1,6 +1,5 @@
 package io.tickgraph.simulation;
 
-import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.protocol.Node;
 import io.tickgraph.protocol.coordinator.ClusterService;
@@ -39,7 +38,7 @@ final class SimulatedCluster implements AutoCloseable {
     long checkpointBytesPerSecond = WorkerSettings.DEFAULT_CHECKPOINT_BYTES_PER_SECOND;
 
     private final Map<String, Host> hosts = new TreeMap<>();
-    private final Engine engine;
+    final TrackingEngine engine;
 
     SimulatedCluster(World world, Workload workload) {
         this.world = world;

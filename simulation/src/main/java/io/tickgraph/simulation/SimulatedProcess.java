@@ -3,6 +3,7 @@ package io.tickgraph.simulation;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
+import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.Message;
@@ -127,7 +128,7 @@ final class SimulatedProcess implements Environment {
         try {
             T result = task.call();
             return () -> onSuccess.accept(result);
-        } catch (IOException | ModelException | SimulatedDisk.PowerLoss failure) {
+        } catch (IOException | ModelException | CorruptStateException | SimulatedDisk.PowerLoss failure) {
             return () -> onFailure.accept(failure);
         } catch (Exception failure) {
             throw new AssertionError("A task failed for a reason that no injected fault explains", failure);

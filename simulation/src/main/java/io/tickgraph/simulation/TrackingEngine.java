@@ -4,20 +4,51 @@ import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.GlobalPlan;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.engine.TickResult;
+import java.lang.foreign.MemorySegment;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 
 /** Registers each open executor in {@code closers}, because a simulated kill does not free a process's memory. */
-record TrackingEngine(Engine engine, Set<Runnable> closers) implements Engine {
+final class TrackingEngine implements Engine {
+    /** The shard whose next tick, on any executor, gets a wrong digest as from a faulty CPU; or -1. */
+    int miscalculatingShard = -1;
+
+    private final Engine engine;
+    private final Set<Runnable> closers;
+    private final List<OpenExecutor> openExecutors = new ArrayList<>();
+
+    private record OpenExecutor(int shard, MemorySegment shardFile, Runnable closer) {}
+
+    private interface Interceptor {
+        Object replaceResult(String methodName, Object[] arguments, Object result);
+    }
+
+    TrackingEngine(Engine engine, Set<Runnable> closers) {
+        this.engine = engine;
+        this.closers = closers;
+    }
+
+    /** Returns the memory from which the oldest open executor of {@code shard} reads its graph. */
+    MemorySegment getShardFile(int shard) {
+        return openExecutors.stream()
+                .filter(open -> open.shard() == shard)
+                .findFirst()
+                .orElseThrow()
+                .shardFile();
+    }
+
     @Override
     public ShardProgram loadProgram(String scenarioJson, String graphManifestJson, byte[] modelJar) {
-        return interceptMethod(
+        return interceptCalls(
                 ShardProgram.class,
                 engine.loadProgram(scenarioJson, graphManifestJson, modelJar),
-                "createExecutor",
-                result -> trackExecutor((ShardExecutor) result));
+                (methodName, arguments, result) -> methodName.equals("createExecutor")
+                        ? trackExecutor((ShardExecutor) result, (int) arguments[0], (MemorySegment) arguments[1])
+                        : result);
     }
 
     @Override
@@ -25,18 +56,34 @@ record TrackingEngine(Engine engine, Set<Runnable> closers) implements Engine {
         return engine.decodeGlobalPlan(encoded);
     }
 
-    private ShardExecutor trackExecutor(ShardExecutor executor) {
-        Runnable closer = executor::close;
-        closers.add(closer);
-        return interceptMethod(ShardExecutor.class, executor, "close", _ -> closers.remove(closer));
+    private ShardExecutor trackExecutor(ShardExecutor executor, int shard, MemorySegment shardFile) {
+        var open = new OpenExecutor(shard, shardFile, executor::close);
+        openExecutors.add(open);
+        closers.add(open.closer());
+        return interceptCalls(ShardExecutor.class, executor, (methodName, _, result) -> {
+            if (methodName.equals("close")) {
+                openExecutors.remove(open);
+                closers.remove(open.closer());
+            } else if (result instanceof TickResult tick && shard == miscalculatingShard) {
+                miscalculatingShard = -1;
+                return new TickResult(
+                        tick.outbox(),
+                        tick.digest() ^ 1,
+                        tick.contributions(),
+                        tick.nextWakeTick(),
+                        tick.signalsSent(),
+                        tick.signalsApplied(),
+                        tick.output());
+            }
+            return result;
+        });
     }
 
-    private static <T> T interceptMethod(Class<T> type, T target, String methodName, UnaryOperator<Object> afterCall) {
+    private static <T> T interceptCalls(Class<T> type, T target, Interceptor interceptor) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
                     try {
-                        Object result = method.invoke(target, arguments);
-                        return method.getName().equals(methodName) ? afterCall.apply(result) : result;
+                        return interceptor.replaceResult(method.getName(), arguments, method.invoke(target, arguments));
                     } catch (InvocationTargetException exception) {
                         throw exception.getCause();
                     }

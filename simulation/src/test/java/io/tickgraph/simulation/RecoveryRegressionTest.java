@@ -6,11 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.storage.RunFiles;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,23 +148,18 @@ class RecoveryRegressionTest {
     void replacesFormerPrimaryWithOwnVersionOfCommittedTick() {
         assertTrue(
                 LongStream.range(0, 200)
-                                .filter(RecoveryRegressionTest::isolatePrimaryAfterBitFlip)
+                                .filter(RecoveryRegressionTest::isolateMiscalculatingPrimary)
                                 .count()
                         > 0,
-                "No isolated primary executed a tick with the flipped bit");
+                "No isolated primary miscalculated a tick");
     }
 
-    /** Returns whether the flip preceded the primary's last tick and changed its result. */
-    private static boolean isolatePrimaryAfterBitFlip(long seed) {
+    /** Returns whether the primary logged a wrong result of its last tick. */
+    private static boolean isolateMiscalculatingPrimary(long seed) {
         try (var script = new ScriptedRun(seed, AUDIT_VARIANT, 4)) {
             script.runUntilTick(20);
             String primary = script.getRun(1).activity().shards().getFirst().worker();
-            for (Host coordinator : script.cluster.coordinators) {
-                if (coordinator.name.equals(
-                        script.getRun(1).ownership().coordinator().orElseThrow().name())) {
-                    ((ClusterService) Objects.requireNonNull(coordinator.process).node).injectBitFlip(1, 0, 0);
-                }
-            }
+            script.cluster.engine.miscalculatingShard = 0;
             script.runFor(5 * MILLISECOND_NANOS);
             Runnable heal = script.cluster.network.cutRoutes(script.cluster.getHosts().stream()
                     .map(host -> new SimulatedNetwork.Route(primary, host.name))

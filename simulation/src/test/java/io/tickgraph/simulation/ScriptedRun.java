@@ -3,6 +3,7 @@ package io.tickgraph.simulation;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.storage.BlobFiles;
@@ -46,6 +47,16 @@ final class ScriptedRun implements AutoCloseable {
                 Inode inode = Objects.requireNonNull(
                         worker.disk.getDurableFiles("blobs").get(BlobFiles.getPath(blob)));
                 inode.content[inode.sizeBytes / 2] ^= 1;
+            }
+        }
+    }
+
+    /** Flips a bit in the primary of {@code shard} of run 1. */
+    void flipStateBit(int shard, long bitIndex) {
+        for (Host coordinator : cluster.coordinators) {
+            if (coordinator.name.equals(
+                    getRun(1).ownership().coordinator().orElseThrow().name())) {
+                ((ClusterService) Objects.requireNonNull(coordinator.process).node).injectBitFlip(1, shard, bitIndex);
             }
         }
     }

@@ -13,6 +13,9 @@ import java.util.zip.CRC32C;
  * position, the globals, the size of each source shard's batch, the batches.
  */
 public record LogRecord(byte[] bytes) {
+    /** The most bytes of batches that a shard may send, or receive, in one tick. They must fit in one message. */
+    public static final int MAX_BATCH_BYTES = 1000 << 20;
+
     static final int SIZE_OFFSET = 4;
     static final int HEADER_BYTES = 49;
 

@@ -3,6 +3,7 @@ package io.tickgraph.storage;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -13,16 +14,38 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ResidentBlobsTest {
-    @Test
-    void sharesVerifiedCopyUntilItsLastUserClosesIt(@TempDir Path directory) throws IOException {
-        byte[] content = {1, 2, 3};
-        var disk = new LocalDisk(directory);
-        var files = new BlobFiles(disk, 1);
+    private final byte[] content = {1, 2, 3};
+
+    @TempDir
+    private Path directory;
+
+    private BlobRef storeBlob() throws IOException {
+        var files = new BlobFiles(new LocalDisk(directory), 1);
         BlobWriter writer = files.createWriter();
         writer.write(content);
         BlobRef blob = writer.finishFile();
         files.publishBlob(writer, blob);
-        var blobs = new ResidentBlobs(disk);
+        return blob;
+    }
+
+    @Test
+    void readsFileAgainAfterBitFlipInSharedCopy() throws IOException {
+        BlobRef blob = storeBlob();
+        var blobs = new ResidentBlobs(new LocalDisk(directory));
+        try (ResidentBlobs.Copy damaged = blobs.loadBlob(blob)) {
+            assertTrue(damaged.verifyContent());
+            damaged.getSegment().set(ValueLayout.JAVA_BYTE, 2, (byte) 7);
+            try (ResidentBlobs.Copy replacement = blobs.loadBlob(blob)) {
+                assertArrayEquals(content, replacement.getSegment().toArray(ValueLayout.JAVA_BYTE));
+            }
+            assertFalse(damaged.verifyContent());
+        }
+    }
+
+    @Test
+    void sharesVerifiedCopyUntilItsLastUserClosesIt() throws IOException {
+        BlobRef blob = storeBlob();
+        var blobs = new ResidentBlobs(new LocalDisk(directory));
 
         MemorySegment segment;
         try (MappedFile copy = blobs.loadBlob(blob)) {

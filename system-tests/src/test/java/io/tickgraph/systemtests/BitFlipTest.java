@@ -2,60 +2,34 @@ package io.tickgraph.systemtests;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tickgraph.protocol.state.RunState;
-import io.tickgraph.server.api.RunStatus;
-import java.nio.file.Path;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BitFlipTest extends SystemTestBase {
     private static final int SHARD = 0;
 
-    /** No tick reads the flipped bit, so the committed ticks are correct and the shard is rebuilt. */
-    @Test
-    void repairsUnreadBitFlipByDefault() throws Exception {
-        assertRunContinues(flipBitInRun(1_000_000));
-    }
-
-    /** The run may continue only if it committed no wrong tick. */
-    @Test
-    void detectsPropagatedBitFlipByDefault() throws Exception {
-        TestRun run = flipBitInRun(1);
-        assertEquals(SHARD, run.waitForEvent("divergence", "").shard());
-        RunStatus status = run.getStatus();
-        if (status.state() == RunState.FAILED) {
-            assertMatches("shard " + SHARD + " at tick \\d+", status.reason());
-            Path results = createPath("results");
-            assertMatches(
-                    "could not be reproduced",
-                    cluster.startCommand("results", run.id(), "--output", results)
-                            .waitForExit(1)
-                            .stderr());
-            assertSameTables(
-                    runReference(run.workload().withOverrides("ticks=" + (status.firstSuspectTick() - 1))), results);
-            cluster.startCommand("fork", run.id(), "--tick", status.firstSuspectTick())
-                    .waitForExit(2);
-        } else {
-            assertRunContinues(run);
-        }
-    }
-
-    @ParameterizedTest(name = "stride={0}")
-    @ValueSource(ints = {1, 1_000_000})
-    void correctsBitFlipBeforeCommitWithVerifyAll(int stride) throws Exception {
-        assertRunContinues(flipBitInRun(stride, "verify=\"all\""));
-    }
+    private static final int FLIP_COUNT = 3;
 
     /** With {@code stride} 1 every vertex is updated in every tick; with a large one, only the neighbours of vertex 0. */
-    private TestRun flipBitInRun(int stride, String... overrides) throws Exception {
+    @ParameterizedTest(name = "stride={0} verify={1}")
+    @CsvSource({"1, sampled", "1000000, sampled", "1, all", "1000000, all"})
+    void continuesWithCorrectTicksAfterBitFlips(int stride, String verify) throws Exception {
         cluster.createCluster(1, 3, "--allow-fault-injection");
         TestRun run = submitRun(createAuditWorkload()
-                .withOverrides("model.period=1", "model.relay_permille=0", "model.stride=" + stride)
-                .withOverrides(overrides));
-        run.waitForProgress();
-        String path = "/api/v1/runs/" + run.id() + "/shards/" + SHARD + "/bit-flip?bit=12345";
+                .withOverrides(
+                        "model.period=1",
+                        "model.relay_permille=0",
+                        "model.stride=" + stride,
+                        "verify=\"" + verify + "\""));
+        for (int flipCount = 1; flipCount <= FLIP_COUNT; flipCount++) {
+            run.waitForProgress();
+            flipBit(run, flipCount);
+        }
+        assertRunContinues(run);
+    }
+
+    private void flipBit(TestRun run, int flipCount) throws Exception {
+        String path = "/api/v1/runs/" + run.id() + "/shards/" + SHARD + "/bit-flip?bit=" + 12345 * flipCount;
         assertEquals(
                 202,
                 cluster.sendRequest(
@@ -65,11 +39,12 @@ class BitFlipTest extends SystemTestBase {
                                 cluster.readClusterFile().token())
                         .join());
         Polling.waitUntil(
-                "the detection of the bit flip",
+                "the detection of bit flip " + flipCount,
                 () -> cluster.getClient().getEvents(run.id()),
                 events -> events.stream()
-                        .anyMatch(event -> event.shard() == SHARD
-                                && Set.of("corruption", "divergence").contains(event.type())));
-        return run;
+                                .filter(event ->
+                                        event.shard() == SHARD && event.type().equals("corruption"))
+                                .count()
+                        >= flipCount);
     }
 }

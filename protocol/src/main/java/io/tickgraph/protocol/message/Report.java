@@ -28,6 +28,8 @@ public sealed interface Report extends Message {
      * @param previousHash the hash of the position from which the tick was executed
      * @param logBytes the size of the log record
      * @param workUnits a machine-independent measure of the tick's work
+     * @param earlyNanos the time of the work that was done before the inbox was complete
+     * @param lateNanos the time of the remaining work
      */
     record ShardReport(
             int shard,
@@ -39,7 +41,9 @@ public sealed interface Report extends Message {
             int logBytes,
             int outboxBytes,
             int outputBytes,
-            long workUnits) {}
+            long workUnits,
+            long earlyNanos,
+            long lateNanos) {}
 
     /** The signals that a shard sent or consumed in one tick, and the sum of the hashes of their batches. */
     record Flow(long signalCount, long batchHash) {}
@@ -68,7 +72,7 @@ public sealed interface Report extends Message {
      * One replica on one worker.
      *
      * @param durable the last durable position not after the poll's completed tick
-     * @param lastTick the last tick in the log, durable or not
+     * @param lastTick the last tick in the log, durable or not, or of an executor whose records are not yet verified
      * @param executor absent if no executor is loaded
      * @param lacksMemory whether the replica's role needs an executor that does not fit
      */
@@ -91,13 +95,21 @@ public sealed interface Report extends Message {
     record ExecutorStatus(int loadedTick, int tick, long busyNanos, long workUnits) {}
 
     /**
-     * A model exception, or a result that differs from the recorded one.
-     *
-     * @param isPermanent whether the run fails without a second attempt
+     * A reason to stop releases and commits. Every later status of the generation repeats it.
      */
-    record Fault(int shard, int tick, String cause, boolean isPermanent) {}
+    record Fault(int shard, int tick, String cause, Kind kind) {
+        /** What the coordinator does about a fault. */
+        public enum Kind {
+            /** The worker's memory changed by itself, so the uncommitted ticks are discarded. */
+            CORRUPTION,
+            /** A model exception or a differing result, which fails the run if it recurs or its tick is committed. */
+            UNCONFIRMED,
+            /** The run fails without a second attempt. */
+            PERMANENT
+        }
+    }
 
-    /** The worker discarded an executor whose state did not match its digest, or a damaged replica. */
+    /** The worker discarded a damaged executor or replica, on which no uncommitted result depends. */
     record Corruption(Sender sender, int shard, int tick, String detail) implements Report {}
 
     /** Answers a job request, with the values of a setup round or the blob that was stored. */

@@ -114,7 +114,8 @@ public final class RunCoordinator {
             commits.recordStatus(status);
             status.replicas().forEach(replica -> barrier.checkPosition(link, replica.shard(), replica.durable()));
             status.fault()
-                    .filter(fault -> fault.isPermanent() || concernsCommittedHistory(link, fault))
+                    .filter(fault ->
+                            fault.kind() != Report.Fault.Kind.UNCONFIRMED || concernsCommittedHistory(link, fault))
                     .ifPresent(fault -> ledger.reportFault(fault, planning.describeExecutors(link, fault.shard())));
         }
     }

@@ -85,7 +85,7 @@ final class RunLedger {
     }
 
     void reportFault(int shard, int tick, String workers, String cause) {
-        reportFault(new Report.Fault(shard, tick, cause, false), workers);
+        reportFault(new Report.Fault(shard, tick, cause, Report.Fault.Kind.UNCONFIRMED), workers);
     }
 
     void reportFault(Report.Fault fault, String workers) {
@@ -96,8 +96,14 @@ final class RunLedger {
             String reason = "Fault in " + (shard < 0 ? "" : "shard " + shard + " at ") + "tick " + tick
                     + (workers.isEmpty() ? "" : " on " + workers) + ": " + fault.cause();
             LOGGER.warn("runId={}: {}", run.id(), reason);
-            addEvent(RunEvent.Type.DIVERGENCE, shard, tick, tick, "", reason);
-            addChange(fault.isPermanent() ? new RunChange.Fail(reason) : new RunChange.ReportFault(tick, reason));
+            boolean isCorruption = fault.kind() == Report.Fault.Kind.CORRUPTION;
+            addEvent(isCorruption ? RunEvent.Type.CORRUPTION : RunEvent.Type.DIVERGENCE, shard, tick, tick, "", reason);
+            addChange(
+                    switch (fault.kind()) {
+                        case CORRUPTION -> new RunChange.DiscardTicks(reason);
+                        case UNCONFIRMED -> new RunChange.ReportFault(tick, reason);
+                        case PERMANENT -> new RunChange.Fail(reason);
+                    });
         }
     }
 

@@ -38,6 +38,10 @@ public sealed interface RunChange {
     @StoredTag(0xd356fa00)
     record ReportFault(int tick, String reason) implements RunChange {}
 
+    /** Discards the uncommitted tail, which may depend on corrupted memory, and executes it again. */
+    @StoredTag(1)
+    record DiscardTicks(String reason) implements RunChange {}
+
     /** Fails the run for a cause that leaves its committed ticks valid. */
     @StoredTag(0x7e855869)
     record Fail(String reason) implements RunChange {}

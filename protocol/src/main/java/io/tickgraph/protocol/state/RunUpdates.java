@@ -6,6 +6,9 @@ import java.util.Optional;
 
 /** Applies the {@link RunChange}s of a run's coordinator. */
 final class RunUpdates {
+    /** More discards without a commit between them show a permanent memory fault. */
+    private static final int MAX_CONSECUTIVE_DISCARDS = 20;
+
     private RunUpdates() {}
 
     static RunRecord applyUpdate(RunRecord original, Command.UpdateRun update) {
@@ -35,6 +38,7 @@ final class RunUpdates {
                 run.withArchive(run.archive().addSnapshot(added.snapshot(), run.getSpec()));
             case RunChange.SealOutputs seal -> sealOutputs(run, seal);
             case RunChange.ReportFault fault -> applyFault(run, fault);
+            case RunChange.DiscardTicks discard -> applyDiscard(run, discard);
             case RunChange.Fail fail -> retireRun(run, run.lifecycle().withFailure(fail.reason()));
             case RunChange.Complete _ ->
                 run.lifecycle().acceptsCommits()
@@ -79,8 +83,25 @@ final class RunUpdates {
             Lifecycle failed = run.lifecycle().withFailure(fault.reason());
             return retireRun(run, fault.tick() <= committedTick ? failed.withSuspectTick(fault.tick()) : failed);
         }
+        return discardTail(run, fault.tick());
+    }
+
+    private static RunRecord applyDiscard(RunRecord run, RunChange.DiscardTicks discard) {
+        long consecutiveCount = run.progress().discards().stream()
+                .filter(earlier -> earlier.committedTick() == run.getCommittedTick())
+                .count();
+        return consecutiveCount < MAX_CONSECUTIVE_DISCARDS
+                ? discardTail(run, run.getCommittedTick())
+                : applyChange(
+                        run,
+                        new RunChange.Fail(
+                                discard.reason() + "; " + consecutiveCount + " earlier attempts failed too"));
+    }
+
+    private static RunRecord discardTail(RunRecord run, int faultTick) {
+        Progress progress = run.progress();
         var discards = new ArrayList<>(progress.discards());
-        discards.add(new Progress.Discard(committedTick, fault.tick()));
+        discards.add(new Progress.Discard(run.getCommittedTick(), faultTick));
         return run.withProgress(new Progress(progress.history(), progress.frontier(), discards))
                 .withOwnership(run.ownership().startNextEpoch(run.ownership().coordinator()));
     }

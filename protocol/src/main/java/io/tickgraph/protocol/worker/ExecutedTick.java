@@ -5,13 +5,14 @@ import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.TickResult;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.state.Frontier;
+import io.tickgraph.storage.CheckpointFile;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** One tick of one shard, as executed or replayed on this worker. */
-record ExecutedTick(Report.ShardReport report, BatchSet outbox, byte[] output, LogRecord record, long busyNanos) {
+record ExecutedTick(Report.ShardReport report, BatchSet outbox, RetainedRows output, LogRecord record, long busyNanos) {
     /** A work unit is one signal, or the share of a tick's fixed cost that this much topology causes. */
     private static final int TOPOLOGY_BYTES_PER_WORK_UNIT = 256;
 
@@ -21,7 +22,8 @@ record ExecutedTick(Report.ShardReport report, BatchSet outbox, byte[] output, L
             LogPosition previous,
             int tick,
             LogRecord.Inputs inputs,
-            @Nullable LogRecord record) {}
+            @Nullable LogRecord record,
+            long earlyNanos) {}
 
     /** Executes a tick. Runs in a task. */
     static ExecutedTick execute(RunContext context, ShardExecutor executor, Request request) {
@@ -30,11 +32,13 @@ record ExecutedTick(Report.ShardReport report, BatchSet outbox, byte[] output, L
         LogRecord.Inputs inputs = request.inputs();
         TickResult result = executor.executeTick(request.tick(), inputs.getGlobals(), inputs.getInbox());
         BatchSet outbox = result.outbox();
+        BatchLimitException.checkSize("sends", outbox.data().length);
+        var output = new RetainedRows(new CheckpointFile.OutputChunk(request.tick(), result.output()));
         var sent = new Report.Flow(result.signalsSent(), TickHashes.hashBatches(outbox, shard, true));
         var consumed =
                 new Report.Flow(result.signalsApplied(), TickHashes.hashBatches(inputs.getInbox(), shard, false));
         LogPosition position = TickHashes.computePosition(
-                request.previous(), request.tick(), inputs.getGlobals(), result, sent, consumed);
+                request.previous(), request.tick(), inputs.getGlobals(), result, sent, consumed, output.checksum());
         LogRecord record = request.record();
         if (record == null) {
             var header = new LogRecord.Header(shard, context.generation.generation(), request.previous(), position);
@@ -58,8 +62,10 @@ record ExecutedTick(Report.ShardReport report, BatchSet outbox, byte[] output, L
                 result.output().length,
                 1
                         + result.signalsApplied()
-                        + context.graph.shards().get(shard).sizeBytes() / TOPOLOGY_BYTES_PER_WORK_UNIT);
-        return new ExecutedTick(report, outbox, result.output(), record, context.scope.getNanos() - startNanos);
+                        + context.graph.shards().get(shard).sizeBytes() / TOPOLOGY_BYTES_PER_WORK_UNIT,
+                request.earlyNanos(),
+                context.scope.getNanos() - startNanos);
+        return new ExecutedTick(report, outbox, output, record, report.lateNanos());
     }
 
     LogPosition getPosition() {

@@ -9,6 +9,7 @@ import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.Role;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.MappedFile;
+import io.tickgraph.storage.ResidentBlobs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,7 +96,7 @@ final class ExecutorSlot {
             submitTask(
                     isUrgent ? selectComputeLane() : Environment.Lane.DISK,
                     () -> {
-                        MappedFile content = context.worker.topologies.loadBlob(topologyBlob);
+                        ResidentBlobs.Copy content = context.worker.topologies.loadBlob(topologyBlob);
                         topology = content;
                         LoadedShard result = LoadedShard.load(context, program, shard, content, hasCheckpoint);
                         owned = result;
@@ -111,8 +112,19 @@ final class ExecutorSlot {
 
     /** Runs {@code task} on the loaded executor. The callbacks run even if the executor is discarded meanwhile. */
     <T> void runTask(Task<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-        ShardExecutor executor = Objects.requireNonNull(loaded).executor;
-        submitTask(selectComputeLane(), () -> task.run(executor), onSuccess, onFailure);
+        LoadedShard current = Objects.requireNonNull(loaded);
+        submitTask(
+                selectComputeLane(),
+                () -> {
+                    try {
+                        return task.run(current.executor);
+                    } catch (RuntimeException exception) {
+                        current.verifyTopology();
+                        throw exception;
+                    }
+                },
+                onSuccess,
+                onFailure);
     }
 
     private Environment.Lane selectComputeLane() {
@@ -140,12 +152,6 @@ final class ExecutorSlot {
         loaded = null;
         lacksMemory = false;
         freeUnused();
-    }
-
-    /** Discards the executor, and makes the next one read its topology from disk again. */
-    void discardSuspectExecutor() {
-        context.worker.topologies.invalidateCopy(topologyBlob);
-        discardExecutor();
     }
 
     /** Returns what must be closed, in order, once the run has no pending task. */

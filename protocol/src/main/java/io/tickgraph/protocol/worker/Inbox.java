@@ -44,9 +44,12 @@ final class Inbox {
     /** Copies the batches in {@code manifest}, which are all present and never change, into a record. May run in a task. */
     LogRecord.Inputs assembleInputs(long[] globals, BitSet manifest) {
         var includedSizes = new int[sizes.length];
+        long totalBytes = 0;
         for (int source = manifest.nextSetBit(0); source >= 0; source = manifest.nextSetBit(source + 1)) {
             includedSizes[source] = sizes[source];
+            totalBytes += sizes[source];
         }
+        BatchLimitException.checkSize("receives", totalBytes);
         LogRecord.Inputs inputs = LogRecord.allocateInputs(globals, includedSizes);
         BatchSet target = inputs.getInbox();
         for (int source = 0; source < includedSizes.length; source++) {

@@ -2,6 +2,7 @@ package io.tickgraph.protocol.worker;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
+import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.protocol.blob.LocalBlobs;
 import io.tickgraph.protocol.message.Job;
 import io.tickgraph.protocol.message.Order;
@@ -63,7 +64,8 @@ final class JobRunner {
         for (int index = 0; index < request.shards().size(); index++) {
             LoadedShard loaded = runners.apply(request.shards().get(index)).slot.getLoaded();
             if (loaded == null
-                    || loaded.position.tick() < request.positionTicks().get(index)) {
+                    || (request.job() instanceof Job.Setup ? loaded.position : loaded.getVerifiedPosition()).tick()
+                            < request.positionTicks().get(index)) {
                 return;
             }
             executors.add(loaded);
@@ -80,6 +82,8 @@ final class JobRunner {
             case Job.VerifyState _ ->
                 runner.runExclusively(
                         loaded -> executor -> {
+                            loaded.verifyTopology();
+                            executor.verifyState();
                             Capture.checkDigest(executor.computeFullDigest(), loaded.digest);
                             return NO_VALUES;
                         },
@@ -139,9 +143,10 @@ final class JobRunner {
     }
 
     private void storeOutputs(Key key, List<LoadedShard> executors, Job.StoreOutputs range) {
-        List<List<CheckpointFile.OutputChunk>> chunks = executors.stream()
+        List<List<RetainedRows>> chunks = executors.stream()
                 .map(loaded -> loaded.outputs.stream()
-                        .filter(chunk -> chunk.tick() >= range.firstTick() && chunk.tick() <= range.lastTick())
+                        .filter(rows -> rows.chunk().tick() >= range.firstTick()
+                                && rows.chunk().tick() <= range.lastTick())
                         .toList())
                 .toList();
         if (range.firstTick() <= context.sealedTick) {
@@ -150,16 +155,22 @@ final class JobRunner {
         } else if (chunks.stream().allMatch(List::isEmpty)) {
             sendResult(key, NO_VALUES, Optional.empty());
         } else {
-            storeBlob(key, target -> writeOutputs(target, key.shards(), chunks), _ -> {});
+            storeBlob(
+                    key,
+                    target -> writeOutputs(target, key.shards(), chunks),
+                    failure -> failure.filter(CorruptStateException.class::isInstance)
+                            .ifPresent(cause -> key.shards()
+                                    .forEach(shard -> runners.apply(shard).handleFailure(range.lastTick(), cause))));
         }
     }
 
-    private static void writeOutputs(
-            OutputStream target, List<Integer> shards, List<List<CheckpointFile.OutputChunk>> chunks)
+    private static void writeOutputs(OutputStream target, List<Integer> shards, List<List<RetainedRows>> chunks)
             throws IOException {
         var output = new DataOutputStream(new BufferedOutputStream(target));
         for (int index = 0; index < shards.size(); index++) {
-            for (CheckpointFile.OutputChunk chunk : chunks.get(index)) {
+            for (RetainedRows rows : chunks.get(index)) {
+                rows.verifyChecksum();
+                CheckpointFile.OutputChunk chunk = rows.chunk();
                 output.writeInt(shards.get(index));
                 output.writeInt(chunk.tick());
                 output.writeInt(chunk.rows().length);

@@ -18,10 +18,8 @@ import java.util.concurrent.Callable;
 
 /** Streams this worker's logs to the followers that subscribe to them, and offers them its checkpoints. */
 final class LogSender {
-    /** Small records leave with a tick's frames, to share their packets, but no more often than this. */
-    private static final long MIN_SEND_INTERVAL_NANOS = 100 * MILLISECOND_NANOS;
-
-    private static final long MAX_SEND_DELAY_NANOS = 160 * MILLISECOND_NANOS;
+    /** Small records leave at the end of a verification round, or after this time. */
+    private static final long MAX_SEND_DELAY_NANOS = 100 * MILLISECOND_NANOS;
 
     /** A larger record fills packets of its own, and does not wait for frames. */
     private static final int MAX_DELAYED_RECORD_BYTES = 256 << 10;
@@ -38,7 +36,6 @@ final class LogSender {
     private final Map<String, LinkedHashMap<Integer, Subscription>> subscriptionsByAddress = new TreeMap<>();
     private boolean isSendScheduled;
     private long sendDeadlineNanos;
-    private long lastSendNanos;
 
     private static final class Subscription {
         /** The last position sent. */
@@ -66,7 +63,6 @@ final class LogSender {
     LogSender(RunContext context, ReplicaStore store) {
         this.context = context;
         this.store = store;
-        lastSendNanos = context.scope.getNanos();
     }
 
     void handleSubscribe(String address, PeerMessage.Subscribe subscribe) {
@@ -150,8 +146,8 @@ final class LogSender {
         scheduleSend(isUrgent ? CONGESTED_DELAY_NANOS : MAX_SEND_DELAY_NANOS);
     }
 
-    void handleFramesSent() {
-        if (isSendScheduled && context.scope.getNanos() - lastSendNanos >= MIN_SEND_INTERVAL_NANOS) {
+    void sendPendingRecords() {
+        if (isSendScheduled) {
             sendToAllFollowers(CONGESTED_DELAY_NANOS);
         }
     }
@@ -164,7 +160,7 @@ final class LogSender {
             context.scope.schedule(delayNanos, () -> {
                 if (isSendScheduled && sendDeadlineNanos == deadlineNanos) {
                     // Backs off while a paused follower's queue stays full.
-                    sendToAllFollowers(Math.min(2 * delayNanos, MIN_SEND_INTERVAL_NANOS));
+                    sendToAllFollowers(Math.min(2 * delayNanos, MAX_SEND_DELAY_NANOS));
                 }
             });
         }
@@ -172,7 +168,7 @@ final class LogSender {
 
     private void sendToAllFollowers(long retryDelayNanos) {
         isSendScheduled = false;
-        lastSendNanos = context.scope.getNanos();
+
         for (String address : subscriptionsByAddress.keySet()) {
             sendRecords(address);
             if (isQueueFull(address)) {

@@ -2,6 +2,7 @@ package io.tickgraph.protocol.worker;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
+import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.TaskScope;
 import io.tickgraph.protocol.message.Order;
@@ -107,7 +108,7 @@ final class RunContext {
 
     /** Makes the statuses of the next moments report that a checkpoint or blob could not be written. */
     void reportStorageError(Throwable failure) {
-        if (!(failure instanceof Capture.DigestMismatchException)) {
+        if (!(failure instanceof CorruptStateException)) {
             if (getRecentStorageError().isEmpty()) {
                 LOGGER.warn("Cannot write in {}: {}", directory, failure.toString());
             }
@@ -134,7 +135,7 @@ final class RunContext {
 
     /** Keeps the first fault of each shard. Every later status repeats the earliest. */
     void reportFault(int shard, int tick, String cause) {
-        reportFault(new Report.Fault(shard, tick, cause, false));
+        reportFault(new Report.Fault(shard, tick, cause, Report.Fault.Kind.UNCONFIRMED));
     }
 
     void reportFault(Report.Fault fault) {

@@ -2,8 +2,8 @@ package io.tickgraph.protocol.worker;
 
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 
+import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ModelException;
-import io.tickgraph.engine.RejectedTickException;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.guard.HeapExhaustionError;
@@ -34,6 +34,10 @@ final class ShardRunner {
     private static final long BACKGROUND_SLICE_NANOS = 4 * MILLISECOND_NANOS;
 
     private static final long PRIMARY_SLICE_NANOS = 50 * MILLISECOND_NANOS;
+    /** A tick that is longer, or whose record is larger, is verified without waiting for the next round. */
+    private static final long MAX_UNVERIFIED_TICK_NANOS = 50 * MILLISECOND_NANOS;
+
+    private static final int MAX_UNVERIFIED_RECORD_BYTES = 256 << 10;
     private static final int MAX_SLICE_RECORDS = 256;
     private static final long MAX_SLICE_BYTES = 16L << 20;
 
@@ -45,10 +49,16 @@ final class ShardRunner {
     private final Replica replica;
     private final Host host;
     private final ArrayDeque<Operation> operations = new ArrayDeque<>();
+    /** The last released tick that this worker has executed, as opposed to replayed. */
+    private int lastExecutedTick = -1;
+
     private int mismatchTick = -1;
     private int mismatchResetCount;
     private boolean isFaulted;
     private boolean isCaptureRequested;
+
+    /** The executor verifies its state when it is idle, and at the latest after this tick. */
+    private int verificationDeadlineTick = Integer.MAX_VALUE;
 
     /** What a runner needs from the rest of the run. */
     interface Host {
@@ -61,6 +71,8 @@ final class ShardRunner {
 
         /** The executor now has the outbox of {@code tick}. */
         void handleOutbox(int shard, int tick);
+
+        VerificationRounds getVerificationRounds();
     }
 
     /** A released tick; {@code inputs} may be called in a task. */
@@ -88,7 +100,7 @@ final class ShardRunner {
         LoadedShard loaded = slot.getLoaded();
         if (!context.placement.needsExecutor(shard) || isFaulted) {
             slot.discardExecutor();
-        } else if (loaded != null && !slot.isBusy() && !replica.contains(loaded.position)) {
+        } else if (loaded != null && !slot.isBusy() && !replica.contains(loaded.getVerifiedPosition())) {
             slot.discardExecutor();
         }
         loaded = slot.getLoaded();
@@ -100,12 +112,59 @@ final class ShardRunner {
         }
         if (loaded == null) {
             loadExecutor();
+        } else if (mustVerify(loaded)) {
+            verifyState(loaded);
         } else if (!operations.isEmpty()) {
             operations.removeFirst().start().accept(loaded);
         } else if (replica.getLastPosition().tick() > loaded.position.tick()) {
             replayLog(loaded);
         } else if (context.placement.hasRole(shard, Role.PRIMARY)) {
             executeOrPrepare(loaded);
+        }
+    }
+
+    private boolean mustVerify(LoadedShard loaded) {
+        return !loaded.unverifiedRecords.isEmpty()
+                && (loaded.position.tick() >= verificationDeadlineTick
+                        || !operations.isEmpty()
+                        || !context.placement.hasRole(shard, Role.PRIMARY)
+                        || replica.getLastPosition().tick()
+                                > loaded.getVerifiedPosition().tick());
+    }
+
+    /** No record reaches a disk or a follower earlier, so every tick that can be committed has been verified. */
+    private void verifyState(LoadedShard loaded) {
+        slot.runTask(
+                executor -> {
+                    executor.verifyState();
+                    return loaded;
+                },
+                _ -> {
+                    verificationDeadlineTick = Integer.MAX_VALUE;
+                    List<LogRecord> records = List.copyOf(loaded.unverifiedRecords);
+                    loaded.unverifiedRecords.clear();
+                    for (LogRecord record : records) {
+                        LogRecord.Header header = record.decodeHeader();
+                        if (slot.getLoaded() != null
+                                && !store.appendRecord(record, header)
+                                && !replica.contains(header.position())) {
+                            // Another executor's record arrived meanwhile. Replaying it shows which of the two is
+                            // reproducible.
+                            slot.discardExecutor();
+                        }
+                    }
+                    host.getVerificationRounds().handleVerified(shard);
+                },
+                failure -> handleFailure(loaded.position.tick(), failure));
+    }
+
+    void requestVerification() {
+        LoadedShard loaded = slot.getLoaded();
+        if (loaded == null || loaded.unverifiedRecords.isEmpty()) {
+            host.getVerificationRounds().handleVerified(shard);
+        } else {
+            verificationDeadlineTick = Math.min(verificationDeadlineTick, loaded.position.tick() + 1);
+            startNextTask();
         }
     }
 
@@ -134,8 +193,15 @@ final class ShardRunner {
                     if (!isSnapshot) {
                         loaded.busyNanosSinceCapture = 0;
                     }
+                    List<RetainedRows> outputs = List.copyOf(loaded.outputs);
                     return executor -> new Capture(
-                            header, slot.openCapture(executor, isSnapshot), failure -> releaseCapture(header, failure));
+                            header,
+                            slot.openCapture(executor, isSnapshot),
+                            () -> {
+                                loaded.verifyTopology();
+                                outputs.forEach(RetainedRows::verifyChecksum);
+                            },
+                            failure -> releaseCapture(header, failure));
                 },
                 capture -> {
                     isCaptureRequested = false;
@@ -148,7 +214,7 @@ final class ShardRunner {
     }
 
     private void releaseCapture(CheckpointFile.Header header, Optional<Throwable> failure) {
-        failure.filter(Capture.DigestMismatchException.class::isInstance)
+        failure.filter(CorruptStateException.class::isInstance)
                 .ifPresent(cause -> handleFailure(header.position().tick(), cause));
         slot.closeCapture();
     }
@@ -223,7 +289,7 @@ final class ShardRunner {
             LogRecord record = reader.call();
             LogRecord.Header header = record.decodeHeader();
             var request = new ExecutedTick.Request(
-                    shard, header.previous(), header.position().tick(), record.decodeInputs(), record);
+                    shard, header.previous(), header.position().tick(), record.decodeInputs(), record, 0);
             ExecutedTick executed = ExecutedTick.execute(context, executor, request);
             if (!executed.getPosition().equals(header.position())) {
                 return false;
@@ -241,17 +307,19 @@ final class ShardRunner {
         ReadyTick ready = store.log.isCongested() ? null : host.findReadyTick(shard, loaded.position.tick());
         if (ready != null) {
             LogPosition previous = loaded.position;
-            long digest = loaded.digest;
+            long earlyNanos = loaded.earlyNanos;
+
             slot.runTask(
-                    executor -> executeTick(
+                    executor -> ExecutedTick.execute(
+                            context,
                             executor,
-                            digest,
                             new ExecutedTick.Request(
                                     shard,
                                     previous,
                                     ready.tick(),
                                     ready.inputs().get(),
-                                    null)),
+                                    null,
+                                    earlyNanos)),
                     executed -> finishExecution(loaded, executed),
                     failure -> handleFailure(ready.tick(), attributeHeapExhaustion(failure)));
         } else if (!loaded.isPrepared && loaded.position.tick() >= 0) {
@@ -262,19 +330,13 @@ final class ShardRunner {
                         executor.prepareNextTick();
                         return context.scope.getNanos() - startNanos;
                     },
-                    loaded::addBusyTime,
+                    durationNanos -> {
+                        loaded.earlyNanos = durationNanos;
+                        loaded.addBusyTime(durationNanos);
+                    },
                     failure -> handleFailure(loaded.position.tick() + 1, failure));
-        }
-    }
-
-    /** Runs in a task. A damaged timer makes the executor reject a tick, which is corruption and no fault of the run. */
-    private ExecutedTick executeTick(ShardExecutor executor, long expectedDigest, ExecutedTick.Request request)
-            throws Capture.DigestMismatchException {
-        try {
-            return ExecutedTick.execute(context, executor, request);
-        } catch (RejectedTickException exception) {
-            Capture.checkDigest(executor.computeFullDigest(), expectedDigest);
-            throw exception;
+        } else if (verificationDeadlineTick != Integer.MAX_VALUE) {
+            verifyState(loaded);
         }
     }
 
@@ -291,13 +353,15 @@ final class ShardRunner {
         if (slot.getLoaded() == null) {
             return;
         }
-        if (store.appendRecord(executed.record(), executed.record().decodeHeader())
-                || replica.contains(executed.getPosition())) {
-            acceptTick(loaded, executed);
-        } else {
-            // Another executor's record arrived meanwhile. Replaying it shows which of the two is reproducible.
-            slot.discardExecutor();
+        lastExecutedTick = executed.getPosition().tick();
+        loaded.unverifiedRecords.add(executed.record());
+        if (executed.busyNanos() > MAX_UNVERIFIED_TICK_NANOS
+                || executed.record().bytes().length > MAX_UNVERIFIED_RECORD_BYTES
+                || lastExecutedTick == context.spec.finalTick()) {
+            verificationDeadlineTick = lastExecutedTick;
         }
+        host.getVerificationRounds().handleUnverified(shard);
+        acceptTick(loaded, executed);
     }
 
     private void acceptTick(LoadedShard loaded, ExecutedTick executed) {
@@ -315,18 +379,25 @@ final class ShardRunner {
             isFaulted = true;
             context.reportFault(
                     shard, tick, cause + "; the model is not deterministic, or a worker's memory is faulty");
+        } else {
+            context.reportCorruption(shard, tick, cause + "; it is replayed again");
         }
         mismatchTick = tick;
         mismatchResetCount = replica.resetCount;
-        slot.discardSuspectExecutor();
+        slot.discardExecutor();
     }
 
-    private void handleFailure(int tick, Throwable failure) {
+    void handleFailure(int tick, Throwable failure) {
         if (failure instanceof OutOfMemoryError) {
             return;
         }
-        slot.discardSuspectExecutor();
-        if (failure instanceof Capture.DigestMismatchException) {
+        slot.discardExecutor();
+        if (failure instanceof CorruptStateException && lastExecutedTick > context.committedTick) {
+            isFaulted = true;
+            mismatchTick = -1;
+            context.reportFault(
+                    new Report.Fault(shard, tick, String.valueOf(failure.getMessage()), Report.Fault.Kind.CORRUPTION));
+        } else if (failure instanceof CorruptStateException) {
             // The replay that follows shows whether the damage reached any result.
             context.reportCorruption(shard, tick, String.valueOf(failure.getMessage()));
         } else if (failure instanceof IOException) {
@@ -334,13 +405,18 @@ final class ShardRunner {
         } else {
             isFaulted = true;
 
-            String cause =
-                    failure instanceof ModelException ? String.valueOf(failure.getMessage()) : failure.toString();
-            context.reportFault(new Report.Fault(shard, tick, cause, isPermanent(failure)));
+            String cause = failure instanceof ModelException || failure instanceof BatchLimitException
+                    ? String.valueOf(failure.getMessage())
+                    : failure.toString();
+            context.reportFault(new Report.Fault(
+                    shard,
+                    tick,
+                    cause,
+                    isPermanent(failure) ? Report.Fault.Kind.PERMANENT : Report.Fault.Kind.UNCONFIRMED));
         }
     }
 
     private static boolean isPermanent(Throwable failure) {
-        return failure.getCause() instanceof HeapExhaustionError;
+        return failure instanceof BatchLimitException || failure.getCause() instanceof HeapExhaustionError;
     }
 }

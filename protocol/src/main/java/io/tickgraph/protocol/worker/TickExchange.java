@@ -32,7 +32,7 @@ final class TickExchange {
     private final PeerMonitor peers;
     private final IntFunction<@Nullable LoadedShard> executors;
     private final IntConsumer onInboxComplete;
-    private final Runnable onFramesSent;
+
     private final BatchSender sender;
     private final FrameRelay relay;
     private final TreeMap<Integer, ReleasedTick> releases = new TreeMap<>();
@@ -78,13 +78,12 @@ final class TickExchange {
             RunContext context,
             PeerMonitor peers,
             IntFunction<@Nullable LoadedShard> executors,
-            IntConsumer onInboxComplete,
-            Runnable onFramesSent) {
+            IntConsumer onInboxComplete) {
         this.context = context;
         this.peers = peers;
         this.executors = executors;
         this.onInboxComplete = onInboxComplete;
-        this.onFramesSent = onFramesSent;
+
         sender = new BatchSender(context, this::findPrimary, this::receiveLocalOutboxes);
         relay = new FrameRelay(context, this::receiveFrame);
     }
@@ -254,7 +253,6 @@ final class TickExchange {
                 sender.sendOutboxes(released.tick, sources);
             }
             lastEncodeNanos = context.scope.getNanos() - executedNanos;
-            onFramesSent.run();
         }
     }
 

@@ -28,9 +28,13 @@ final class TickHashes {
     }
 
     static LogPosition computePosition(
-            LogPosition previous, int tick, long[] globals, TickResult result, Report.Flow sent, Report.Flow consumed) {
-        var outputChecksum = new CRC32C();
-        outputChecksum.update(result.output());
+            LogPosition previous,
+            int tick,
+            long[] globals,
+            TickResult result,
+            Report.Flow sent,
+            Report.Flow consumed,
+            long outputChecksum) {
         long hash = extendAll(
                 previous.hash(),
                 tick,
@@ -40,7 +44,7 @@ final class TickHashes {
                 sent.batchHash(),
                 consumed.signalCount(),
                 consumed.batchHash(),
-                outputChecksum.getValue());
+                outputChecksum);
         return new LogPosition(tick, extendAll(extendAll(hash, globals), result.contributions()));
     }
 

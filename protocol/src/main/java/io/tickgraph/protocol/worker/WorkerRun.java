@@ -26,6 +26,7 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
     private final CheckpointDownloader checkpointDownloader;
     private final CheckpointWriter checkpointWriter;
     private final JobRunner jobs;
+    private final VerificationRounds verificationRounds;
     private final WarmTopologies warmTopologies;
     private final @Nullable ShardRunner[] runners;
 
@@ -39,11 +40,9 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
         peers = new PeerMonitor(context.scope);
         logSender = new LogSender(context, store);
         exchange = new TickExchange(
-                context,
-                peers,
-                this::findExecutor,
-                shard -> getRunner(shard).startNextTask(),
-                logSender::handleFramesSent);
+                context, peers, this::findExecutor, shard -> getRunner(shard).startNextTask());
+        verificationRounds = new VerificationRounds(
+                context.scope, shard -> getRunner(shard).requestVerification(), logSender::sendPendingRecords);
         logFollower = new LogFollower(context, store, peers);
         checkpointServer = new CheckpointServer(context, store);
         checkpointDownloader = new CheckpointDownloader(context, store, this::findExecutor);
@@ -219,10 +218,13 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
 
     private Report.ReplicaStatus describeReplica(Replica replica, int completedTick) {
         ExecutorSlot slot = getRunner(replica.shard).slot;
+        LoadedShard loaded = slot.getLoaded();
         return new Report.ReplicaStatus(
                 replica.shard,
                 store.log.hasUnconfirmedSegment() ? replica.checkpoint : replica.getDurablePosition(completedTick),
-                replica.getLastPosition().tick(),
+                Math.max(
+                        replica.getLastPosition().tick(),
+                        loaded == null || loaded.unverifiedRecords.isEmpty() ? -1 : loaded.position.tick()),
                 replica.checkpoint.tick(),
                 inputs.hasInputs(replica.shard),
                 Optional.ofNullable(slot.getLoaded()).map(LoadedShard::takeStatus),
@@ -274,6 +276,11 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
     @Override
     public ShardRunner.@Nullable ReadyTick findReadyTick(int shard, int previousTick) {
         return exchange.findReadyTick(shard, previousTick);
+    }
+
+    @Override
+    public VerificationRounds getVerificationRounds() {
+        return verificationRounds;
     }
 
     @Override

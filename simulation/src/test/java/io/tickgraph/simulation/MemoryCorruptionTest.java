@@ -1,0 +1,106 @@
+package io.tickgraph.simulation;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.protocol.state.RunEvent;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.protocol.state.TickSummary;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.OptionalInt;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Bit flips under the default {@code verify}. The promise checker compares each committed tick with the reference. */
+class MemoryCorruptionTest {
+    /** {@code signal-audit} in 2 shards, in which vertex 0 sends a signal in every tick. */
+    private static final int AUDIT_VARIANT = 8;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void continuesAfterSeveralFlipsInState(int machineCount) {
+        try (var script = new ScriptedRun(1, AUDIT_VARIANT, machineCount)) {
+            for (int flip = 1; flip <= 6; flip++) {
+                script.runUntilTick(20 * flip);
+                // A flip is lost if an audit is replacing the executor.
+                for (int attempt = 0; attempt < 3 && countCorruptionEvents(script.getRun(1), "") < flip; attempt++) {
+                    script.flipStateBit(flip % 2, (0x9E3779B97F4A7C15L * (flip + 10 * attempt)) >>> 32);
+                    script.runFor(SECOND_NANOS / 2);
+                }
+            }
+            script.finishRuns();
+            assertEquals(6, countCorruptionEvents(script.getRun(1), ""));
+            assertFalse(script.getRun(1).progress().discards().isEmpty());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void continuesAfterFlipInUnreadPartOfGraph(int remainingTickCount) {
+        try (var script = new ScriptedRun(1, AUDIT_VARIANT, 3)) {
+            script.runUntilTick(script.cluster.workload.spec.finalTick() - remainingTickCount);
+            flipGraphBit(script, copy -> copy.byteSize() - 1);
+            script.finishRuns();
+            assertTrue(countCorruptionEvents(script.getRun(1), "graph") > 0);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void marksExactlyTheWrongTicksAsSuspectAfterFlipInEdge(int machineCount) {
+        assertTrue(
+                LongStream.range(0, 6)
+                                .filter(seed -> flipEdge(seed, machineCount))
+                                .count()
+                        > 0,
+                "No seed committed a wrong tick");
+    }
+
+    /** Returns whether a wrong tick was committed before the next checkpoint revealed the flip. */
+    private static boolean flipEdge(long seed, int machineCount) {
+        try (var script = new ScriptedRun(seed, AUDIT_VARIANT, machineCount)) {
+            script.runUntilTick(60);
+            script.cluster.checker.isEnabled = false;
+            flipGraphBit(script, MemoryCorruptionTest::findFirstEdgeOffset);
+            script.runUntil(
+                    "the end of the run", () -> script.getRun(1).lifecycle().isRetired());
+
+            RunRecord run = script.getRun(1);
+            OptionalInt firstWrongTick = run.progress().history().getRange(0, run.getCommittedTick()).stream()
+                    .filter(summary -> summary.digest() != script.cluster.workload.expectedDigests.get(summary.tick()))
+                    .mapToInt(TickSummary::tick)
+                    .findFirst();
+            assertEquals(firstWrongTick, run.lifecycle().firstSuspectTick());
+            assertEquals(
+                    firstWrongTick.isPresent() ? RunState.FAILED : RunState.COMPLETED,
+                    run.lifecycle().phase());
+            return firstWrongTick.isPresent();
+        }
+    }
+
+    /** The rows follow the header and the vertex records; see docs/graphs.md. */
+    private static long findFirstEdgeOffset(MemorySegment shardFile) {
+        int vertexCount = shardFile.get(ValueLayout.JAVA_INT, 20);
+        return 64 + 64 * Math.ceilDiv(12L * (vertexCount + 1) + 8, 64);
+    }
+
+    private static void flipGraphBit(ScriptedRun script, ToLongFunction<MemorySegment> findOffset) {
+        MemorySegment copy = script.cluster.engine.getShardFile(0);
+        long offset = findOffset.applyAsLong(copy);
+
+        copy.set(ValueLayout.JAVA_BYTE, offset, (byte) (copy.get(ValueLayout.JAVA_BYTE, offset) ^ 1));
+    }
+
+    private static long countCorruptionEvents(RunRecord run, String detail) {
+        return run.activity().events().stream()
+                .filter(event -> event.type() == RunEvent.Type.CORRUPTION
+                        && event.detail().contains(detail))
+                .count();
+    }
+}
