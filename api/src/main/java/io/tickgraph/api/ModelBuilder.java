@@ -2,6 +2,7 @@ package io.tickgraph.api;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -28,6 +29,7 @@ public final class ModelBuilder {
     private final List<RandomStream> randomStreams = new ArrayList<>();
     private final List<RowTable> rowTables = new ArrayList<>();
     private final List<CounterTable> counterTables = new ArrayList<>();
+    private final Set<String> correctedRules = new LinkedHashSet<>();
     private final List<Parameter> requiredVertexIds = new ArrayList<>();
 
     ModelBuilder(Parameter parameters, GraphSchema graph, long seed) {
@@ -54,6 +56,20 @@ public final class ModelBuilder {
         long id = parameter.asLongIn(0, Long.MAX_VALUE);
         requiredVertexIds.add(parameter);
         return id;
+    }
+
+    /**
+     * Declares that the scenario depends on a {@code rule} that was corrected after release 0.1.0.
+     *
+     * @return false if that release stored the run. The model is then never executed, and must declare what it did
+     *     then, so that the stored results can be read.
+     */
+    public boolean requireCorrectedRule(String rule) {
+        boolean isCurrent = parameters.getHistory().version() > ScenarioHistory.FIRST_VERSION;
+        if (!isCurrent) {
+            correctedRules.add(rule);
+        }
+        return isCurrent;
     }
 
     public Field addField(String name, FieldType type) {
@@ -100,23 +116,38 @@ public final class ModelBuilder {
     }
 
     public Trigger addTrigger(String name, TriggerRule rule) {
+        Threshold threshold = rule.threshold();
+        if (threshold != null
+                && threshold.delayTicks() > 0
+                && threshold.maxActivations() > 1
+                && threshold.offLevel() > threshold.onLevel()) {
+            requireCorrectedRule("the renewal of a threshold with a delay");
+        }
         return registerDeclaration("trigger", name, triggers, index -> new Trigger(index, name, rule));
     }
 
     public Sample addSample(String name, long count, Predicate<VertexView> predicate) {
-        return registerSample(name, count, predicate, deriveKey("sample:" + name));
+        return registerSample(name, count, predicate, deriveKey("sample:" + name), List.of());
     }
 
     /** Declares a sample ranked by {@code order}. Samples with the same order and predicate are nested. */
     public Sample addSample(String name, long count, Predicate<VertexView> predicate, RandomStream order) {
-        return registerSample(name, count, predicate, order.key());
+        return addSample(name, count, predicate, order, List.of());
     }
 
-    private Sample registerSample(String name, long count, Predicate<VertexView> predicate, long key) {
+    /** Declares a sample of the vertices that are in none of the samples {@code excluded}. */
+    public Sample addSample(
+            String name, long count, Predicate<VertexView> predicate, RandomStream order, List<Sample> excluded) {
+        return registerSample(name, count, predicate, order.key(), List.copyOf(excluded));
+    }
+
+    private Sample registerSample(
+            String name, long count, Predicate<VertexView> predicate, long key, List<Sample> excluded) {
         if (count < 0) {
             throw new InvalidInputException("Sample '" + name + "' requires count >= 0, found " + count);
         }
-        return registerDeclaration("sample", name, samples, index -> new Sample(index, name, count, predicate, key));
+        return registerDeclaration(
+                "sample", name, samples, index -> new Sample(index, name, count, predicate, key, excluded));
     }
 
     /** Declares the random values of one purpose. Use a separate stream for each decision. */
@@ -172,6 +203,7 @@ public final class ModelBuilder {
                 List.copyOf(randomStreams),
                 List.copyOf(rowTables),
                 List.copyOf(counterTables),
+                List.copyOf(correctedRules),
                 List.copyOf(requiredVertexIds));
     }
 

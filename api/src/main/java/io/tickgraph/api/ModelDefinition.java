@@ -19,11 +19,42 @@ public record ModelDefinition(
         List<RandomStream> randomStreams,
         List<RowTable> rowTables,
         List<CounterTable> counterTables,
+        List<String> correctedRules,
         List<Parameter> requiredVertexIds) {
     /** Configures {@code model}. {@code parameters} is the scenario's {@code [model]} table. */
     public static ModelDefinition configure(Model model, Parameter parameters, GraphSchema graph, long seed) {
         var builder = new ModelBuilder(parameters, graph, seed);
         return builder.buildDefinition(model.configure(builder));
+    }
+
+    /** Returns this model with other options for its signal types, to test that an option changes no result. */
+    public ModelDefinition withSignalTypes(List<SignalType> types) {
+        return new ModelDefinition(
+                program,
+                fields,
+                timers,
+                types,
+                counters,
+                aggregates,
+                triggers,
+                samples,
+                randomStreams,
+                rowTables,
+                counterTables,
+                correctedRules,
+                requiredVertexIds);
+    }
+
+    /** Throws {@link InvalidInputException} for a stored run that {@link ModelBuilder#requireCorrectedRule} marked. */
+    public void checkExecutable() {
+        if (!correctedRules.isEmpty()) {
+            throw new InvalidInputException(
+                    "tickgraph 0.1.0 computed this run with a rule that has since been corrected: "
+                            + String.join("; ", correctedRules)
+                            + ". The run cannot be continued, recomputed, forked or verified. "
+                            + "'tickgraph results' still writes its stored results. To upgrade, submit its scenario as a new run, "
+                            + "or for a fork, fork the parent again. CHANGELOG.md lists the corrections.");
+        }
     }
 
     /** Throws {@link InvalidInputException} unless the graph has each id of {@link ModelBuilder#requireVertexId}. */
@@ -47,10 +78,11 @@ public record ModelDefinition(
      * @throws InvalidInputException if the declarations are incompatible
      */
     public void checkForkOf(ModelDefinition parent) {
+        checkTablesOf(parent);
         checkPrefix("state fields", parent.fields, fields);
         checkPrefix("timers", parent.timers, timers);
         checkPrefix("signal types", parent.describeSignalFormats(), describeSignalFormats());
-        checkTablesOf(parent);
+
         List<String> parentGauges = parent.describeGauges();
         for (String gauge : describeGauges()) {
             if (!parentGauges.contains(gauge)) {
@@ -60,8 +92,9 @@ public record ModelDefinition(
         }
     }
 
-    /** Checks that the output tables can include the rows of {@code parent}, which may be any ancestor of a fork. */
+    /** Checks that the results can include those of {@code parent}, which may be any ancestor of a fork. */
     public void checkTablesOf(ModelDefinition parent) {
+        parent.checkExecutable();
         Map<String, Object> parentTables = parent.describeTables();
         describeTables().forEach((name, columns) -> {
             if (!columns.equals(parentTables.getOrDefault(name, columns))) {

@@ -41,6 +41,11 @@ public interface Parameter {
     /** Returns an exception whose message has this node's file, line and key path, followed by {@code cause}. */
     InvalidInputException createError(String cause);
 
+    /** Returns the origin of the {@code [model]} table. Other nodes have {@link ScenarioHistory#NEW_RUN}. */
+    default ScenarioHistory getHistory() {
+        return ScenarioHistory.NEW_RUN;
+    }
+
     default boolean isPresent() {
         return getKind() != Kind.ABSENT;
     }

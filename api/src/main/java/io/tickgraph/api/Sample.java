@@ -1,12 +1,16 @@
 package io.tickgraph.api;
 
+import java.util.List;
 import java.util.function.Predicate;
 
 /**
  * A uniform sample without replacement, constant during a run: of the vertices that match the pure {@code predicate},
  * the {@code count} with the smallest {@link #computeRank}, or all of them if fewer match.
+ *
+ * @param excluded earlier samples, whose members do not match
  */
-public record Sample(int index, String name, long count, Predicate<VertexView> predicate, long key) {
+public record Sample(
+        int index, String name, long count, Predicate<VertexView> predicate, long key, List<Sample> excluded) {
     /** Returns the rank of a vertex, compared as a signed number. Distinct ids have distinct ranks. */
     public long computeRank(long vertexId) {
         return RandomStream.drawWithKey(key, vertexId);

@@ -9,7 +9,7 @@ import java.util.List;
  * <ol>
  *   <li>If it is engaged, {@code T >= start + durationTicks} and {@code V < offLevel}, it disengages.
  *   <li>If it is now disengaged, has engaged fewer than {@code maxActivations} times and {@code V >= onLevel}, it
- *       engages with {@code start = T + delayTicks}.
+ *       engages with {@code start = T + delayTicks}, or with {@code start = T} if step 1 has just disengaged it.
  * </ol>
  *
  * <p>The threshold holds in T if it is then engaged and {@code T >= start}.

@@ -132,9 +132,14 @@ final class SweepScheduler {
         boolean equalsParent = sweep.forkRule().isPresent()
                 && (forkPoint.isEmpty()
                         || variant.scenario().toJson().equals(group.parent().toJson()));
+        Scenario scenario = createReplicate(variant.scenario(), replicate);
         RunTask task = equalsParent
                 ? store.createTask(createReplicate(group.parent(), replicate), Optional.empty())
-                : store.createTask(createReplicate(variant.scenario(), replicate), forkPoint);
+                : store.createTask(
+                        forkPoint
+                                .map(point -> scenario.asForkOf(point.parent().scenario(), point.tick()))
+                                .orElse(scenario),
+                        forkPoint);
         try {
             executeOnce(task);
         } catch (IOException exception) {

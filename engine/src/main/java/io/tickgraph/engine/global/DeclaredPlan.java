@@ -83,18 +83,27 @@ public final class DeclaredPlan implements GlobalPlan {
         return globals[forkFlagOffset] != 0;
     }
 
-    /** Returns one shard's term of a setup round: a histogram of ranks per incomplete sample. */
+    /**
+     * Returns one shard's term of a setup round: a histogram of ranks per incomplete sample. A negative first bin defers
+     * a sample until those that it excludes are complete.
+     */
     public long[] computeHistograms(
             long[] globals, List<Sample> samples, int vertexCount, IntFunction<VertexView> vertices) {
         int[] incompleteSamples = findIncompleteSamples(globals);
         long[] histograms = new long[incompleteSamples.length * SampleSelection.BIN_COUNT];
+        var view = new GlobalsView(this, 0, globals, false);
         for (int position = 0; position < incompleteSamples.length; position++) {
             Sample sample = samples.get(incompleteSamples[position]);
             int offset = getSampleOffset(sample.index());
+            if (!sample.excluded().stream()
+                    .allMatch(other -> SampleSelection.isComplete(globals, getSampleOffset(other.index())))) {
+                histograms[position * SampleSelection.BIN_COUNT] = -1;
+                continue;
+            }
             for (int vertexIndex = 0; vertexIndex < vertexCount; vertexIndex++) {
                 VertexView vertex = vertices.apply(vertexIndex);
                 int bin = SampleSelection.findBin(globals, offset, sample.computeRank(vertex.getId()));
-                if (bin >= 0 && sample.predicate().test(vertex)) {
+                if (bin >= 0 && view.isCandidate(sample, vertex)) {
                     histograms[position * SampleSelection.BIN_COUNT + bin]++;
                 }
             }
@@ -151,12 +160,14 @@ public final class DeclaredPlan implements GlobalPlan {
         long[] next = globals.clone();
         int firstBin = 0;
         for (int sampleIndex : findIncompleteSamples(globals)) {
-            SampleSelection.applyHistogram(
-                    next,
-                    getSampleOffset(sampleIndex),
-                    declarations.sampleCounts().get(sampleIndex),
-                    sums,
-                    firstBin);
+            if (sums[firstBin] >= 0) {
+                SampleSelection.applyHistogram(
+                        next,
+                        getSampleOffset(sampleIndex),
+                        declarations.sampleCounts().get(sampleIndex),
+                        sums,
+                        firstBin);
+            }
             firstBin += SampleSelection.BIN_COUNT;
         }
         return next;

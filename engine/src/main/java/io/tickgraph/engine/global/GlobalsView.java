@@ -43,6 +43,18 @@ public record GlobalsView(DeclaredPlan plan, int tick, long[] globals, boolean w
     public boolean isInSample(Sample sample, VertexView vertex) {
         return SampleSelection.isSelected(
                         globals, plan.getSampleOffset(sample.index()), sample.computeRank(vertex.getId()))
-                && sample.predicate().test(vertex);
+                && isCandidate(sample, vertex);
+    }
+
+    boolean isCandidate(Sample sample, VertexView vertex) {
+        if (!sample.predicate().test(vertex)) {
+            return false;
+        }
+        for (Sample excluded : sample.excluded()) {
+            if (isInSample(excluded, vertex)) {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -53,13 +53,14 @@ final class TriggerState {
             level += globals[counter.index()];
         }
         long start = globals[offset + LATCH_START];
+        int delayTicks = start == 0 ? threshold.delayTicks() : 0;
         if (start != 0 && tick >= start + threshold.durationTicks() && level < threshold.offLevel()) {
             start = 0;
         }
         if (start == 0
                 && globals[offset + ENGAGEMENT_COUNT] < threshold.maxActivations()
                 && level >= threshold.onLevel()) {
-            start = (long) tick + threshold.delayTicks();
+            start = (long) tick + delayTicks;
             globals[offset + ENGAGEMENT_COUNT]++;
         }
         globals[offset + LATCH_START] = start;

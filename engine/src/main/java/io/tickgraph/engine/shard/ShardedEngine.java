@@ -20,6 +20,7 @@ public final class ShardedEngine implements Engine {
 
     /** Returns the program of a model that was configured for the graph of {@code manifest}. */
     public ShardProgram createProgram(ModelDefinition model, GraphManifest manifest) {
+        model.checkExecutable();
         return new ModelProgram(model, manifest);
     }
 

@@ -90,6 +90,7 @@ class InterventionTest extends ModelTestBase {
             ++----++++++++ | type='closure', weekdays=['sat', 'sun']                          | first_weekday='fri'; ticks_per_day=2
             ++------------ | type='closure', threshold={counters='E', on=1}                   | ``
             ++++---+++++++ | type='closure', threshold={counters='E', on=1, delay=2, duration=3, max_activations=1} | ``
+            ++++---------- | type='closure', threshold={counters='E', on=1, delay=2, duration=3} | ``
             ++--++--++--++ | type='closure', threshold={counters='new_E', on=1, off=1}        | ``
             ++--++++++++++ | type='closure', start=2, end=3, where={age=0}                    | ``
             ----++++++++++ | type='isolation', states='I', duration=4                         | ``

@@ -152,7 +152,7 @@ class ReferenceEngineTest {
                 recordValue(vertex, vertex.getActivationTick(trigger));
             };
         });
-        assertEquals(List.of("0: -1", "3: 3", "6: -1", "8: 8", "11: -1"), trace);
+        assertEquals(List.of("0: -1", "3: 3", "9: -1"), trace);
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.ScenarioHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +52,7 @@ class ScenarioTest {
         String json = Scenario.parseToml(EPIDEMIC).toJson();
         assertTrue(json.contains("\"ids\":[9223372036854775807]"), json);
         assertEquals(json, Scenario.parseJson(json).toJson());
-        assertRefused("reads only 1", () -> Scenario.parseJson(json.replace("_version\":1", "_version\":2")));
+        assertRefused("reads only 1", () -> Scenario.parseJson(json.replace("_version\":2", "_version\":3")));
     }
 
     @Test
@@ -171,6 +172,27 @@ class ScenarioTest {
             }
         }
         assertTrue(refusalCount > 1000 && refusalCount < 2000, "refusalCount=" + refusalCount);
+    }
+
+    @Test
+    void storesModelTablesOfAncestors() {
+        Scenario first = Scenario.parseToml("ticks = 9\n[model]\nname = 'm'\na = 1\nb = [2]");
+        Scenario second = first.withOverrides(List.of("model.a=3", "model.c=4")).asForkOf(first, 2);
+        Scenario third = Scenario.parseToml("ticks = 9\n[model]\nname = 'm'\na = 3");
+        Scenario stored = Scenario.parseJson(third.asForkOf(second, 5).toJson());
+
+        ScenarioHistory history = stored.withOverrides(List.of("model.a=7"))
+                .createModelParameters()
+                .getHistory();
+        assertEquals(
+                List.of("2 [a, b, name] a=1", "5 [a, b, c, name] a=3"),
+                history.ancestors().stream()
+                        .map(ancestor -> ancestor.lastTick() + " "
+                                + ancestor.parameters().getKeys() + " a="
+                                + ancestor.parameters().get("a").asLong())
+                        .toList());
+        assertEquals(third.toJson(), stored.asNewRun().toJson());
+        assertEquals(third.formatInputs(), stored.formatInputs());
     }
 
     private static void loadModel(Scenario scenario) {

@@ -233,18 +233,6 @@ final class ReferenceEquivalenceTest {
                         type.wakingOnly(),
                         null))
                 .toList();
-        return new ModelDefinition(
-                model.program(),
-                model.fields(),
-                model.timers(),
-                types,
-                model.counters(),
-                model.aggregates(),
-                model.triggers(),
-                model.samples(),
-                model.randomStreams(),
-                model.rowTables(),
-                model.counterTables(),
-                model.requiredVertexIds());
+        return model.withSignalTypes(types);
     }
 }

@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.state;
 
 import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.storage.BlobRef;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -115,6 +116,15 @@ public record RunSpec(
     /** Returns the last tick that a fork shares with its parent, or -1 for any other run. */
     public int getForkTick() {
         return origin.map(Origin::tick).orElse(-1);
+    }
+
+    /** Returns {@link #scenarioJson} with the fork's ancestors, which release 0.1.0 did not store in it. */
+    public String resolveScenarioJson() {
+        return origin.filter(parent -> parent.parentRunId() == UNKNOWN_RUN_ID)
+                .map(parent -> Scenario.parseJson(scenarioJson)
+                        .asForkOf(Scenario.parseJson(parent.spec().resolveScenarioJson()), parent.tick())
+                        .toJson())
+                .orElse(scenarioJson);
     }
 
     /** Returns this spec and those of its ancestors, latest first. */

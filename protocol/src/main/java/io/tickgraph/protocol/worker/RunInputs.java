@@ -2,10 +2,12 @@ package io.tickgraph.protocol.worker;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
+import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.blob.LocalBlobs;
 import io.tickgraph.protocol.message.Order;
+import io.tickgraph.protocol.message.Report;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.CheckpointFile;
 import io.tickgraph.storage.DiskFile;
@@ -108,7 +110,8 @@ final class RunInputs {
     private void configureProgram(byte[] jar) {
         context.scope.submit(
                 Environment.Lane.COMPUTE,
-                () -> context.worker.engine.loadProgram(context.spec.scenarioJson(), context.graph.manifestJson(), jar),
+                () -> context.worker.engine.loadProgram(
+                        context.spec.resolveScenarioJson(), context.graph.manifestJson(), jar),
                 loaded -> {
                     program = loaded;
                     onChange.run();
@@ -117,6 +120,12 @@ final class RunInputs {
                     if (failure instanceof OutOfMemoryError || failure.getCause() instanceof OutOfMemoryError) {
                         // The model fitted in a smaller heap at submission, so another run is the cause.
                         context.scope.schedule(SECOND_NANOS, () -> isLoadingProgram = false);
+                    } else if (failure instanceof InvalidInputException) {
+                        context.reportFault(new Report.Fault(
+                                -1,
+                                context.committedTick + 1,
+                                String.valueOf(failure.getMessage()),
+                                Report.Fault.Kind.PERMANENT));
                     } else {
                         context.reportFault(-1, context.committedTick + 1, "cannot load the model: " + failure);
                     }

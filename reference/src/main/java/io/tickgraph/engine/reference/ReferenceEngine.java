@@ -28,6 +28,7 @@ public final class ReferenceEngine implements AutoCloseable {
     }
 
     public ReferenceEngine(Graph graph, ModelDefinition model, int threadCount) {
+        model.checkExecutable();
         var flatGraph = new FlatGraph(graph);
         ranges = new VertexRanges(flatGraph.getVertexCount(), threadCount);
         try {

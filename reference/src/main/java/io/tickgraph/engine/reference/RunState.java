@@ -46,9 +46,9 @@ record RunState(
                         ? parent.channels[type.index()].createFork(type)
                         : new Channel(type, graph, ranges, arena))
                 .toArray(Channel[]::new);
-        SampleCutoff[] samples = model.samples().stream()
-                .map(sample -> SampleCutoff.computeCutoff(sample, graph, ranges))
-                .toArray(SampleCutoff[]::new);
+        var samples = new SampleCutoff[model.samples().size()];
+        Arrays.setAll(
+                samples, index -> SampleCutoff.computeCutoff(model.samples().get(index), samples, graph, ranges));
         Globals globals = parent != null ? parent.globals.createFork(model) : new Globals(model, -1);
         byte[][] wakeRequests = parent != null ? parent.wakeRequests : new byte[2][vertexCount];
         return new RunState(graph, model, globals, fields, timers, wakeRequests, channels, samples);

@@ -13,13 +13,14 @@ final class ThresholdLatch {
         long level = threshold.counters().stream()
                 .mapToLong(counter -> counters[counter.index()])
                 .sum();
+        boolean wasEngaged = engaged;
         if (engaged && tick >= startTick + threshold.durationTicks() && level < threshold.offLevel()) {
             engaged = false;
         }
         if (!engaged && engagementCount < threshold.maxActivations() && level >= threshold.onLevel()) {
             engaged = true;
             engagementCount++;
-            startTick = (long) tick + threshold.delayTicks();
+            startTick = wasEngaged ? tick : (long) tick + threshold.delayTicks();
         }
         return engaged && tick >= startTick;
     }

@@ -2,6 +2,7 @@ package io.tickgraph.engine.scenario;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.Parameter;
+import io.tickgraph.api.ScenarioHistory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -22,13 +23,12 @@ public final class Scenario {
     static final List<String> TOP_LEVEL_KEYS = List.of("seed", "ticks", "verify", "snapshot_ticks", "output_formats");
     static final String JAR_HASH_KEY = "jar_sha256";
 
-    private static final long FORMAT_VERSION = 1;
-    private static final String VERSION_KEY = "format_version";
     private static final String INLINED_PATHS_KEY = "inlined_keys";
     private static final String STORED_LOCATION = "scenario";
     private static final Path WORKING_DIRECTORY = Path.of("");
 
     private final Node.Table root;
+    private final StoredHistory history;
     private final List<String> inlinedPaths;
     private final byte[] modelJar;
     private final long seed;
@@ -38,7 +38,8 @@ public final class Scenario {
     private final List<OutputFormat> outputFormats;
     private final String json;
 
-    Scenario(Node.Table root, List<String> inlinedPaths, byte[] modelJar) {
+    Scenario(Node.Table root, List<String> inlinedPaths, byte[] modelJar, StoredHistory history) {
+        this.history = history;
         this.root = root;
         this.inlinedPaths = inlinedPaths;
         this.modelJar = modelJar;
@@ -57,7 +58,7 @@ public final class Scenario {
         if (settings.get("model").getKind() != Parameter.Kind.TABLE) {
             throw settings.get("model").createError("expected a [model] table with 'name' or 'jar'");
         }
-        json = formatJson();
+        json = formatJson(history);
     }
 
     /** Reads a TOML file. Its paths are relative to its directory; those in overrides, to the working directory. */
@@ -75,7 +76,11 @@ public final class Scenario {
     public static Scenario parseToml(
             String text, String sourceName, @Nullable Path baseDirectory, List<String> overrides) {
         checkLength(text, sourceName);
-        return new ScenarioResolver(TomlNodes.parseToml(text, line -> sourceName + ":" + line), List.of(), new byte[0])
+        return new ScenarioResolver(
+                        TomlNodes.parseToml(text, line -> sourceName + ":" + line),
+                        List.of(),
+                        new byte[0],
+                        StoredHistory.NEW_RUN)
                 .resolveScenario(baseDirectory, overrides, baseDirectory == null ? null : WORKING_DIRECTORY);
     }
 
@@ -96,16 +101,13 @@ public final class Scenario {
             throw new InvalidInputException("scenario: expected a JSON object");
         }
         var stored = new TrackedParameter(table);
-        Parameter version = stored.get(VERSION_KEY);
-        if (version.isPresent() && version.asLong() != FORMAT_VERSION) {
-            throw version.createError(
-                    "found " + version.asLong() + ", but this version of tickgraph reads only " + FORMAT_VERSION);
-        }
+
         List<String> inlinedPaths = stored.get(INLINED_PATHS_KEY).asList().stream()
                 .map(Parameter::asString)
                 .toList();
-        Node.Table root = table.withoutEntry(VERSION_KEY).withoutEntry(INLINED_PATHS_KEY);
-        return new ScenarioResolver(root, inlinedPaths, new byte[0]).resolveScenario(null, List.of(), null);
+        Node.Table root = StoredHistory.removeHistory(table).withoutEntry(INLINED_PATHS_KEY);
+        return new ScenarioResolver(root, inlinedPaths, new byte[0], StoredHistory.readHistory(table))
+                .resolveScenario(null, List.of(), null);
     }
 
     /** Applies {@code KEY=VALUE} arguments that refer to no file. */
@@ -115,12 +117,29 @@ public final class Scenario {
 
     /** Applies {@code KEY=VALUE} arguments whose paths are relative to {@code baseDirectory}. */
     public Scenario withOverrides(List<String> overrides, @Nullable Path baseDirectory) {
-        return new ScenarioResolver(root, inlinedPaths, modelJar).resolveScenario(null, overrides, baseDirectory);
+        return new ScenarioResolver(root, inlinedPaths, modelJar, history)
+                .resolveScenario(null, overrides, baseDirectory);
     }
 
     /** Returns self-contained JSON that does not depend on key order, comments, file paths or top-level defaults. */
     public String toJson() {
         return json;
+    }
+
+    /** Returns text that identifies the user's inputs. It is independent of the history, and equal in all releases. */
+    public String formatInputs() {
+        return formatJson(new StoredHistory(ScenarioHistory.FIRST_VERSION, List.of()));
+    }
+
+    /** Returns this scenario for a run from tick 0, without the history of the run that it was read from. */
+    public Scenario asNewRun() {
+        return new Scenario(root, inlinedPaths, modelJar, StoredHistory.NEW_RUN);
+    }
+
+    /** Returns this scenario for a fork that continues after {@code tick}, which ran under {@code parent}. */
+    public Scenario asForkOf(Scenario parent, int tick) {
+        return new Scenario(
+                root, inlinedPaths, modelJar, parent.history.createFork(history.version(), parent.root, tick));
     }
 
     public long getSeed() {
@@ -164,7 +183,7 @@ public final class Scenario {
     }
 
     TrackedParameter createModelParameters() {
-        return new TrackedParameter(root).get("model");
+        return TrackedParameter.createModelTable(root, history.createView());
     }
 
     /** Returns whether a key comes from a referenced file, whose format may have keys that the model ignores. */
@@ -217,8 +236,9 @@ public final class Scenario {
         return value;
     }
 
-    private String formatJson() {
-        String text = JsonNodes.formatJson(root.withEntry(VERSION_KEY, createNode(FORMAT_VERSION))
+    private String formatJson(StoredHistory storedHistory) {
+        String text = JsonNodes.formatJson(storedHistory
+                .writeHistory(root)
                 .withEntry(INLINED_PATHS_KEY, createNode(inlinedPaths))
                 .withEntry("seed", createNode(seed))
                 .withEntry("verify", createNode(verifyMode))

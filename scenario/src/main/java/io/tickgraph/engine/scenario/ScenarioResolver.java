@@ -18,10 +18,12 @@ final class ScenarioResolver {
     private static final String FILE_SUFFIX = "_file";
 
     private final Set<String> inlinedPaths;
+    private final StoredHistory history;
     private Node.Table root;
     private byte[] modelJar;
 
-    ScenarioResolver(Node.Table root, List<String> inlinedPaths, byte[] modelJar) {
+    ScenarioResolver(Node.Table root, List<String> inlinedPaths, byte[] modelJar, StoredHistory history) {
+        this.history = history;
         this.root = root;
         this.inlinedPaths = new TreeSet<>(inlinedPaths);
         this.modelJar = modelJar;
@@ -46,7 +48,7 @@ final class ScenarioResolver {
             var hash = new Node.Scalar(ScenarioFiles.computeSha256(modelJar), jar.location());
             root = root.withEntry("model", model.withoutEntry("jar").withEntry(Scenario.JAR_HASH_KEY, hash));
         }
-        return new Scenario(root, List.copyOf(inlinedPaths), modelJar);
+        return new Scenario(root, List.copyOf(inlinedPaths), modelJar, history);
     }
 
     private void inlineModelFiles(Directories directories) {

@@ -2,6 +2,7 @@ package io.tickgraph.engine.scenario;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.Parameter;
+import io.tickgraph.api.ScenarioHistory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,6 +26,8 @@ final class TrackedParameter implements Parameter {
     /** The keys that were read but that this table does not have. */
     private final Set<String> missingKeys = new TreeSet<>();
 
+    private ScenarioHistory history = ScenarioHistory.NEW_RUN;
+
     TrackedParameter(Node root) {
         this(null, "", root);
     }
@@ -33,6 +36,12 @@ final class TrackedParameter implements Parameter {
         this.parent = parent;
         this.path = path;
         this.node = node;
+    }
+
+    static TrackedParameter createModelTable(Node root, ScenarioHistory history) {
+        TrackedParameter model = new TrackedParameter(root).get("model");
+        model.history = history;
+        return model;
     }
 
     static String appendKey(String path, String key) {
@@ -46,6 +55,11 @@ final class TrackedParameter implements Parameter {
     /** Truncates user text for an error message. */
     static String abbreviateText(String text) {
         return text.length() <= MAX_QUOTED_LENGTH ? text : text.substring(0, MAX_QUOTED_LENGTH) + "...";
+    }
+
+    @Override
+    public ScenarioHistory getHistory() {
+        return history;
     }
 
     @Override

@@ -75,7 +75,7 @@ final class RunViews {
                 indexSpecsByFirstTick(run).entrySet().stream()
                         .map(entry -> new RunInputs.Segment(
                                 entry.getKey(),
-                                entry.getValue().scenarioJson(),
+                                entry.getValue().resolveScenarioJson(),
                                 entry.getValue().modelJar().orElse(null),
                                 describeRunId(run.getExecutingRunId(entry.getKey()))))
                         .toList(),

@@ -83,7 +83,8 @@ final class SubmissionRoutes {
             throw new InvalidInputException("A fork runs on the graph of its parent, " + graphId);
         }
         int tick = Requests.requireCommittedTick(parent, Requests.requireKey("tick", request.tick()));
-        Scenario scenario = resolveScenario(request, parent.getSpec().scenarioJson());
+        Scenario scenario = resolveScenario(request, parent.getSpec().scenarioJson())
+                .asForkOf(Scenario.parseJson(parent.getSpec().getSpecAt(tick).resolveScenarioJson()), tick);
         if (scenario.getFinalTick() < tick) {
             throw new InvalidInputException("ticks=" + scenario.getFinalTick() + " is before the fork's tick=" + tick);
         }
@@ -162,7 +163,7 @@ final class SubmissionRoutes {
     private static void checkSameRequest(RunRecord run, String graphId, Scenario scenario, int forkTick) {
         RunSpec spec = run.getSpec();
         if (!spec.graphId().equals(graphId)
-                || !spec.scenarioJson().equals(scenario.toJson())
+                || !Scenario.parseJson(spec.scenarioJson()).formatInputs().equals(scenario.formatInputs())
                 || spec.getForkTick() != forkTick) {
             throw new ConflictResponse("request_id '" + run.submission().requestId() + "' belongs to run " + run.id()
                     + ", which has other inputs");
@@ -181,7 +182,7 @@ final class SubmissionRoutes {
             return Scenario.parseToml(toml, "scenario_toml", null, overrides);
         }
         if (json != null && toml == null) {
-            return Scenario.parseJson(json).withOverrides(overrides);
+            return Scenario.parseJson(json).asNewRun().withOverrides(overrides);
         }
         throw new InvalidInputException("The request must have either 'scenario_toml' or 'scenario_json'");
     }
@@ -199,7 +200,7 @@ final class SubmissionRoutes {
         var validator = new ModelValidator(
                 graph,
                 scenario.toJson(),
-                ancestors.stream().map(RunSpec::scenarioJson).toList(),
+                ancestors.stream().map(RunSpec::resolveScenarioJson).toList(),
                 jars,
                 Set.of());
         ModelValidator.Result result = validator.validateModel(engine);

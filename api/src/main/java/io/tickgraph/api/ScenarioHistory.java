@@ -1,0 +1,25 @@
+package io.tickgraph.api;
+
+import java.util.List;
+
+/**
+ * The origin of a scenario.
+ *
+ * @param version {@link #CURRENT_VERSION}, unless an earlier release stored the run
+ * @param ancestors for a fork, the scenarios of its shared ticks, earliest first; otherwise empty
+ */
+public record ScenarioHistory(int version, List<Ancestor> ancestors) {
+    /** The version of the runs that release 0.1.0 stored. */
+    public static final int FIRST_VERSION = 1;
+
+    public static final int CURRENT_VERSION = 2;
+    public static final ScenarioHistory NEW_RUN = new ScenarioHistory(CURRENT_VERSION, List.of());
+
+    /** The {@code [model]} table under which the ticks after the previous ancestor's, up to {@code lastTick}, ran. */
+    public record Ancestor(int lastTick, Parameter parameters) {}
+
+    /** Returns the last tick that a fork shares with its parent, or -1 for any other run. */
+    public int getForkTick() {
+        return ancestors.isEmpty() ? -1 : ancestors.getLast().lastTick();
+    }
+}

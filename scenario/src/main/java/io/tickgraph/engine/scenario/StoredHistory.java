@@ -1,0 +1,96 @@
+package io.tickgraph.engine.scenario;
+
+import io.tickgraph.api.ScenarioHistory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * The stored form of a {@link ScenarioHistory}. In JSON, an ancestor has only the keys of {@code [model]} that differ
+ * from the next scenario of the lineage, with null for a key that it lacks.
+ */
+record StoredHistory(int version, List<Ancestor> ancestors) {
+    static final StoredHistory NEW_RUN = new StoredHistory(ScenarioHistory.CURRENT_VERSION, List.of());
+
+    private static final String VERSION_KEY = "format_version";
+    private static final String ANCESTORS_KEY = "ancestors";
+
+    record Ancestor(int lastTick, Node.Table model) {}
+
+    static StoredHistory readHistory(Node.Table root) {
+        var stored = new TrackedParameter(root);
+        long version = stored.get(VERSION_KEY).asLongIn(ScenarioHistory.FIRST_VERSION, Long.MAX_VALUE, NEW_RUN.version);
+        if (version > NEW_RUN.version) {
+            throw stored.get(VERSION_KEY)
+                    .createError(
+                            "found " + version + ", but this version of tickgraph reads only 1.." + NEW_RUN.version);
+        }
+        var ancestors = new ArrayList<Ancestor>();
+        if (root.entries().get(ANCESTORS_KEY) instanceof Node.Array entries) {
+            Node.Table model = getModel(root);
+            for (Node entry : entries.elements().reversed()) {
+                var keys = new TreeMap<>(model.entries());
+                keys.putAll(getModel(entry).entries());
+                keys.values().removeIf(node -> node instanceof Node.Scalar scalar && scalar.value() == null);
+                model = new Node.Table(keys, entry.location());
+                ancestors.addFirst(new Ancestor(
+                        new TrackedParameter(entry).get("last_tick").asIntIn(0, Scenario.MAX_TICK_COUNT), model));
+            }
+        }
+        return new StoredHistory((int) version, ancestors);
+    }
+
+    static Node.Table removeHistory(Node.Table root) {
+        return root.withoutEntry(VERSION_KEY).withoutEntry(ANCESTORS_KEY);
+    }
+
+    Node.Table writeHistory(Node.Table root) {
+        String location = root.location();
+        var entries = new ArrayList<Node>();
+        Node.Table successor = getModel(root);
+        for (Ancestor ancestor : ancestors.reversed()) {
+            entries.addFirst(Node.Table.createEmpty(location)
+                    .withEntry("last_tick", new Node.Scalar((long) ancestor.lastTick, location))
+                    .withEntry("model", computeDifference(ancestor.model, successor)));
+            successor = ancestor.model;
+        }
+        Node.Table versioned = root.withEntry(VERSION_KEY, new Node.Scalar((long) version, location));
+        return entries.isEmpty() ? versioned : versioned.withEntry(ANCESTORS_KEY, new Node.Array(entries, location));
+    }
+
+    /** Returns the history of a fork at {@code tick} of the scenario {@code root}, which has this history. */
+    StoredHistory createFork(int forkVersion, Node.Table root, int tick) {
+        var extended = new ArrayList<>(ancestors);
+        extended.add(new Ancestor(tick, getModel(root)));
+        return new StoredHistory(forkVersion, extended);
+    }
+
+    ScenarioHistory createView() {
+        return new ScenarioHistory(
+                version,
+                ancestors.stream()
+                        .map(ancestor -> new ScenarioHistory.Ancestor(
+                                ancestor.lastTick,
+                                new TrackedParameter(Node.Table.createEmpty("").withEntry("model", ancestor.model))
+                                        .get("model")))
+                        .toList());
+    }
+
+    private static Node.Table computeDifference(Node.Table model, Node.Table successor) {
+        var difference = new TreeMap<>(model.entries());
+        successor.entries().forEach((key, value) -> {
+            Node earlierValue = difference.putIfAbsent(key, new Node.Scalar(null, model.location()));
+            if (earlierValue != null && JsonNodes.formatJson(earlierValue).equals(JsonNodes.formatJson(value))) {
+                difference.remove(key);
+            }
+        });
+        return new Node.Table(difference, model.location());
+    }
+
+    private static Node.Table getModel(Node parent) {
+        if (parent instanceof Node.Table table && table.entries().get("model") instanceof Node.Table model) {
+            return model;
+        }
+        throw parent.createError("expected a 'model' table");
+    }
+}
