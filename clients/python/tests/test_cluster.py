@@ -17,7 +17,7 @@ import pytest
 
 from cluster_fixtures import ENDEMIC_SCENARIO, TIMEOUT_SECONDS, LocalCluster, run_tickgraph
 from tickgraph import Cluster, ClusterUnavailableError, InvalidInputError, Run, RunFailedError, run_sweep
-from tickgraph._tables import read_csv_table
+from tickgraph._tables import read_result_file
 
 
 @dataclasses.dataclass
@@ -71,12 +71,37 @@ def test_results_equal_the_reference(
     run_tickgraph("reference", ENDEMIC_SCENARIO, "--graph", graph_directory, "--output", tmp_path, *options)
 
     assert "30/30" in capsys.readouterr().err
-    pd.testing.assert_frame_equal(run.read_ticks(), read_csv_table(tmp_path / "ticks.csv"))
-    pd.testing.assert_frame_equal(run.read_table("transitions"), read_csv_table(tmp_path / "transitions.csv"))
-    pd.testing.assert_frame_equal(run.read_table("rt"), read_csv_table(tmp_path / "rt.csv"))
-    pd.testing.assert_frame_equal(run.read_state(30), read_csv_table(tmp_path / "state-30.csv"))
+    pd.testing.assert_frame_equal(run.read_ticks(), read_result_file(tmp_path / "manifest.json", "ticks.csv"))
+    pd.testing.assert_frame_equal(
+        run.read_table("transitions"), read_result_file(tmp_path / "manifest.json", "transitions.csv")
+    )
+    pd.testing.assert_frame_equal(run.read_table("rt"), read_result_file(tmp_path / "manifest.json", "rt.csv"))
+    pd.testing.assert_frame_equal(run.read_state(30), pd.read_csv(tmp_path / "state-30.csv"))
     with pytest.raises(InvalidInputError, match=r"no table 'transition'.*'transitions'"):
         run.read_table("transition")
+
+
+def test_labels_that_resemble_numbers_stay_text(cluster: Cluster, graph_directory: Path, tmp_path: Path) -> None:
+    labels = ["100", "1E2", "250.1", "250.10"]
+    seeds = ", ".join(f"{{ state = '{label}', ids = [{index}] }}" for index, label in enumerate(labels) if index)
+    scenario_file = tmp_path / "scenario.toml"
+    scenario_file.write_text(
+        f"ticks = 1\n[model]\nname = 'epidemic'\nstates = {labels}\nseeds = [{seeds}]\noutputs.transitions = true"
+    )
+    sweep_file = tmp_path / "sweep.toml"
+    sweep_file.write_text(
+        f"scenario = 'scenario.toml'\n[[scenarios]]\nname = '+65y'\ngrid.'model.seeds.0.state' = {labels[1:]}\n"
+        "[[scenarios]]\nname = '7'\ngrid.'model.seeds.0.tick' = [1]"
+    )
+
+    run = cluster.submit_run(scenario_file, graph_directory).wait_for_completion(timeout_seconds=TIMEOUT_SECONDS)
+    runs = run_sweep(sweep_file, graph_directory, tmp_path / "study").read_runs()
+
+    assert run.read_state(1)["state"].tolist()[:4] == labels
+    assert run.read_table("transitions")["exit_state"].tolist() == labels[1:]
+    assert runs["scenario"].tolist() == ["+65y", "+65y", "+65y", "7"]
+    assert runs["model.seeds.0.state"].dropna().tolist() == labels[1:]
+    assert runs["model.seeds.0.tick"].dropna().tolist() == [1]
 
 
 def test_fork_shares_the_past_of_its_parent(cluster: Cluster, graph_directory: Path) -> None:

@@ -33,21 +33,32 @@ def test_override_without_a_toml_value_is_refused(value: object) -> None:
         format_overrides({"model.key": [value]})
 
 
-def test_table_keeps_ids_digests_and_labels(tmp_path: Path) -> None:
+def test_table_keeps_numbers_exact(tmp_path: Path) -> None:
     path = tmp_path / "table.csv"
-    path.write_text(f"digest,contact_pid,region\n0000000000000012,{2**63 - 1},NA\n00000000000001e5,,EU\n")
+    path.write_text(f"a,b,c,d\n{2**63 - 1},{-(2**63)},{2**64 - 1},NaN\n,0,0,-Infinity\n")
+    types = {"a": "BIGINT", "b": "BIGINT", "c": "UBIGINT", "d": "DOUBLE"}
 
-    table = read_csv_table(path)
+    table = read_csv_table(path, [{"name": name, "type": types[name], "nullable": name == "a"} for name in types])
 
-    assert table["digest"].tolist() == ["0000000000000012", "00000000000001e5"]
-    assert table["contact_pid"].dropna().tolist() == [2**63 - 1]
-    assert table["region"].tolist() == ["NA", "EU"]
+    assert table["a"].dropna().tolist() == [2**63 - 1]
+    assert table["b"].tolist() == [-(2**63), 0]
+    assert table["c"].tolist() == [2**64 - 1, 0]
+    assert table["d"].dropna().tolist() == [-math.inf]
 
 
-def test_table_keeps_leading_zeros_of_labels(tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    ("fields", "expected_labels"),
+    [
+        ([], []),
+        (["100", "1E2", "250.1", "250.10", "01001"], ["100", "1E2", "250.1", "250.10", "01001"]),
+        (["NA", "NaN", "true"], ["NA", "NaN", "true"]),
+        (["'+65y", "''=1", "'s-Hertogenbosch", "'-1"], ["+65y", "'=1", "'s-Hertogenbosch", "'-1"]),
+    ],
+)
+def test_table_keeps_labels_as_text(tmp_path: Path, fields: list[str], expected_labels: list[str]) -> None:
     path = tmp_path / "table.csv"
-    path.write_text("county,count,rate\n")
-    assert read_csv_table(path).empty
+    path.write_text("\n".join(["'=label", *fields, ""]))
 
-    path.write_text("county,count,rate\n51003,0,0.05\n01001,10,1.01\n")
-    assert read_csv_table(path).to_numpy().tolist() == [["51003", 0, 0.05], ["01001", 10, 1.01]]
+    table = read_csv_table(path, [{"name": "=label", "type": "VARCHAR", "nullable": False}])
+
+    assert table["=label"].tolist() == expected_labels

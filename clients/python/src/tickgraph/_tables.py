@@ -1,38 +1,49 @@
-"""Reads result files."""
+"""Reads result files with the column types that tickgraph declares for them."""
 
-import re
+import json
 from collections.abc import Hashable
 from pathlib import Path
+from typing import TypedDict
 
 import pandas as pd
 
-KNOWN_COLUMN_TYPES: dict[Hashable, str] = {
-    "digest": "str",
-    "scenario": "str",
-    "exit_state": "str",
-    "contact_pid": "Int64",
-    "fork_tick": "Int64",
-}
-ROWS_PER_CHUNK = 100_000
+DTYPES = {"INTEGER": "int64", "BIGINT": "int64", "UBIGINT": "uint64", "DOUBLE": "float64", "BOOLEAN": "bool"}
+NULLABLE_DTYPES = {**DTYPES, "BIGINT": "Int64", "BOOLEAN": "boolean"}
+# The apostrophe that a CSV file has before a label that a spreadsheet would evaluate.
+FORMULA_ESCAPE = r"(?s)^'('*(?:[=@\t\r]|[+-].*[^0-9.]))"
 
 
-def read_csv_table(path: Path) -> pd.DataFrame:
-    """Keeps digests and labels such as "NA" or "01001" as text, and 64-bit ids and floating-point values exact."""
-    return pd.read_csv(
+class Column(TypedDict):
+    name: str
+    type: str
+    nullable: bool
+
+
+def read_result_file(manifest_path: Path, file_name: str) -> pd.DataFrame:
+    """Reads a CSV file that the manifest lists."""
+    manifest = json.loads(manifest_path.read_bytes())
+    return read_csv_table(manifest_path.with_name(file_name), manifest["files"][file_name]["columns"])
+
+
+def read_csv_table(path: Path, columns: list[Column]) -> pd.DataFrame:
+    """Returns labels as their exact text, and 64-bit integers and floating-point values without rounding."""
+    # Names need not be unique, so the columns are read by index.
+    columns_by_key = {str(index): column for index, column in enumerate(columns)}
+    dtypes: dict[Hashable, str] = {
+        key: (NULLABLE_DTYPES if column["nullable"] else DTYPES).get(column["type"], "str")
+        for key, column in columns_by_key.items()
+    }
+    table = pd.read_csv(
         path,
-        dtype={**KNOWN_COLUMN_TYPES, **dict.fromkeys(_find_code_columns(path), "str")},
+        header=0,
+        names=list(columns_by_key),
+        dtype=dtypes,
         keep_default_na=False,
-        na_values=["", "NaN"],
+        na_values={key: ["", "NaN"] if dtypes[key] == "float64" else [""] for key in columns_by_key},
         float_precision="round_trip",
     )
-
-
-def _find_code_columns(path: Path) -> set[Hashable]:
-    """Returns the columns in which a value has a leading zero. tickgraph never writes a number that way."""
-    with pd.read_csv(path, dtype=object, na_filter=False, chunksize=ROWS_PER_CHUNK) as chunks:
-        return {
-            name
-            for chunk in chunks
-            for name in chunk.columns
-            if re.search(r"\n0\d", "\n".join(["", *chunk[name].tolist()]))
-        }
+    for key in columns_by_key:
+        if dtypes[key] == "str":
+            is_escaped = table[key].str.startswith("'", na=False)
+            table.loc[is_escaped, key] = table[key][is_escaped].str.replace(FORMULA_ESCAPE, r"\1", regex=True)
+    return table.set_axis([column["name"] for column in columns], axis="columns")

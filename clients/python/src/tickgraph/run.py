@@ -1,6 +1,7 @@
 """One run on a cluster: status, control, forks and results."""
 
 import dataclasses
+import json
 import math
 import operator
 import tempfile
@@ -15,7 +16,7 @@ from tqdm.auto import tqdm
 from tickgraph._launcher import PathArgument, resolve_path, run_command
 from tickgraph._overrides import Overrides, format_overrides
 from tickgraph._session import Session
-from tickgraph._tables import read_csv_table
+from tickgraph._tables import read_csv_table, read_result_file
 from tickgraph.errors import ClusterUnavailableError, RunFailedError
 
 POLL_INTERVAL_SECONDS = 0.2
@@ -139,17 +140,17 @@ class Run:
         """Returns an output table, such as "transitions" or "rt". To read several, use download_results."""
         with tempfile.TemporaryDirectory(prefix="tickgraph-") as directory:
             self._run_command("results", f"--table={name}", f"--output={directory}")
-            return read_csv_table(Path(directory, f"{name}.csv"))
+            return read_result_file(Path(directory, "manifest.json"), f"{name}.csv")
 
     def read_state(self, tick: int) -> pd.DataFrame:
         """Returns the state of every vertex after a committed tick."""
         with tempfile.TemporaryDirectory(prefix="tickgraph-") as directory:
             path = Path(directory, "state.csv")
-            self._run_command("export", f"--tick={tick}", f"--output={path}")
-            return read_csv_table(path)
+            columns = self._run_command("export", f"--tick={tick}", f"--output={path}", "--print-columns")
+            return read_csv_table(path, json.loads(columns))
 
     def _send_action(self, action: str) -> RunStatus:
         return RunStatus.from_json(self._session.send_request("POST", f"{self._path}/{action}", is_fenced=True))
 
-    def _run_command(self, command: str, *options: str) -> None:
-        run_command([command, str(self.run_id), *options, *self._session.command_options])
+    def _run_command(self, command: str, *options: str) -> str:
+        return run_command([command, str(self.run_id), *options, *self._session.command_options])

@@ -6,7 +6,7 @@ from pathlib import Path
 import pandas as pd
 
 from tickgraph._launcher import PathArgument, resolve_path, run_command
-from tickgraph._tables import read_csv_table
+from tickgraph._tables import read_result_file
 from tickgraph.cluster import Cluster
 
 
@@ -22,15 +22,15 @@ class SweepResults:
 
     def read_ticks(self) -> pd.DataFrame:
         """Returns a row per run and tick."""
-        return read_csv_table(self.directory / "sweep.csv")
+        return read_result_file(self.directory / "sweep.json", "sweep.csv")
 
     def read_runs(self) -> pd.DataFrame:
         """Returns a row per run, with its fork tick and its directory."""
-        return read_csv_table(self.directory / "runs.csv")
+        return read_result_file(self.directory / "sweep.json", "runs.csv")
 
     def read_summary(self) -> pd.DataFrame:
         """Returns a row per scenario, counter and outcome, with quantiles and paired differences."""
-        return read_csv_table(self.directory / "summary.csv")
+        return read_result_file(self.directory / "sweep.json", "summary.csv")
 
 
 def run_sweep(

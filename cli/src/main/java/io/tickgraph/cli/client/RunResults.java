@@ -3,10 +3,12 @@ package io.tickgraph.cli.client;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;
-import io.tickgraph.engine.results.ManifestFile;
 import io.tickgraph.engine.results.OutputParts;
 import io.tickgraph.engine.results.OutputTables;
+import io.tickgraph.engine.results.Provenance;
+import io.tickgraph.engine.results.ResultDirectory;
 import io.tickgraph.engine.results.StateFile;
+import io.tickgraph.engine.results.TableColumn;
 import io.tickgraph.engine.results.TicksWriter;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.OutputFormat;
@@ -38,14 +40,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Downloads the committed results of one run, and writes the same files as the reference engine. */
 public final class RunResults {
-    private static final int TICKS_PER_REQUEST = 4096;
+    private static final int MAX_TICKS_PER_REQUEST = 4096;
+    private static final int MAX_COUNTERS_PER_REQUEST = 200_000;
     private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(200);
 
     private final ClusterClient client;
     private final long runId;
     private final GraphManifest graph;
     private final NavigableMap<Integer, ModelDefinition> modelsByFirstTick = new TreeMap<>();
-    private final Scenario scenario;
+    private final Provenance provenance;
     private @Nullable String selectedTable;
 
     /** The last tick in {@code ticks.csv}, and in the output tables, which trail it while the run is in progress. */
@@ -56,13 +59,16 @@ public final class RunResults {
         this.runId = runId;
         RunInputs inputs = client.getInputs(runId);
         graph = client.getGraphManifest(inputs.graphId());
+        Provenance latest = null;
         for (RunInputs.Segment segment : inputs.segments()) {
+            Scenario scenario = Scenario.parseJson(segment.scenarioJson());
             modelsByFirstTick.put(
-                    segment.firstTick(),
-                    ModelLoader.loadModel(
-                            Scenario.parseJson(segment.scenarioJson()), graph, client.downloadModelJar(segment)));
+                    segment.firstTick(), ModelLoader.loadModel(scenario, graph, client.downloadModelJar(segment)));
+            latest = latest == null
+                    ? new Provenance(graph, scenario)
+                    : latest.createFork(segment.firstTick() - 1, scenario);
         }
-        scenario = Scenario.parseJson(inputs.segments().getLast().scenarioJson());
+        provenance = Objects.requireNonNull(latest);
     }
 
     /** Makes {@link #writeResults} write only the output table {@code name}, as CSV; null selects all tables. */
@@ -107,18 +113,32 @@ public final class RunResults {
             Path outputDirectory, int lastTick, TransferListener listener, Consumer<String> waitListener)
             throws IOException {
         ModelDefinition model = getModelAt(Integer.MAX_VALUE);
-        long finalDigest = writeTicks(outputDirectory, listCounterNames(model), lastTick);
-        int lastOutputTick = selectedTable == null
-                        && model.rowTables().isEmpty()
-                        && model.counterTables().isEmpty()
-                ? lastTick
-                : writeTables(outputDirectory, lastTick, listener, waitListener);
-        ManifestFile.writeManifest(outputDirectory, scenario, graph, lastTick, finalDigest);
-        return new Extent(lastTick, lastOutputTick);
+        List<OutputFormat> formats =
+                selectedTable == null ? provenance.scenario().getOutputFormats() : List.of(OutputFormat.CSV);
+        Set<String> fileNames =
+                selectedTable == null ? OutputTables.listFileNames(model, formats) : Set.of(selectedTable + ".csv");
+        try (var results = ResultDirectory.open(outputDirectory, provenance, fileNames);
+                var ticks = new TicksWriter(outputDirectory, listCounterNames(model));
+                var tables = new OutputTables(results.getStagingDirectory(), model, formats)) {
+            modelsByFirstTick.headMap(modelsByFirstTick.lastKey()).values().forEach(tables::addAncestor);
+            if (selectedTable != null) {
+                tables.selectTable(selectedTable);
+            }
+            writeTicks(ticks, listCounterNames(model), lastTick);
+            int lastOutputTick = fileNames.isEmpty()
+                    ? lastTick
+                    : readOutputParts(tables, results.getStagingDirectory(), lastTick, listener, waitListener);
+            results.commitResults(ticks, tables.commitFiles(lastOutputTick));
+            return new Extent(lastTick, lastOutputTick);
+        }
     }
 
-    /** Writes the state after {@code tick} to a CSV or Parquet file. {@code snapshotListener} sees each polled status. */
-    public void exportState(int tick, Path file, TransferListener listener, Consumer<SnapshotStatus> snapshotListener)
+    /**
+     * Writes the state after {@code tick} to a CSV or Parquet file, and returns its columns.
+     * {@code snapshotListener} sees each polled status.
+     */
+    public List<TableColumn> exportState(
+            int tick, Path file, TransferListener listener, Consumer<SnapshotStatus> snapshotListener)
             throws IOException {
         if (!file.toString().matches("(?is).*\\.(csv|parquet)") || Files.isDirectory(file)) {
             throw new InvalidInputException(
@@ -130,8 +150,8 @@ public final class RunResults {
                 SnapshotStatus snapshot = client.requestSnapshot(runId, tick);
                 snapshotListener.accept(snapshot);
                 if (snapshot.ready() && downloads.tryDownload(snapshot.shards())) {
-                    StateFile.mergeCaptures(file, getModelAt(tick), extractCaptures(downloads, snapshot.shards()));
-                    return;
+                    return StateFile.mergeCaptures(
+                            file, getModelAt(tick), extractCaptures(downloads, snapshot.shards()));
                 }
                 backoff.sleepBeforeRetry();
             }
@@ -153,8 +173,10 @@ public final class RunResults {
 
     /** Returns a non-empty prefix of the committed ticks {@code firstTick..lastTick}. */
     List<CommittedTick> readTickPage(int firstTick, int lastTick) throws IOException {
+        int counterCount = Math.max(1, getModelAt(lastTick).counters().size());
+        int tickCount = Math.clamp(MAX_COUNTERS_PER_REQUEST / counterCount, 1, MAX_TICKS_PER_REQUEST);
         List<CommittedTick> ticks =
-                client.getTicks(runId, firstTick, Math.min(lastTick, firstTick + TICKS_PER_REQUEST - 1));
+                client.getTicks(runId, firstTick, Math.min(lastTick, firstTick + tickCount - 1));
         if (ticks.isEmpty()) {
             throw new IOException("The cluster reported tick " + lastTick + " of run " + runId
                     + " as committed, but does not return tick " + firstTick);
@@ -166,39 +188,31 @@ public final class RunResults {
         return model.counters().stream().map(Counter::name).toList();
     }
 
-    /** Returns the digest of {@code lastTick}. A counter that a fork adds is 0 in its parent's ticks. */
-    private long writeTicks(Path outputDirectory, List<String> counterNames, int lastTick) throws IOException {
-        long digest = 0;
-        try (var writer = new TicksWriter(outputDirectory, counterNames)) {
-            int nextTick = 0;
-            while (nextTick <= lastTick) {
-                for (CommittedTick tick : readTickPage(nextTick, lastTick)) {
-                    digest = HexFormat.fromHexDigitsToLong(tick.digest());
-                    writer.writeTick(
-                            tick.tick(),
-                            digest,
-                            counterNames.stream()
-                                    .mapToLong(name -> tick.counters().getOrDefault(name, 0L))
-                                    .toArray());
-                    nextTick++;
-                }
+    /** A counter that a fork adds is 0 in its parent's ticks. */
+    private void writeTicks(TicksWriter writer, List<String> counterNames, int lastTick) throws IOException {
+        int nextTick = 0;
+        while (nextTick <= lastTick) {
+            for (CommittedTick tick : readTickPage(nextTick, lastTick)) {
+                writer.writeTick(
+                        tick.tick(),
+                        HexFormat.fromHexDigitsToLong(tick.digest()),
+                        counterNames.stream()
+                                .mapToLong(name -> tick.counters().getOrDefault(name, 0L))
+                                .toArray());
+                nextTick++;
             }
-            writer.commitFile();
         }
-        return digest;
     }
 
     /** Returns the last tick in the tables, which is at most {@code lastTick}. */
-    private int writeTables(
-            Path outputDirectory, int lastTick, TransferListener listener, Consumer<String> waitListener)
+    private int readOutputParts(
+            OutputTables tables,
+            Path scratchDirectory,
+            int lastTick,
+            TransferListener listener,
+            Consumer<String> waitListener)
             throws IOException {
-        List<OutputFormat> formats = selectedTable == null ? scenario.getOutputFormats() : List.of(OutputFormat.CSV);
-        try (var downloads = new DownloadDirectory(client, outputDirectory, listener);
-                var tables = new OutputTables(outputDirectory, getModelAt(Integer.MAX_VALUE), formats)) {
-            modelsByFirstTick.headMap(modelsByFirstTick.lastKey()).values().forEach(tables::addAncestor);
-            if (selectedTable != null) {
-                tables.selectTable(selectedTable);
-            }
+        try (var downloads = new DownloadDirectory(client, scratchDirectory, listener)) {
             OutputStatus outputs = downloadOutputs(downloads, waitListener);
             int lastOutputTick = Math.min(lastTick, outputs.outputTick());
             var reader = new OutputParts(tables);
@@ -207,7 +221,6 @@ public final class RunResults {
                     reader.readPart(content, getModelAt(part.firstTick()), Math.min(lastOutputTick, part.lastTick()));
                 }
             }
-            tables.commitFiles(lastOutputTick);
             return lastOutputTick;
         }
     }

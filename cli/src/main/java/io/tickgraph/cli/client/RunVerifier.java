@@ -7,6 +7,7 @@ import io.tickgraph.engine.reference.ReferenceEngine;
 import io.tickgraph.engine.reference.TickSummary;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphDirectory;
+import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.server.api.CommittedTick;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,13 +22,10 @@ public final class RunVerifier {
     /** Describes the first difference in {@code 0..lastTick}. {@code tickListener} gets each tick that matches. */
     public static Optional<String> findMismatch(
             RunResults results, Path graphDirectory, int lastTick, IntConsumer tickListener) throws IOException {
-        String contentHash = GraphDirectory.readManifest(graphDirectory).contentHash();
-        if (!contentHash.equals(results.getGraph().contentHash())) {
-            throw new InvalidInputException(graphDirectory + " is not the run's graph: it has content_hash "
-                    + contentHash + ", expected " + results.getGraph().contentHash());
-        }
-        try (Graph graph = Graph.open(graphDirectory);
+        checkSameGraph(graphDirectory, GraphDirectory.readManifest(graphDirectory), results.getGraph());
+        try (Graph graph = Graph.load(graphDirectory);
                 var reference = new ReferenceEngine(graph, results.getModelAt(0))) {
+            checkSameGraph(graphDirectory, graph.getManifest(), results.getGraph());
             long signalsInTransit = 0;
             int nextTick = 0;
             while (nextTick <= lastTick) {
@@ -45,6 +43,7 @@ public final class RunVerifier {
                             signalsInTransit,
                             actual.executedShardCount());
                     if (!expected.equals(actual)) {
+                        graph.checkUnchanged();
                         return Optional.of("found " + actual + ", expected " + expected);
                     }
                     signalsInTransit = summary.signalsSent();
@@ -54,6 +53,13 @@ public final class RunVerifier {
             return Optional.empty();
         } catch (ModelFailureException exception) {
             return Optional.of(String.valueOf(exception.getMessage()));
+        }
+    }
+
+    private static void checkSameGraph(Path directory, GraphManifest actual, GraphManifest expected) {
+        if (!actual.contentHash().equals(expected.contentHash())) {
+            throw new InvalidInputException(directory + " is not the run's graph: it has content_hash "
+                    + actual.contentHash() + ", expected " + expected.contentHash());
         }
     }
 }

@@ -3,9 +3,12 @@ package io.tickgraph.cli.run;
 import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.client.RunResults;
 import io.tickgraph.cli.console.ProgressBar;
+import io.tickgraph.engine.results.ManifestFile;
+import io.tickgraph.engine.results.TableColumn;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -25,20 +28,27 @@ public final class ExportCommand extends ExistingRunCommand {
     @Option(names = "--output", required = true, paramLabel = "FILE", description = "A .csv or .parquet file.")
     private Path outputFile;
 
+    @Option(names = "--print-columns", description = "Print the names and types of the columns as JSON.")
+    private boolean printsColumns;
+
     @Override
     int executeCommand(ClusterClient client) throws IOException {
         try (ProgressBar download = ProgressBar.createForBytes("download")) {
             ProgressBar recomputation = ProgressBar.createForTicks("recompute");
             Set<String> shownReasons = new HashSet<>(Set.of(""));
-            new RunResults(client, runId).exportState(tick, outputFile, download::setProgress, snapshot -> {
-                if (snapshot.ready()) {
-                    recomputation.close();
-                } else if (shownReasons.add(snapshot.reason())) {
-                    recomputation.printMessage("Waiting: " + snapshot.reason());
-                } else if (snapshot.recomputedTick() >= 0) {
-                    recomputation.setProgress(snapshot.recomputedTick(), tick);
-                }
-            });
+            List<TableColumn> columns = new RunResults(client, runId)
+                    .exportState(tick, outputFile, download::setProgress, snapshot -> {
+                        if (snapshot.ready()) {
+                            recomputation.close();
+                        } else if (shownReasons.add(snapshot.reason())) {
+                            recomputation.printMessage("Waiting: " + snapshot.reason());
+                        } else if (snapshot.recomputedTick() >= 0) {
+                            recomputation.setProgress(snapshot.recomputedTick(), tick);
+                        }
+                    });
+            if (printsColumns) {
+                System.out.println(ManifestFile.formatColumns(columns));
+            }
         }
         return ExitCode.OK;
     }

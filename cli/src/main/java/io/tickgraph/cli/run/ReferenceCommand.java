@@ -41,7 +41,7 @@ public final class ReferenceCommand implements Callable<Integer> {
         Scenario scenario = scenarioOptions.readScenario();
         PrintWriter errorOutput = command.commandLine().getErr();
         TickSummary last;
-        try (Graph graph = Graph.open(scenarioOptions.graphDirectory);
+        try (Graph graph = Graph.load(scenarioOptions.graphDirectory);
                 ProgressBar progress = ProgressBar.createForTicks("reference")) {
             last = ReferenceRun.writeResults(
                     scenario,

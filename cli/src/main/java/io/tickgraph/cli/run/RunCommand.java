@@ -3,6 +3,9 @@ package io.tickgraph.cli.run;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.engine.results.OutputTables;
+import io.tickgraph.engine.results.Provenance;
+import io.tickgraph.engine.results.ResultDirectory;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.Graph;
@@ -72,8 +75,14 @@ public final class RunCommand implements Callable<Integer> {
     }
 
     /** Refuses invalid input before any upload. Returns false if it could not check vertex ids without the shard files. */
-    private boolean validateLocally(Scenario scenario, GraphManifest manifest) {
+    private boolean validateLocally(Scenario scenario, GraphManifest manifest) throws IOException {
         ModelDefinition model = ModelLoader.loadModel(scenario, manifest, scenario.getModelJar());
+        if (outputDirectory != null || !cluster.isSpecified()) {
+            ResultDirectory.checkReplaceable(
+                    getOutputDirectory(),
+                    new Provenance(manifest, scenario),
+                    OutputTables.listFileNames(model, scenario.getOutputFormats()));
+        }
         if (model.requiredVertexIds().isEmpty()) {
             return true;
         }
@@ -109,9 +118,13 @@ public final class RunCommand implements Callable<Integer> {
         }
     }
 
-    private int runLocally(Scenario scenario, GraphManifest graph) throws IOException {
+    private Path getOutputDirectory() {
         String scenarioName = String.valueOf(inputs.scenarioFile.getFileName()).replaceFirst("\\.toml$", "");
-        Path directory = Objects.requireNonNullElse(outputDirectory, Path.of(scenarioName + "-results"));
+        return Objects.requireNonNullElse(outputDirectory, Path.of(scenarioName + "-results"));
+    }
+
+    private int runLocally(Scenario scenario, GraphManifest graph) throws IOException {
+        Path directory = getOutputDirectory();
         String inputHash = DigestUtils.sha256Hex(graph.graphId() + scenario.toJson());
         try (var local = TemporaryCluster.startCluster(
                 directory.resolve(".cluster-" + inputHash.substring(0, 16)), TemporaryCluster.SINGLE_WORKER)) {

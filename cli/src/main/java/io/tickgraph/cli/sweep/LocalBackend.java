@@ -8,25 +8,25 @@ import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.local.LocalRun;
 import io.tickgraph.engine.local.TickTotals;
 import io.tickgraph.engine.output.OutputDecoder;
-import io.tickgraph.engine.results.ManifestFile;
 import io.tickgraph.engine.results.OutputTables;
+import io.tickgraph.engine.results.ResultDirectory;
 import io.tickgraph.engine.results.TicksWriter;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.shard.ShardedEngine;
+import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphManifest;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Executes runs in this process, on one shared mapping of the graph. */
+/** Executes runs in this process, on one shared copy of the graph. */
 final class LocalBackend implements RunBackend, AutoCloseable {
     /** An allowance for sorting output tables. The sort spills to disk above {@code MAX_TABLE_BYTES}. */
     private static final long TABLE_BYTES_PER_VERTEX = 1 << 10;
@@ -35,9 +35,7 @@ final class LocalBackend implements RunBackend, AutoCloseable {
     private static final int MAX_ATTEMPT_COUNT = 3;
 
     private final ShardedEngine engine = new ShardedEngine();
-    private final Arena arena = Arena.ofShared();
-    private final GraphManifest graph;
-    private final List<MemorySegment> shardFiles;
+    private final Graph graph;
     private final int parallelism;
     private final int threadsPerRun;
 
@@ -60,11 +58,10 @@ final class LocalBackend implements RunBackend, AutoCloseable {
                 runCount,
                 Objects.requireNonNullElse(requestedParallelism, Math.clamp(budgetBytes / runBytes, 1, coreCount)));
         threadsPerRun = Math.max(1, coreCount / parallelism);
-        // A mapping outlives its file.
         try (var input = SweepGraph.openGraph(graphDirectory, scratchDirectory, models, threadsPerRun == 1)) {
-            graph = input.manifest();
-            shardFiles = LocalRun.mapShardFiles(input.directory(), graph, arena);
+            graph = Graph.load(input.directory());
         }
+        models.checkSameGraph(graphDirectory, graph.getManifest());
     }
 
     @Override
@@ -97,45 +94,47 @@ final class LocalBackend implements RunBackend, AutoCloseable {
                 .map(point -> loadModel(point.parent().scenario()))
                 .orElse(model);
         int forkTick = task.forkPoint().map(RunTask.ForkPoint::tick).orElse(-1);
-        long digest = 0;
-        try (var run = new LocalRun(engine.createProgram(initialModel, graph), shardFiles, threadsPerRun);
+        try (var run = new LocalRun(
+                        engine.createProgram(initialModel, graph.getManifest()),
+                        graph.listShardFiles(),
+                        threadsPerRun);
+                var results =
+                        ResultDirectory.open(task.directory(), task.createProvenance(graph.getManifest()), Set.of());
                 var ticks = new TicksWriter(task.directory(), SweepModels.listNames(model.counters()));
-                var tables = new OutputTables(task.directory(), model, scenario.getOutputFormats())) {
+                var tables = new OutputTables(results.getStagingDirectory(), model, scenario.getOutputFormats())) {
             tables.addAncestor(initialModel);
             for (int tick = 0; tick <= scenario.getFinalTick(); tick++) {
                 if (Thread.interrupted()) {
                     throw new InterruptedIOException("Interrupted before tick " + tick);
                 }
                 TickTotals totals = run.executeNextTick();
-                digest = totals.digest();
                 boolean isShared = tick <= forkTick;
                 ticks.writeTick(
                         tick,
-                        digest,
+                        totals.digest(),
                         isShared ? alignCounters(totals.counters(), initialModel, model) : totals.counters());
                 for (byte[] output : totals.outputs()) {
                     OutputDecoder.decodeOutput(isShared ? initialModel : model, tick, output, tables);
                 }
                 if (tick == forkTick) {
-                    run.continueAsFork(engine.createProgram(model, graph));
+                    run.continueAsFork(engine.createProgram(model, graph.getManifest()));
                 }
             }
             run.verifyState();
-            ticks.commitFile();
-            tables.commitFiles(scenario.getFinalTick());
+            graph.checkUnchanged();
+            results.commitResults(ticks, tables.commitFiles(scenario.getFinalTick()));
         } catch (ModelException exception) {
             throw new IOException(exception.getMessage(), exception);
         }
-        ManifestFile.writeManifest(task.directory(), scenario, graph, scenario.getFinalTick(), digest);
     }
 
     @Override
     public void close() {
-        arena.close();
+        graph.close();
     }
 
     private ModelDefinition loadModel(Scenario scenario) {
-        return ModelLoader.loadModel(scenario, graph, scenario.getModelJar());
+        return ModelLoader.loadModel(scenario, graph.getManifest(), scenario.getModelJar());
     }
 
     private long estimateMemoryBytes(ModelDefinition model, GraphManifest graph) {

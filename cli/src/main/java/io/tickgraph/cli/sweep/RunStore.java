@@ -2,6 +2,7 @@ package io.tickgraph.cli.sweep;
 
 import io.tickgraph.engine.results.ManifestFile;
 import io.tickgraph.engine.results.PendingFile;
+import io.tickgraph.engine.results.TicksWriter;
 import io.tickgraph.engine.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,16 +36,17 @@ final class RunStore {
         return new RunTask(scenario, forkPoint, hash, directory.resolve(hash));
     }
 
-    boolean isComplete(RunTask task) {
-        return Files.exists(task.directory().resolve("manifest.json"))
-                && Files.exists(task.directory().resolve(TicksReader.FILE_NAME));
+    /** A run whose {@code ticks.csv} was altered or deleted counts as missing. */
+    boolean isComplete(RunTask task) throws IOException {
+        Optional<ManifestFile> manifest = ManifestFile.readFile(task.directory().resolve(ManifestFile.FILE_NAME));
+        return manifest.isPresent() && manifest.get().isIntact(task.directory().resolve(TicksWriter.FILE_NAME));
     }
 
     /** Makes the tasks with {@code hashes} incomplete, so that they are executed again. */
     void discardResults(Set<String> hashes) throws IOException {
         for (String hash : hashes) {
             Files.deleteIfExists(directory.resolve(hash, "manifest.json"));
-            Files.deleteIfExists(directory.resolve(hash, TicksReader.FILE_NAME));
+            Files.deleteIfExists(directory.resolve(hash, TicksWriter.FILE_NAME));
         }
     }
 

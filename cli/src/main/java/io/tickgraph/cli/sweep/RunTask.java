@@ -1,6 +1,8 @@
 package io.tickgraph.cli.sweep;
 
+import io.tickgraph.engine.results.Provenance;
 import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.graph.GraphManifest;
 import java.nio.file.Path;
 import java.util.Optional;
 
@@ -8,4 +10,10 @@ import java.util.Optional;
 record RunTask(Scenario scenario, Optional<ForkPoint> forkPoint, String hash, Path directory) {
     /** The run shares the ticks {@code 0..tick} with {@code parent}, which is not itself a fork. */
     record ForkPoint(RunTask parent, int tick) {}
+
+    Provenance createProvenance(GraphManifest graph) {
+        return forkPoint
+                .map(point -> point.parent().createProvenance(graph).createFork(point.tick(), scenario))
+                .orElseGet(() -> new Provenance(graph, scenario));
+    }
 }

@@ -93,6 +93,7 @@ public final class SweepCommand implements Callable<Integer> {
             throws IOException {
         try (var client = cluster.openClient()) {
             String graphId = uploadGraph(client, models, sweep.countRuns());
+            models.checkSameGraph(graphDirectory, client.getGraphManifest(graphId));
             var backend = new ClusterBackend(
                     client, graphId, store.readSweepId(), progressBar::printMessage, parallelRunCount);
             executeSweep(sweep, models, store, backend, progressBar);

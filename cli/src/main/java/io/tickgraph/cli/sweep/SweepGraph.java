@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import org.apache.commons.io.FileUtils;
 
 /** The graph that a sweep's runs use: the user's or, if its shards are small, a temporary copy with one shard. */
-record SweepGraph(Path directory, GraphManifest manifest, boolean isMerged) implements AutoCloseable {
+record SweepGraph(Path directory, boolean isMerged) implements AutoCloseable {
     /** Below this, a shard's fixed cost per tick is significant. See journal/sweep.md. */
     private static final long MIN_VERTICES_PER_SHARD = 20_000;
 
@@ -17,11 +17,14 @@ record SweepGraph(Path directory, GraphManifest manifest, boolean isMerged) impl
     /** Verifies the shard files and the vertex ids of {@code models}. A copy is written to {@code scratchDirectory}. */
     static SweepGraph openGraph(Path directory, Path scratchDirectory, SweepModels models, boolean mayMerge)
             throws IOException {
-        try (Graph input = Graph.open(directory)) {
+        boolean merges = mayMerge && hasMergeableShards(models.getGraph());
+        try (Graph input = merges ? Graph.load(directory) : Graph.open(directory)) {
+            models.checkSameGraph(directory, input.getManifest());
             models.getModels().forEach(model -> model.checkVertexIds(input::containsVertex));
-            return mayMerge && hasMergeableShards(input.getManifest())
-                    ? new SweepGraph(scratchDirectory, ShardMerger.writeMergedGraph(input, scratchDirectory), true)
-                    : new SweepGraph(directory, input.getManifest(), false);
+            if (merges) {
+                ShardMerger.writeMergedGraph(input, scratchDirectory);
+            }
+            return new SweepGraph(merges ? scratchDirectory : directory, merges);
         }
     }
 

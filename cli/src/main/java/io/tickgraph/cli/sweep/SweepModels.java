@@ -8,6 +8,7 @@ import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.scenario.Sweep;
 import io.tickgraph.graph.GraphManifest;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -41,7 +42,7 @@ final class SweepModels {
             group.variants().forEach(variant -> models.validateVariant(sweep, group, variant));
         }
         checkCounterNames(sweep.reportCounters(), models.counterNames);
-        SweepTables.checkColumnNames(sweep, models.counterNames);
+        SweepColumns.checkCounterNames(sweep, models.counterNames);
         models.reportCounterNames = sweep.reportCounters().isEmpty()
                 ? models.counterNames.stream()
                         .limit(DEFAULT_REPORT_COUNTER_COUNT)
@@ -59,6 +60,13 @@ final class SweepModels {
 
     GraphManifest getGraph() {
         return graph;
+    }
+
+    /** The sweep names its results by the graph that it read first, so it must not compute them on another. */
+    void checkSameGraph(Path directory, GraphManifest current) {
+        if (!current.contentHash().equals(graph.contentHash())) {
+            throw new InvalidInputException("The graph " + directory + " was replaced while the sweep was starting");
+        }
     }
 
     Collection<ModelDefinition> getModels() {

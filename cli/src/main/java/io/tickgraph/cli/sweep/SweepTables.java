@@ -1,40 +1,25 @@
 package io.tickgraph.cli.sweep;
 
 import io.tickgraph.api.Counter;
-import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.results.CsvWriter;
+import io.tickgraph.engine.results.ManifestFile;
 import io.tickgraph.engine.results.PendingFile;
+import io.tickgraph.engine.results.TableColumn;
 import io.tickgraph.engine.scenario.Sweep;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
-/** Writes {@code sweep.csv}, {@code runs.csv} and {@code summary.csv} in one pass over the runs' results. */
+/** Writes {@code sweep.csv}, {@code runs.csv}, {@code summary.csv} and their manifest in one pass over the runs' results. */
 final class SweepTables {
-    private static final List<String> TICK_COLUMNS = List.of("replicate", "seed", "tick", "digest");
-    private static final List<String> RUN_COLUMNS = List.of("replicate", "seed", "fork_tick", "directory");
-    private static final List<String> SUMMARY_COLUMNS = List.of(
-            "counter",
-            "outcome",
-            "mean",
-            "q05",
-            "q25",
-            "median",
-            "q75",
-            "q95",
-            "difference",
-            "difference_low",
-            "difference_high");
     private static final Statistics.MeanEstimate NO_DIFFERENCE =
             new Statistics.MeanEstimate(Double.NaN, Double.NaN, Double.NaN);
+    private static final String MANIFEST_FILE_NAME = "sweep.json";
     private static final int FRACTION_DIGITS = 4;
 
     private final Sweep sweep;
@@ -47,40 +32,37 @@ final class SweepTables {
         this.sweep = sweep;
         this.models = models;
         this.outputDirectory = outputDirectory;
-        gridKeys = listGridKeys(sweep);
+        gridKeys = List.copyOf(sweep.gridKinds().keySet());
         plottedTicks = SweepReport.selectPlottedTicks(
                 sweep, models.getReportCounterNames().size());
-    }
-
-    static void checkColumnNames(Sweep sweep, Collection<String> counterNames) {
-        for (String column : listColumns(listGridKeys(sweep), TICK_COLUMNS)) {
-            if (counterNames.contains(column)) {
-                throw new InvalidInputException(
-                        "The model's counter '" + column + "' has the name of another column of sweep.csv. Rename it.");
-            }
-        }
     }
 
     /** {@code runs} is indexed by group, variant and replicate. */
     List<GroupSummary> writeTables(List<List<List<SweepRun>>> runs) throws IOException {
         var summaries = new ArrayList<GroupSummary>();
-        List<String> tickColumns = Stream.concat(TICK_COLUMNS.stream(), models.getCounterNames().stream())
-                .toList();
+        List<TableColumn> tickColumns = SweepColumns.listTickColumns(sweep, models);
+        List<TableColumn> runColumns = SweepColumns.listRunColumns(sweep);
+        List<TableColumn> summaryColumns = SweepColumns.listSummaryColumns(sweep);
         try (var ticksFile = new PendingFile(outputDirectory.resolve("sweep.csv"));
                 var runsFile = new PendingFile(outputDirectory.resolve("runs.csv"));
                 var summaryFile = new PendingFile(outputDirectory.resolve("summary.csv"))) {
-            try (var ticksCsv = new CsvWriter(ticksFile.getPartialPath(), listColumns(gridKeys, tickColumns));
-                    var runsCsv = new CsvWriter(runsFile.getPartialPath(), listColumns(gridKeys, RUN_COLUMNS));
+            try (var ticksCsv = new CsvWriter(ticksFile.getPartialPath(), TableColumn.listNames(tickColumns));
+                    var runsCsv = new CsvWriter(runsFile.getPartialPath(), TableColumn.listNames(runColumns));
                     var summaryCsv =
-                            new CsvWriter(summaryFile.getPartialPath(), listColumns(gridKeys, SUMMARY_COLUMNS))) {
+                            new CsvWriter(summaryFile.getPartialPath(), TableColumn.listNames(summaryColumns))) {
                 for (int index = 0; index < runs.size(); index++) {
                     summaries.add(
                             writeGroup(sweep.groups().get(index), runs.get(index), ticksCsv, runsCsv, summaryCsv));
                 }
             }
+            var manifest = ManifestFile.createForGraph(models.getGraph().contentHash());
+            manifest.addFile("sweep.csv", ticksFile.getPartialPath(), tickColumns);
+            manifest.addFile("runs.csv", runsFile.getPartialPath(), runColumns);
+            manifest.addFile("summary.csv", summaryFile.getPartialPath(), summaryColumns);
             ticksFile.commitFile();
             runsFile.commitFile();
             summaryFile.commitFile();
+            manifest.writeFile(outputDirectory.resolve(MANIFEST_FILE_NAME));
         }
         return summaries;
     }
@@ -199,18 +181,5 @@ final class SweepTables {
             fields.append(',').append(value == null ? "" : CsvWriter.encodeText(value));
         }
         return fields.toString();
-    }
-
-    private static List<String> listColumns(List<String> gridKeys, List<String> valueColumns) {
-        return Stream.of(List.of("scenario"), gridKeys, valueColumns)
-                .flatMap(List::stream)
-                .toList();
-    }
-
-    private static List<String> listGridKeys(Sweep sweep) {
-        Sweep.Group group = sweep.groups().getFirst();
-        var keys = new LinkedHashSet<>(group.gridValues().keySet());
-        group.variants().forEach(variant -> keys.addAll(variant.gridValues().keySet()));
-        return List.copyOf(keys);
     }
 }

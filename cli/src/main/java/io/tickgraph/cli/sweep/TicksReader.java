@@ -2,6 +2,7 @@ package io.tickgraph.cli.sweep;
 
 import io.tickgraph.api.Counter;
 import io.tickgraph.engine.results.CsvWriter;
+import io.tickgraph.engine.results.TicksWriter;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,7 +14,6 @@ import org.apache.commons.io.IOUtils;
 
 /** Reads the {@code ticks.csv} of a completed run. */
 final class TicksReader {
-    static final String FILE_NAME = "ticks.csv";
 
     private TicksReader() {}
 
@@ -26,7 +26,7 @@ final class TicksReader {
     /** Throws unless the file has exactly the columns of {@code counters} and the ticks {@code 0..lastTick}. */
     static void readTicks(Path runDirectory, List<Counter> counters, int lastTick, RowHandler handler)
             throws IOException {
-        Path file = runDirectory.resolve(FILE_NAME);
+        Path file = runDirectory.resolve(TicksWriter.FILE_NAME);
         String expectedHeader = counters.stream()
                 .map(counter -> "," + CsvWriter.encodeText(counter.name()))
                 .collect(Collectors.joining("", "tick,digest", "\n"));

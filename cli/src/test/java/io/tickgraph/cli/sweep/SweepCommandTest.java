@@ -122,7 +122,9 @@ class SweepCommandTest {
         Path ticksFile =
                 directory.resolve("resumed", readRows("resumed/runs.csv").getFirst()[5], "ticks.csv");
         Files.write(ticksFile, Files.readAllLines(ticksFile).subList(0, 5));
-        runner.assertFailure(1, "expected a row for tick 4", COMMAND + "resumed");
+        String expectedTable = Files.readString(directory.resolve("resumed/sweep.csv"));
+        assertSweepReports("Executed 1 runs and reused 3", "resumed");
+        assertEquals(expectedTable, Files.readString(directory.resolve("resumed/sweep.csv")));
         Files.delete(ticksFile);
         assertSweepReports("Executed 1 runs and reused 3", "resumed");
     }
@@ -147,6 +149,10 @@ class SweepCommandTest {
             runner.assertSuccess(COMMAND + "results --cluster cluster");
             Files.delete(
                     directory.resolve("results", readRows("results/runs.csv").getFirst()[4], "manifest.json"));
+            assertSweepReports("Executed 1 runs", "results --cluster cluster");
+            Path ticks =
+                    directory.resolve("results", readRows("results/runs.csv").getFirst()[4], "ticks.csv");
+            Files.writeString(ticks, Files.readString(ticks).replace(",1990,", ",1991,"));
             assertSweepReports("Executed 1 runs", "results --cluster cluster");
             assertEquals(
                     "[CANCELLED, CANCELLED, COMPLETED]",

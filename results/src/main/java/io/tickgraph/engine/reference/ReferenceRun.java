@@ -3,8 +3,9 @@ package io.tickgraph.engine.reference;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;
-import io.tickgraph.engine.results.ManifestFile;
 import io.tickgraph.engine.results.OutputTables;
+import io.tickgraph.engine.results.Provenance;
+import io.tickgraph.engine.results.ResultDirectory;
 import io.tickgraph.engine.results.StateFile;
 import io.tickgraph.engine.results.TicksWriter;
 import io.tickgraph.engine.scenario.ModelLoader;
@@ -12,6 +13,7 @@ import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.Graph;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -41,9 +43,13 @@ public final class ReferenceRun {
         }
         ModelDefinition model = ModelLoader.loadModel(scenario, graph.getManifest(), scenario.getModelJar());
         List<String> counterNames = model.counters().stream().map(Counter::name).toList();
+        var fileNames = new HashSet<>(OutputTables.listFileNames(model, scenario.getOutputFormats()));
+        exportTicks.forEach(tick -> fileNames.add(getStateFileName(tick)));
         try (var engine = new ReferenceEngine(graph, model);
+                var results = ResultDirectory.open(
+                        outputDirectory, new Provenance(graph.getManifest(), scenario), fileNames);
                 var ticks = new TicksWriter(outputDirectory, counterNames);
-                var tables = new OutputTables(outputDirectory, model, scenario.getOutputFormats())) {
+                var tables = new OutputTables(results.getStagingDirectory(), model, scenario.getOutputFormats())) {
             TickSummary summary;
             do {
                 summary = engine.executeTick();
@@ -51,15 +57,18 @@ public final class ReferenceRun {
                 ticks.flush();
                 engine.writeOutput(tables);
                 if (exportTicks.contains(summary.tick())) {
-                    Path file = outputDirectory.resolve("state-" + summary.tick() + ".csv");
+                    Path file = results.getStagingDirectory().resolve(getStateFileName(summary.tick()));
                     StateFile.writeViews(file, model.fields(), engine.listStateViews());
                 }
                 tickListener.accept(summary);
             } while (summary.tick() < lastTick);
-            ticks.commitFile();
-            tables.commitFiles(lastTick);
-            ManifestFile.writeManifest(outputDirectory, scenario, graph.getManifest(), lastTick, summary.digest());
+            graph.checkUnchanged();
+            results.commitResults(ticks, tables.commitFiles(lastTick));
             return summary;
         }
+    }
+
+    private static String getStateFileName(int tick) {
+        return "state-" + tick + ".csv";
     }
 }

@@ -1,46 +1,149 @@
 package io.tickgraph.engine.results;
 
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tickgraph.engine.scenario.Scenario;
-import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.api.InvalidInputException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.commons.codec.digest.DigestUtils;
 
-/** Writes {@code manifest.json}. Its content depends on neither the engine nor the graph's sharding. */
+/** The content of {@code manifest.json}. It depends on neither the engine nor the graph's sharding. */
 public final class ManifestFile {
+    public static final String FILE_NAME = "manifest.json";
+
     private static final int FORMAT_VERSION = 1;
+    private static final ObjectMapper MAPPER = new ObjectMapper();
 
-    private ManifestFile() {}
+    private final ObjectNode root;
+    private final SortedMap<String, JsonNode> entriesByFileName = new TreeMap<>();
 
-    /** {@code lastTick} is the last tick of the result files; it is below the scenario's for an unfinished run. */
-    public static void writeManifest(
-            Path outputDirectory, Scenario scenario, GraphManifest graph, int lastTick, long finalDigest)
-            throws IOException {
-        var mapper = new ObjectMapper();
-        ObjectNode manifest = mapper.createObjectNode()
+    private ManifestFile(ObjectNode root) {
+        this.root = root;
+        root.path("files").properties().forEach(entry -> entriesByFileName.put(entry.getKey(), entry.getValue()));
+    }
+
+    /** Creates the manifest of files that are derived from several runs. */
+    public static ManifestFile createForGraph(String graphHash) throws IOException {
+        return new ManifestFile(MAPPER.createObjectNode()
                 .put("format_version", FORMAT_VERSION)
                 .put("version", readProductVersion())
-                .put("seed", scenario.getSeed())
-                .put("graph_hash", graph.contentHash())
-                .put("model_hash", scenario.computeModelHash())
-                .put("final_tick", lastTick)
-                .put("final_digest", HexFormat.of().toHexDigits(finalDigest))
-                .set("scenario", mapper.readTree(scenario.toJson()));
-        try (var file = new PendingFile(outputDirectory.resolve("manifest.json"))) {
-            Files.writeString(file.getPartialPath(), manifest.toPrettyString() + "\n");
-            file.commitFile();
+                .put("graph_hash", graphHash));
+    }
+
+    static ManifestFile createForRun(Provenance provenance) throws IOException {
+        ManifestFile manifest = createForGraph(provenance.graph().contentHash());
+        describeInputs(provenance, manifest.root);
+        return manifest;
+    }
+
+    /**
+     * Returns an empty result if {@code file} does not exist.
+     *
+     * @throws InvalidInputException if it is not a manifest
+     */
+    public static Optional<ManifestFile> readFile(Path file) throws IOException {
+        if (!Files.isRegularFile(file)) {
+            return Optional.empty();
         }
+        String message = file + " is damaged or is not a tickgraph manifest. Delete it, or choose another directory.";
+        try {
+            if (MAPPER.readTree(Files.readAllBytes(file)) instanceof ObjectNode root && root.has("graph_hash")) {
+                return Optional.of(new ManifestFile(root));
+            }
+        } catch (JacksonException exception) {
+            throw new InvalidInputException(message, exception);
+        }
+        throw new InvalidInputException(message);
     }
 
     public static String readProductVersion() throws IOException {
         try (InputStream input = Objects.requireNonNull(ManifestFile.class.getResourceAsStream("version.txt"))) {
             return new String(input.readAllBytes(), StandardCharsets.UTF_8).strip();
         }
+    }
+
+    /** Returns {@code columns} as the JSON array that a manifest has for each file. */
+    public static String formatColumns(List<TableColumn> columns) {
+        return MAPPER.valueToTree(columns).toString();
+    }
+
+    /** Lists the file {@code name}, whose content is currently at {@code contentPath}. */
+    public void addFile(String name, Path contentPath, List<TableColumn> columns) throws IOException {
+        entriesByFileName.put(
+                name,
+                MAPPER.createObjectNode()
+                        .put("sha256", computeSha256(contentPath))
+                        .set("columns", MAPPER.valueToTree(columns)));
+    }
+
+    /** Returns whether {@code file} is listed and has the listed content. */
+    public boolean isIntact(Path file) throws IOException {
+        JsonNode entry = entriesByFileName.get(String.valueOf(file.getFileName()));
+        return entry != null
+                && Files.isRegularFile(file)
+                && entry.path("sha256").asText().equals(computeSha256(file));
+    }
+
+    public void writeFile(Path file) throws IOException {
+        root.putObject("files").setAll(entriesByFileName);
+        try (var pending = new PendingFile(file)) {
+            Files.writeString(pending.getPartialPath(), root.toPrettyString() + "\n");
+            pending.commitFile();
+        }
+    }
+
+    /** {@code lastTick} is the last tick of the result files; it is below the scenario's for an unfinished run. */
+    void setFinalTick(int lastTick, long digest) {
+        root.put("final_tick", lastTick).put("final_digest", HexFormat.of().toHexDigits(digest));
+    }
+
+    void copyEntry(String name, ManifestFile source) {
+        entriesByFileName.put(name, source.entriesByFileName.get(name));
+    }
+
+    /** Returns false for a manifest of release 0.1.0. */
+    boolean hasFileList() {
+        return root.has("files");
+    }
+
+    Set<String> getFileNames() {
+        return Set.copyOf(entriesByFileName.keySet());
+    }
+
+    boolean hasSameInputs(ManifestFile other) {
+        return Stream.of("version", "graph_hash", "scenario", "fork_tick", "parent")
+                .allMatch(key ->
+                        root.path(key).toString().equals(other.root.path(key).toString()));
+    }
+
+    boolean hasSameTicks(ManifestFile other) {
+        return hasSameInputs(other) && root.path("final_tick").equals(other.root.path("final_tick"));
+    }
+
+    private static void describeInputs(Provenance provenance, ObjectNode target) throws IOException {
+        target.put("seed", provenance.scenario().getSeed())
+                .put("model_hash", provenance.scenario().computeModelHash())
+                .set("scenario", MAPPER.readTree(provenance.scenario().toJson()));
+        if (provenance.origin().isPresent()) {
+            target.put("fork_tick", provenance.origin().get().forkTick());
+            describeInputs(provenance.origin().get().parent(), target.putObject("parent"));
+        }
+    }
+
+    private static String computeSha256(Path file) throws IOException {
+        return new DigestUtils(DigestUtils.getSha256Digest()).digestAsHex(file);
     }
 }

@@ -12,9 +12,11 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,8 +110,24 @@ public final class OutputTables implements OutputSink, AutoCloseable {
         }
     }
 
-    /** Writes the files for the ticks {@code 0..lastTick}, whose output must be complete. Call it once. */
-    public void commitFiles(int lastTick) throws IOException {
+    /** Returns the names of all files that the tables of {@code model} can have. */
+    public static Set<String> listFileNames(ModelDefinition model, List<OutputFormat> formats) {
+        var tableNames = new TreeSet<String>();
+        model.rowTables().forEach(table -> tableNames.add(table.name()));
+        model.counterTables().forEach(table -> tableNames.add(table.name()));
+        if (tableNames.contains(ReproductionTable.SOURCE_NAME)) {
+            tableNames.add(ReproductionTable.NAME);
+        }
+        return tableNames.stream()
+                .flatMap(name -> formats.stream().map(format -> name + "." + format.getExtension()))
+                .collect(Collectors.toSet());
+    }
+
+    /**
+     * Writes the files for the ticks {@code 0..lastTick}, whose output must be complete, and returns their columns by
+     * file name. Call it once.
+     */
+    public Map<String, List<TableColumn>> commitFiles(int lastTick) throws IOException {
         var tables = new TreeMap<String, ResultTable>(counterTables);
         tables.putAll(rowTables);
         RowResultTable transitions = findReproductionSource();
@@ -117,10 +135,15 @@ public final class OutputTables implements OutputSink, AutoCloseable {
             tables.put(ReproductionTable.NAME, new ReproductionTable(getDatabase(), transitions));
         }
         tables.keySet().removeIf(isSelected.negate());
+        var columnsByFileName = new HashMap<String, List<TableColumn>>();
         try {
             for (var entry : tables.entrySet()) {
                 writeTable(entry.getKey(), entry.getValue(), lastTick);
+                formats.forEach(format -> columnsByFileName.put(
+                        entry.getKey() + "." + format.getExtension(),
+                        entry.getValue().listColumns()));
             }
+            return columnsByFileName;
         } catch (SQLException exception) {
             throw ScratchDatabase.convertException(exception);
         }
@@ -138,10 +161,14 @@ public final class OutputTables implements OutputSink, AutoCloseable {
         RowResultTable transitions = rowTables.get(ReproductionTable.SOURCE_NAME);
         boolean isUsable = transitions != null
                 && hasCompleteTransitions
-                && transitions.listColumns().equals(ReproductionTable.SOURCE_COLUMNS);
+                && toNullable(transitions.listColumns()).equals(toNullable(ReproductionTable.SOURCE_COLUMNS));
         boolean isNameTaken =
                 rowTables.containsKey(ReproductionTable.NAME) || counterTables.containsKey(ReproductionTable.NAME);
         return isUsable && !isNameTaken ? transitions : null;
+    }
+
+    private static List<TableColumn> toNullable(List<TableColumn> columns) {
+        return columns.stream().map(TableColumn::toNullable).toList();
     }
 
     private void writeTable(String name, ResultTable table, int lastTick) throws IOException, SQLException {

@@ -27,13 +27,22 @@ public final class PendingFile implements AutoCloseable {
     }
 
     public void commitFile() throws IOException {
+        commitAs(target);
+    }
+
+    /** Renames the file to {@code destination}, which must be on the same file system. */
+    void commitAs(Path destination) throws IOException {
         // A user may delete the run from the cluster as soon as its results have been written.
         try (var channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
             channel.force(true);
         }
-        Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
-        try (var directory = FileChannel.open(target.resolveSibling(""))) {
-            directory.force(true);
+        Files.move(partial, destination, StandardCopyOption.ATOMIC_MOVE);
+        syncDirectory(destination.toAbsolutePath().resolveSibling(""));
+    }
+
+    static void syncDirectory(Path directory) throws IOException {
+        try (var channel = FileChannel.open(directory)) {
+            channel.force(true);
         }
     }
 

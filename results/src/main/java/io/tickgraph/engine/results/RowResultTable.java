@@ -62,7 +62,9 @@ final class RowResultTable implements ResultTable {
     @Override
     public List<TableColumn> listColumns() {
         var columns = new ArrayList<>(List.of(TableColumn.TICK, TableColumn.ofLong(table.idColumnName())));
-        table.columns().forEach(column -> columns.add(TableColumn.of(column.name(), column.type())));
+        table.columns()
+                .forEach(column ->
+                        columns.add(TableColumn.of(column.name(), column.type()).toNullable()));
         return columns;
     }
 

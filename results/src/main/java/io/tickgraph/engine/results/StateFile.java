@@ -25,8 +25,9 @@ public final class StateFile {
         writeMerged(file, fields, views.stream().map(StateCursor::of).toList());
     }
 
-    /** Like {@link #writeViews}, for files that each hold one shard's state capture with vertex ids. */
-    public static void mergeCaptures(Path file, ModelDefinition model, List<Path> captureFiles) throws IOException {
+    /** Like {@link #writeViews}, for files that each hold one shard's state capture with vertex ids. Returns the columns. */
+    public static List<TableColumn> mergeCaptures(Path file, ModelDefinition model, List<Path> captureFiles)
+            throws IOException {
         var inputs = new ArrayList<InputStream>();
         try {
             var cursors = new ArrayList<StateCursor>();
@@ -34,7 +35,7 @@ public final class StateFile {
                 inputs.add(new BufferedInputStream(Files.newInputStream(captureFile)));
                 cursors.add(StateCursor.of(new CaptureReader(inputs.getLast())));
             }
-            writeMerged(file, model.fields(), cursors);
+            return writeMerged(file, model.fields(), cursors);
         } finally {
             for (InputStream input : inputs) {
                 input.close();
@@ -42,7 +43,8 @@ public final class StateFile {
         }
     }
 
-    private static void writeMerged(Path file, List<Field> fields, List<StateCursor> cursors) throws IOException {
+    private static List<TableColumn> writeMerged(Path file, List<Field> fields, List<StateCursor> cursors)
+            throws IOException {
         var columns = new ArrayList<>(List.of(TableColumn.ofLong("id")));
         fields.forEach(field -> columns.add(new TableColumn(field.name(), getSqlType(field))));
         boolean isParquet = file.toString().toLowerCase(Locale.ROOT).endsWith(".parquet");
@@ -52,10 +54,11 @@ public final class StateFile {
             }
             if (!isParquet) {
                 csvFile.commitFile();
-                return;
+                return columns;
             }
             try (var database = new ScratchDatabase(file.resolveSibling(""))) {
                 database.convertToParquet(csvFile.getPartialPath(), columns, file);
+                return columns;
             } catch (SQLException exception) {
                 throw ScratchDatabase.convertException(exception);
             }

@@ -3,16 +3,31 @@ package io.tickgraph.engine.results;
 import io.tickgraph.api.ValueType;
 import java.util.List;
 
-/** A column of a result file, with the DuckDB type that it has in Parquet. */
-record TableColumn(String name, SqlType type) {
-    static final TableColumn TICK = new TableColumn("tick", SqlType.INTEGER);
+/**
+ * A column of a result file.
+ *
+ * @param type the DuckDB type that it has in Parquet
+ * @param nullable whether a value may be missing
+ */
+public record TableColumn(String name, SqlType type, boolean nullable) {
+    public static final TableColumn TICK = new TableColumn("tick", SqlType.INTEGER);
+    public static final TableColumn DIGEST = new TableColumn("digest", SqlType.VARCHAR);
 
-    enum SqlType {
+    public enum SqlType {
+        BOOLEAN,
         INTEGER,
         BIGINT,
         UBIGINT,
         DOUBLE,
         VARCHAR
+    }
+
+    public TableColumn(String name, SqlType type) {
+        this(name, type, false);
+    }
+
+    public TableColumn toNullable() {
+        return new TableColumn(name, type, true);
     }
 
     static TableColumn of(String name, ValueType type) {
@@ -25,11 +40,11 @@ record TableColumn(String name, SqlType type) {
                 });
     }
 
-    static TableColumn ofLong(String name) {
+    public static TableColumn ofLong(String name) {
         return new TableColumn(name, SqlType.BIGINT);
     }
 
-    static List<String> listNames(List<TableColumn> columns) {
+    public static List<String> listNames(List<TableColumn> columns) {
         return columns.stream().map(TableColumn::name).toList();
     }
 }

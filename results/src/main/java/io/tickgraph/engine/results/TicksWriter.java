@@ -6,19 +6,24 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Writes {@code ticks.csv}. Until {@link #commitFile}, the rows are in {@code ticks.csv.partial}. */
+/** Writes {@code ticks.csv}. Until {@link ResultDirectory#commitResults}, the rows are in {@code ticks.csv.partial}. */
 public final class TicksWriter implements AutoCloseable {
+    public static final String FILE_NAME = "ticks.csv";
+
     private final PendingFile file;
+    private final List<TableColumn> columns;
     private final CsvWriter csv;
     private final int counterCount;
     private int nextTick;
+    private long lastDigest;
 
     public TicksWriter(Path outputDirectory, List<String> counterNames) throws IOException {
-        file = new PendingFile(outputDirectory.resolve("ticks.csv"));
-        csv = new CsvWriter(
-                file.getPartialPath(),
-                Stream.concat(Stream.of("tick", "digest"), counterNames.stream())
-                        .toList());
+        file = new PendingFile(outputDirectory.resolve(FILE_NAME));
+        columns = Stream.concat(
+                        Stream.of(TableColumn.TICK, TableColumn.DIGEST),
+                        counterNames.stream().map(TableColumn::ofLong))
+                .toList();
+        csv = new CsvWriter(file.getPartialPath(), TableColumn.listNames(columns));
         counterCount = counterNames.size();
     }
 
@@ -29,6 +34,7 @@ public final class TicksWriter implements AutoCloseable {
                     + " counters, found tick=" + tick + " with " + counters.length);
         }
         nextTick++;
+        lastDigest = digest;
         csv.writeLong(tick);
         csv.writeEncoded(HexFormat.of().toHexDigits(digest));
         for (long counter : counters) {
@@ -42,9 +48,21 @@ public final class TicksWriter implements AutoCloseable {
         csv.flush();
     }
 
-    public void commitFile() throws IOException {
+    List<TableColumn> getColumns() {
+        return columns;
+    }
+
+    int getLastTick() {
+        return nextTick - 1;
+    }
+
+    long getLastDigest() {
+        return lastDigest;
+    }
+
+    void commitFile(Path destination) throws IOException {
         csv.close();
-        file.commitFile();
+        file.commitAs(destination);
     }
 
     @Override

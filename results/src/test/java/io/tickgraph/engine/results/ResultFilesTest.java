@@ -54,7 +54,7 @@ class ResultFilesTest {
     void uncommittedTicksLeaveTheExistingFileUnchanged() throws IOException {
         try (var writer = new TicksWriter(directory, List.of("a,b"))) {
             writer.writeTick(0, 255, new long[] {-1});
-            writer.commitFile();
+            writer.commitFile(directory.resolve("ticks.csv"));
         }
         try (var writer = new TicksWriter(directory, List.of())) {
             writer.writeTick(0, 0, new long[0]);

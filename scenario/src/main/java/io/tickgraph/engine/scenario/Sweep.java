@@ -4,15 +4,21 @@ import io.tickgraph.api.Parameter;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A study: each variant of each group runs once per replicate.
  *
  * @param forkRule if present, the variants are forks of their group's parent; otherwise they run from tick 0
  * @param reportCounters the names of the counters to plot; empty for the default
+ * @param gridKinds the kinds of value that each key of a grid has, in the order of the keys' columns
  */
 public record Sweep(
-        int replicateCount, Optional<ForkRule> forkRule, List<Group> groups, List<Parameter> reportCounters) {
+        int replicateCount,
+        Optional<ForkRule> forkRule,
+        List<Group> groups,
+        List<Parameter> reportCounters,
+        Map<String, Set<Parameter.Kind>> gridKinds) {
     /** One point of the top-level grid. The first of {@code variants} is the baseline of the others. */
     public record Group(Map<String, String> gridValues, Scenario parent, List<Variant> variants) {}
 

@@ -29,6 +29,7 @@ public final class SweepFile {
             .replaceAll(number -> "0".repeat(9 - number.group().length()) + number.group()));
 
     private final Path directory;
+    private final Map<String, Set<Parameter.Kind>> gridKinds = new LinkedHashMap<>();
     private int variantCount;
 
     private record GridPoint(Map<String, String> values, Scenario scenario) {}
@@ -55,7 +56,8 @@ public final class SweepFile {
                 replicateCount,
                 parseForkRule(root.get("fork"), base.getFinalTick()),
                 groups,
-                listNames(root.get("report_counters")));
+                listNames(root.get("report_counters")),
+                gridKinds);
         root.checkAllKeysRead((_, _) -> false);
         return sweep;
     }
@@ -111,6 +113,9 @@ public final class SweepFile {
                     || values.stream().map(SweepFile::formatLabel).distinct().count() < values.size()) {
                 throw grid.get(key).createError("expected a non-empty array of distinct values");
             }
+            values.forEach(value -> gridKinds
+                    .computeIfAbsent(normalizeKey(key), _ -> new HashSet<>())
+                    .add(value.getKind()));
             pointCount *= values.size();
             checkLimit(grid, pointCount, MAX_VARIANT_COUNT, "parameter combinations");
         }

@@ -1,0 +1,88 @@
+package io.tickgraph.cli.sweep;
+
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.Parameter.Kind;
+import io.tickgraph.engine.results.TableColumn;
+import io.tickgraph.engine.results.TableColumn.SqlType;
+import io.tickgraph.engine.scenario.Sweep;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The names and types of the columns of a sweep's tables. Each table begins with the scenario and its grid values. */
+final class SweepColumns {
+    private SweepColumns() {}
+
+    static void checkCounterNames(Sweep sweep, Collection<String> counterNames) {
+        for (TableColumn column : listTickKeyColumns(sweep)) {
+            if (counterNames.contains(column.name())) {
+                throw new InvalidInputException("The model's counter '" + column.name()
+                        + "' has the name of another column of sweep.csv. Rename it.");
+            }
+        }
+    }
+
+    static List<TableColumn> listTickColumns(Sweep sweep, SweepModels models) {
+        List<Set<String>> namesByModel = models.getModels().stream()
+                .map(model -> Set.copyOf(SweepModels.listNames(model.counters())))
+                .distinct()
+                .toList();
+        List<TableColumn> columns = listTickKeyColumns(sweep);
+        for (String name : models.getCounterNames()) {
+            columns.add(new TableColumn(
+                    name, SqlType.BIGINT, namesByModel.stream().anyMatch(names -> !names.contains(name))));
+        }
+        return columns;
+    }
+
+    static List<TableColumn> listRunColumns(Sweep sweep) {
+        List<TableColumn> columns = listRunKeyColumns(sweep);
+        columns.add(TableColumn.ofLong("fork_tick").toNullable());
+        columns.add(new TableColumn("directory", SqlType.VARCHAR));
+        return columns;
+    }
+
+    static List<TableColumn> listSummaryColumns(Sweep sweep) {
+        List<TableColumn> columns = listVariantKeyColumns(sweep);
+        Stream.of("counter", "outcome").forEach(name -> columns.add(new TableColumn(name, SqlType.VARCHAR)));
+        Stream.of("mean", "q05", "q25", "median", "q75", "q95", "difference", "difference_low", "difference_high")
+                .forEach(name -> columns.add(new TableColumn(name, SqlType.DOUBLE).toNullable()));
+        return columns;
+    }
+
+    private static List<TableColumn> listTickKeyColumns(Sweep sweep) {
+        List<TableColumn> columns = listRunKeyColumns(sweep);
+        columns.addAll(List.of(TableColumn.TICK, TableColumn.DIGEST));
+        return columns;
+    }
+
+    private static List<TableColumn> listRunKeyColumns(Sweep sweep) {
+        List<TableColumn> columns = listVariantKeyColumns(sweep);
+        columns.addAll(List.of(TableColumn.ofLong("replicate"), TableColumn.ofLong("seed")));
+        return columns;
+    }
+
+    private static List<TableColumn> listVariantKeyColumns(Sweep sweep) {
+        Sweep.Group group = sweep.groups().getFirst();
+        var columns = new ArrayList<>(List.of(new TableColumn("scenario", SqlType.VARCHAR)));
+        sweep.gridKinds().forEach((key, kinds) -> {
+            boolean isNullable = !group.gridValues().containsKey(key)
+                    && group.variants().stream()
+                            .anyMatch(variant -> !variant.gridValues().containsKey(key));
+            columns.add(new TableColumn(key, selectType(kinds), isNullable));
+        });
+        return columns;
+    }
+
+    private static SqlType selectType(Set<Kind> kinds) {
+        if (kinds.equals(Set.of(Kind.BOOLEAN))) {
+            return SqlType.BOOLEAN;
+        }
+        if (kinds.equals(Set.of(Kind.INTEGER))) {
+            return SqlType.BIGINT;
+        }
+        return Set.of(Kind.INTEGER, Kind.REAL).containsAll(kinds) ? SqlType.DOUBLE : SqlType.VARCHAR;
+    }
+}
