@@ -11,7 +11,8 @@
 #   sbatch run-scenario.sbatch SCENARIO GRAPH OUTPUT_DIRECTORY
 #
 # tickgraph must be on PATH, and the working directory on a file system that all nodes share.
-# TICKGRAPH_SCRATCH names a node-local directory; the default is /tmp. Process logs go to OUTPUT_DIRECTORY/logs.
+# TICKGRAPH_SCRATCH names a directory on each node's own disk; the default is /var/tmp.
+# Process logs go to OUTPUT_DIRECTORY/logs.
 set -euo pipefail
 
 readonly START_TIMEOUT_SECONDS=300
@@ -26,9 +27,14 @@ if ((${#hosts[@]} < 4)); then
     echo "The allocation has ${#hosts[@]} nodes, but at least 4 are required." >&2
     exit 2
 fi
+scratch_directory=${TICKGRAPH_SCRATCH:-/var/tmp}
+if [[ $(stat --file-system --format=%T "$scratch_directory") =~ ^(tmpfs|ramfs)$ ]]; then
+    echo "$scratch_directory is in memory. Set TICKGRAPH_SCRATCH to a directory on each node's disk." >&2
+    exit 2
+fi
 coordinator_hosts=("${hosts[@]:0:4}")
 config_directory=$(mktemp -d "$PWD/tickgraph-$SLURM_JOB_ID.XXXXXX")
-data_directory_prefix=${TICKGRAPH_SCRATCH:-/tmp}/${config_directory##*/}
+data_directory_prefix=$scratch_directory/${config_directory##*/}
 log_directory=$3/logs
 export TICKGRAPH_CLUSTER=$config_directory/cluster.json
 

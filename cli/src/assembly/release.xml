@@ -14,13 +14,15 @@
       <destName>tickgraph-api-${project.version}.pom</destName>
     </file>
   </files>
-  <dependencySets>
-    <dependencySet>
-      <outputDirectory>lib</outputDirectory>
-      <useProjectArtifact>false</useProjectArtifact>
-    </dependencySet>
-  </dependencySets>
   <fileSets>
+    <fileSet>
+      <directory>${project.build.directory}/lib</directory>
+      <outputDirectory>lib</outputDirectory>
+      <excludes>
+        <!-- Jars with a version in their name remain from a build of an earlier release. -->
+        <exclude>*.*.jar</exclude>
+      </excludes>
+    </fileSet>
     <fileSet>
       <directory>../bin</directory>
       <outputDirectory>bin</outputDirectory>

@@ -10,6 +10,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -29,9 +30,20 @@ import picocli.CommandLine.UnmatchedArgumentException;
         sortSynopsis = false,
         usageHelpWidth = 110)
 public final class Main {
+    /** What the JVM substitutes for bytes that it cannot decode. A path that contains it names another file. */
+    private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
     private Main() {}
 
     public static void main(String[] arguments) {
+        for (String text : Stream.concat(Stream.of(System.getProperty("user.dir")), Stream.of(arguments))
+                .toList()) {
+            if (text.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+                System.err.println("error: '" + text + "' is not valid in the locale's encoding, "
+                        + System.getProperty("native.encoding") + ". Rename it, or set LC_ALL to a matching locale.");
+                System.exit(ExitCode.USAGE);
+            }
+        }
         try {
             System.exit(createCommandLine(arguments).execute(arguments));
         } catch (OutOfMemoryError error) {

@@ -175,8 +175,7 @@ public final class RunResults {
     List<CommittedTick> readTickPage(int firstTick, int lastTick) throws IOException {
         int counterCount = Math.max(1, getModelAt(lastTick).counters().size());
         int tickCount = Math.clamp(MAX_COUNTERS_PER_REQUEST / counterCount, 1, MAX_TICKS_PER_REQUEST);
-        List<CommittedTick> ticks =
-                client.getTicks(runId, firstTick, Math.min(lastTick, firstTick + tickCount - 1));
+        List<CommittedTick> ticks = client.getTicks(runId, firstTick, Math.min(lastTick, firstTick + tickCount - 1));
         if (ticks.isEmpty()) {
             throw new IOException("The cluster reported tick " + lastTick + " of run " + runId
                     + " as committed, but does not return tick " + firstTick);

@@ -3,6 +3,7 @@ package io.tickgraph.cli.cluster;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.cli.client.Backoff;
 import io.tickgraph.server.config.ClusterFile;
+import io.tickgraph.server.process.DataDirectory;
 import io.tickgraph.server.security.PrivateFiles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -25,13 +26,24 @@ public final class LocalCluster {
     private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(50);
 
     private final Path directory;
+    private final boolean isTemporary;
 
     private interface LockedAction<T> {
         T runAction(Path realDirectory) throws IOException, InterruptedException;
     }
 
     public LocalCluster(Path directory) {
+        this(directory, false);
+    }
+
+    private LocalCluster(Path directory, boolean isTemporary) {
         this.directory = directory;
+        this.isTemporary = isTemporary;
+    }
+
+    /** Creates the cluster of a single command, whose directory need not be durable. */
+    public static LocalCluster createTemporary(Path directory) {
+        return new LocalCluster(directory, true);
     }
 
     Path getClusterFilePath() {
@@ -53,10 +65,13 @@ public final class LocalCluster {
         if (!processNames.isEmpty()) {
             checkExists();
         }
+        if (!isTemporary) {
+            DataDirectory.checkDurable(directory);
+        }
         PrivateFiles.createDirectory(directory);
         return runLocked(realDirectory -> {
             try (var launcher = new LocalLauncher(realDirectory)) {
-                ClusterFile clusterFile = launcher.launchProcesses(options, processNames);
+                ClusterFile clusterFile = launcher.launchProcesses(options, processNames, isTemporary);
                 if (!launcher.isBootstrapped()) {
                     try {
                         launcher.createCommitLog(START_TIMEOUT, () -> checkProcessesAlive(clusterFile));

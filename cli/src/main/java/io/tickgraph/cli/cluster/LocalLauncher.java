@@ -41,7 +41,7 @@ final class LocalLauncher implements AutoCloseable {
         clusterFile = directory.resolve(ClusterFile.FILE_NAME);
     }
 
-    ClusterFile launchProcesses(LocalClusterOptions options, List<String> requestedNames)
+    ClusterFile launchProcesses(LocalClusterOptions options, List<String> requestedNames, boolean isTemporary)
             throws IOException, InterruptedException {
         LocalLayout previousLayout = readLayout(options);
         LocalLayout layout = previousLayout.addWorkers(options);
@@ -70,7 +70,7 @@ final class LocalLauncher implements AutoCloseable {
         for (LocalProcess process : layout.listProcesses(directory)) {
             entries.add(process.toEntry(
                     launchedNames.contains(process.name())
-                            ? process.launchProcess().pid()
+                            ? process.launchProcess(isTemporary).pid()
                             : Objects.requireNonNull(pids.get(process.name()))));
         }
         ClusterFile result = config.toClusterFile(entries);

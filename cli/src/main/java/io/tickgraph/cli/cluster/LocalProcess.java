@@ -63,7 +63,7 @@ record LocalProcess(
         return handlesByName;
     }
 
-    ProcessHandle launchProcess() throws IOException {
+    ProcessHandle launchProcess(boolean isTemporary) throws IOException {
         var command = new ArrayList<String>();
         if (Files.isExecutable(SETSID_PATH)) {
             command.add(SETSID_PATH.toString()); // In its own session, the process outlives the terminal.
@@ -79,6 +79,9 @@ record LocalProcess(
         command.addAll(List.of("--name=" + name, "--machine=" + machine, "--data-directory=" + getDataDirectory()));
         command.add("--config=" + clusterDirectory.resolve(ClusterConfig.FILE_NAME));
         command.addAll(arguments);
+        if (isTemporary) {
+            command.add(ProcessCommand.TEMPORARY_OPTION);
+        }
         Path logFile = getLogFile(clusterDirectory, name);
         PrivateFiles.createDirectory(logFile.resolveSibling(""));
         Process process = new ProcessBuilder(command)

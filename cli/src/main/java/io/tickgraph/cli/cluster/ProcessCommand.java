@@ -1,6 +1,7 @@
 package io.tickgraph.cli.cluster;
 
 import io.tickgraph.server.config.ClusterConfig;
+import io.tickgraph.server.process.DataDirectory;
 import io.tickgraph.server.process.LocalHost;
 import io.tickgraph.server.process.ProcessOptions;
 import java.io.IOException;
@@ -14,6 +15,8 @@ import picocli.CommandLine.Option;
 
 /** A command that runs one cluster process in the foreground. */
 abstract class ProcessCommand implements Callable<Integer> {
+    static final String TEMPORARY_OPTION = "--temporary";
+
     /** With this system property the command only prints its JVM options, which bin/tickgraph then applies. */
     private static final String PRINT_OPTIONS_PROPERTY = "tickgraph.printJvmOptions";
 
@@ -39,6 +42,10 @@ abstract class ProcessCommand implements Callable<Integer> {
             description = "The failure domain: a shard's replicas have different labels. Default: the host name.")
     private @Nullable String machineLabel;
 
+    /** The cluster ends with the command that started it, and its results are stored elsewhere. */
+    @Option(names = TEMPORARY_OPTION, hidden = true)
+    private boolean isTemporary;
+
     abstract List<String> listJvmOptions();
 
     abstract void runProcess(ClusterConfig config) throws IOException, InterruptedException;
@@ -48,6 +55,9 @@ abstract class ProcessCommand implements Callable<Integer> {
         if (Boolean.getBoolean(PRINT_OPTIONS_PROPERTY)) {
             listJvmOptions().forEach(option -> System.out.println("jvm-option " + option));
         } else {
+            if (!isTemporary) {
+                DataDirectory.checkDurable(getDataDirectory());
+            }
             runProcess(configOption.readConfig());
         }
         return 0;

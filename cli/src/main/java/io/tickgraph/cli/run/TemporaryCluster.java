@@ -42,7 +42,7 @@ public final class TemporaryCluster implements AutoCloseable {
         this.directory = directory;
         this.lockFile = lockFile;
         this.options = options;
-        cluster = new LocalCluster(directory.resolve("cluster"));
+        cluster = LocalCluster.createTemporary(directory.resolve("cluster"));
     }
 
     /** Creates a cluster in {@code directory}, or restarts the one that an interrupted command left there. */

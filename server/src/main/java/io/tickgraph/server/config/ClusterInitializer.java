@@ -29,6 +29,7 @@ public final class ClusterInitializer {
      */
     public static boolean writeDirectory(Path directory, List<CoordinatorEndpoint> coordinators) throws IOException {
         ClusterConfig.checkCoordinators(coordinators);
+        coordinators.forEach(CoordinatorEndpoint::checkHostIsValidInUrl);
         Path configFile = directory.resolve(ClusterConfig.FILE_NAME);
         boolean isNew = !Files.exists(configFile);
         ClusterCredentials credentials =

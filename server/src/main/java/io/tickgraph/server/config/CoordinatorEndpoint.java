@@ -2,6 +2,8 @@ package io.tickgraph.server.config;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.server.security.Tls;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -50,6 +52,20 @@ public record CoordinatorEndpoint(String name, String host, int port, boolean vo
                 Objects.requireNonNullElse(matcher.group(2), matcher.group(3)).toLowerCase(Locale.ROOT),
                 matcher.group(4) == null ? DEFAULT_PORT : Integer.parseInt(matcher.group(4)),
                 voting);
+    }
+
+    /** Refuses a host that HTTPS clients refuse in a URL or a certificate, although it may resolve. */
+    void checkHostIsValidInUrl() {
+        boolean isValid;
+        try {
+            isValid = new URI(toApiUrl()).getHost() != null && !host.endsWith(".");
+        } catch (URISyntaxException exception) {
+            isValid = false;
+        }
+        if (!isValid) {
+            throw new InvalidInputException("HTTPS clients refuse the host \"" + host + "\" of " + name
+                    + ". Use its IP address, or a name of letters, digits and inner hyphens with dots between them");
+        }
     }
 
     public String toApiUrl() {

@@ -14,14 +14,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The data directory of one process: locked, and stamped with the format version, cluster id and role. */
-final class DataDirectory implements AutoCloseable {
+public final class DataDirectory implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final int FORMAT_VERSION = 1;
+    private static final Set<String> MEMORY_FILE_SYSTEMS = Set.of("tmpfs", "ramfs", "devtmpfs", "rootfs");
     private static final Duration LOCK_RETRY_DELAY = Duration.ofMillis(50);
 
     private final Path root;
@@ -33,6 +35,19 @@ final class DataDirectory implements AutoCloseable {
         this.lockChannel = lockChannel;
         PrivateFiles.createDirectory(getStorePath());
         fileKeys = readFileKeys();
+    }
+
+    /** Refuses a directory, existing or not, on a file system that loses synced data at a restart. */
+    public static void checkDurable(Path directory) throws IOException {
+        Path existing = directory.toAbsolutePath();
+        while (!Files.exists(existing)) {
+            existing = existing.resolveSibling("");
+        }
+        String type = Files.getFileStore(existing).type();
+        if (MEMORY_FILE_SYSTEMS.contains(type)) {
+            throw new InvalidInputException(directory + " is on " + type + ", which keeps files in memory only, so a "
+                    + "restart of this machine would lose committed ticks. Choose a directory on a disk");
+        }
     }
 
     /** Opens or creates {@code root}. {@code lockTimeout} covers the exit of a process that was just killed. */

@@ -57,6 +57,7 @@ public final class JvmOptions {
 
     private static List<String> addCommonOptions(long heapLimitBytes, String... roleOptions) {
         var options = new ArrayList<>(List.of(
+                "-Djava.library.path=" + System.getProperty("java.library.path"),
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",

@@ -5,9 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -22,9 +20,7 @@ final class NodeLoop implements Executor, AutoCloseable {
     private static final long CLOSE_TIMEOUT_SECONDS = 2;
 
     private final EventLoop eventLoop = new MultiThreadIoEventLoopGroup(
-                    1,
-                    new DefaultThreadFactory("event-loop"),
-                    Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
+                    1, new DefaultThreadFactory("event-loop"), EpollIoHandler.newFactory())
             .next();
     private final Consumer<String> terminator;
     private volatile boolean isStopped;

@@ -10,11 +10,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.FixedRecvByteBufAllocator;
-import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.server.security.ClusterCredentials;
@@ -71,7 +68,7 @@ final class Sockets implements AutoCloseable {
         }
         ChannelFuture bound = new ServerBootstrap()
                 .group(eventLoop)
-                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .channel(EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.SO_BACKLOG, LISTEN_BACKLOG)
                 .option(ChannelOption.AUTO_READ, false)
@@ -109,7 +106,7 @@ final class Sockets implements AutoCloseable {
     boolean openConnection(Endpoint endpoint, Function<Channel, Connection> connectionFactory) {
         return new Bootstrap()
                 .group(eventLoop)
-                .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .channel(EpollSocketChannel.class)
                 .disableResolver()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(createInitializer(endpoint.usesTls(), true, connectionFactory))
@@ -123,11 +120,11 @@ final class Sockets implements AutoCloseable {
         resolver.shutdownNow();
     }
 
-    private ChannelInitializer<Channel> createInitializer(
+    private ChannelInitializer<EpollSocketChannel> createInitializer(
             boolean usesTls, boolean isInitiator, Function<Channel, Connection> connectionFactory) {
         return new ChannelInitializer<>() {
             @Override
-            protected void initChannel(Channel channel) {
+            protected void initChannel(EpollSocketChannel channel) {
                 channel.pipeline().addLast(connectionFactory.apply(channel));
                 configureChannel(channel);
                 if (usesTls) {
@@ -140,24 +137,21 @@ final class Sockets implements AutoCloseable {
         };
     }
 
-    private static void configureChannel(Channel channel) {
+    private static void configureChannel(EpollSocketChannel channel) {
         channel.config()
                 .setAllocator(PooledByteBufAllocator.DEFAULT)
                 .setRecvByteBufAllocator(
                         new FixedRecvByteBufAllocator(READ_BUFFER_BYTES).maxMessagesPerRead(MAX_READS_PER_POLL))
                 .setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-        if (channel instanceof EpollSocketChannel epollChannel) {
-            epollChannel
-                    .config()
-                    .setTcpUserTimeout(UNACKNOWLEDGED_TIMEOUT_MILLIS)
-                    .setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS)
-                    .setTcpKeepIntvl(1);
-            try {
-                epollChannel.config().setTcpNotSentLowAt(MAX_UNSENT_BYTES);
-            } catch (ChannelException _) {
-                // Some container kernels lack this option, which affects latency only.
-            }
+        channel.config()
+                .setTcpUserTimeout(UNACKNOWLEDGED_TIMEOUT_MILLIS)
+                .setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS)
+                .setTcpKeepIntvl(1);
+        try {
+            channel.config().setTcpNotSentLowAt(MAX_UNSENT_BYTES);
+        } catch (ChannelException _) {
+            // Some container kernels lack this option, which affects latency only.
         }
     }
 }

@@ -2,7 +2,6 @@ package io.tickgraph.server.transport;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -10,7 +9,7 @@ import io.netty.handler.ssl.SslProvider;
 import io.tickgraph.server.security.ClusterCredentials;
 import javax.net.ssl.SSLException;
 
-/** Creates the handlers for mutual TLS 1.3, on BoringSSL where its native library loads. */
+/** Creates the handlers for mutual TLS 1.3, on BoringSSL. */
 final class TlsHandlers {
     private final SslContext serverContext;
     private final SslContext clientContext;
@@ -35,7 +34,7 @@ final class TlsHandlers {
 
     private static SslContext buildContext(SslContextBuilder builder, ClusterCredentials credentials) {
         try {
-            return builder.sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
+            return builder.sslProvider(SslProvider.OPENSSL)
                     .protocols("TLSv1.3")
                     .trustManager(credentials.getCaCertificate())
                     .build();

@@ -66,6 +66,10 @@ class ClusterInitializerTest {
         "x=a x=b,are named x",
         "a b:70000,outside",
         "a http://b,HOST[:PORT]",
+        "a node_1,HTTPS clients refuse",
+        "a b-,HTTPS clients refuse",
+        "a b.,HTTPS clients refuse",
+        "a [1:2],HTTPS clients refuse",
         "../x=a b,coordinator name",
         "b a,already runs another voter",
         "a b c d,names and number"
