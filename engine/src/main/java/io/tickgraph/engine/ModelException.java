@@ -1,10 +1,12 @@
 package io.tickgraph.engine;
 
+import org.jspecify.annotations.Nullable;
+
 /** Model code threw an exception or violated the model API. */
 public final class ModelException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
-    public ModelException(String message, Throwable cause) {
+    public ModelException(String message, @Nullable Throwable cause) {
         super(message, cause);
     }
 

@@ -14,4 +14,10 @@ public interface ShardProgram {
 
     /** Creates an executor on the content of the shard's graph file, which must stay mapped until it is closed. */
     ShardExecutor createExecutor(int shard, MemorySegment shardFile);
+
+    /**
+     * Ends the program's child process, if it has one, without blocking. Every running and later call that needs the process
+     * then throws {@link ExecutorLostException}. Executors must still be closed.
+     */
+    default void stopExecutors() {}
 }

@@ -1,15 +1,12 @@
 package io.tickgraph.protocol;
 
-import java.util.concurrent.Callable;
-import java.util.function.Consumer;
-
 /**
  * The effects available to a state machine. Production and simulation implement it, so both run the same protocol code.
  *
  * <p>Every method is called on the process's event loop and returns without blocking. Every callback runs later on that
  * loop, never inside the call that registered it.
  */
-public interface Environment {
+public interface Environment extends TaskSubmitter {
     /** Returns monotonic time with an arbitrary origin. Tasks may call it too. */
     long getNanos();
 
@@ -42,8 +39,10 @@ public interface Environment {
     /** Returns the bytes accepted for {@code address} and not yet written to its socket. */
     long getQueuedBytes(String address);
 
-    /** Runs {@code task} outside the event loop, then calls exactly one of the callbacks. Tasks may run in any order. */
-    <T> void submit(Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure);
+    /** Returns lanes whose tasks may block indefinitely without occupying another's threads. Idle threads end by themselves. */
+    default TaskSubmitter createSeparateLanes() {
+        return this;
+    }
 
     /** Terminates the process, because continuing could violate a guarantee. */
     void halt(String reason);

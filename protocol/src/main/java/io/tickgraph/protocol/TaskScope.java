@@ -11,11 +11,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskScope implements Environment {
     private final Environment parent;
+    private final TaskSubmitter lanes;
     private volatile boolean isClosed;
     private int pendingCount;
     private @Nullable Runnable onDrained;
 
     public TaskScope(Environment parent) {
+        this(parent, parent);
+    }
+
+    public TaskScope(Environment parent, TaskSubmitter lanes) {
+        this.lanes = lanes;
         this.parent = parent;
     }
 
@@ -74,7 +80,7 @@ public final class TaskScope implements Environment {
 
     @Override
     public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-        startOperation((success, failure) -> parent.submit(lane, task, success, failure), onSuccess, onFailure);
+        startOperation((success, failure) -> lanes.submit(lane, task, success, failure), onSuccess, onFailure);
     }
 
     @Override

@@ -38,7 +38,10 @@ public final class DiskStreams {
     }
 
     public static InputStream openInput(MappedFile file) {
-        MemorySegment segment = file.getSegment();
+        return openInput(file.getSegment());
+    }
+
+    public static InputStream openInput(MemorySegment segment) {
         return createInput(
                 (offset, target) ->
                         MemorySegment.copy(segment, offset, MemorySegment.ofBuffer(target), 0, target.remaining()),

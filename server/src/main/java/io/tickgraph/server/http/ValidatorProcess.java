@@ -8,9 +8,6 @@ import io.tickgraph.storage.RecordCodec;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -44,11 +41,8 @@ final class ValidatorProcess {
     }
 
     private static byte[] runProcess(byte[] request) throws IOException {
-        var command = new ArrayList<String>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(JvmOptions.listValidatorOptions());
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), ValidatorProcess.class.getName()));
-        Process process = new ProcessBuilder(command)
+        Process process = new ProcessBuilder(
+                        JvmOptions.createCommand(JvmOptions.listValidatorOptions(), ValidatorProcess.class))
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         try {

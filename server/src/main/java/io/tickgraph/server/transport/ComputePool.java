@@ -114,7 +114,7 @@ final class ComputePool implements AutoCloseable {
         Runner(int index, BlockingQueue<Runnable> tasks) {
             thread = factory.newThread(() -> {
                 // Two compute threads that the scheduler queues on one CPU delay the whole cluster's barrier.
-                ThreadScheduling.pinToCpu(index, threadCount);
+                new ThreadScheduling(0, ThreadScheduling.selectCpu(index, threadCount)).applyToCurrentThread();
                 for (long taskNumber = 1; state.get() != REPLACED; taskNumber++) {
                     runNextTask(tasks, taskNumber);
                 }

@@ -84,7 +84,7 @@ final class LaneExecutors implements AutoCloseable {
     private static ThreadFactory createThreadFactory(String namePrefix, int niceIncrement) {
         ThreadFactory factory = Thread.ofPlatform().daemon().name(namePrefix, 0).factory();
         return worker -> factory.newThread(() -> {
-            ThreadScheduling.lowerPriority(niceIncrement);
+            new ThreadScheduling(niceIncrement, ThreadScheduling.ANY_CPU).applyToCurrentThread();
             worker.run();
         });
     }

@@ -5,40 +5,84 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.tickgraph.engine.memory.CLibrary;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.BitSet;
 
-/** Sets the Linux priority and CPU affinity of the calling thread. On other systems it does nothing. */
-final class ThreadScheduling {
+/**
+ * The Linux priority and CPU affinity of a thread. On other systems they have no effect.
+ *
+ * @param niceIncrement is added to the nice value, which the JVM's own thread priorities do not affect by default
+ * @param cpu the CPU that the thread is bound to, or {@link #ANY_CPU}
+ */
+public record ThreadScheduling(int niceIncrement, int cpu) {
+    static final int ANY_CPU = -1;
+
     private static final int MASK_WORD_COUNT = 16;
+    private static final int PRIO_PROCESS = 0;
     private static final FunctionDescriptor AFFINITY_SIGNATURE =
             FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
+    private static final ThreadLocal<ThreadScheduling> CURRENT =
+            ThreadLocal.withInitial(() -> new ThreadScheduling(0, ANY_CPU));
 
-    private ThreadScheduling() {}
+    /** Returns what was last applied to the calling thread. */
+    public static ThreadScheduling getCurrent() {
+        return CURRENT.get();
+    }
 
-    /** Adds {@code increment} to the nice value, which the JVM's own thread priorities do not affect by default. */
-    static void lowerPriority(int increment) {
-        if (increment != 0 && CLibrary.IS_LINUX) {
-            CLibrary.callFunction("nice", FunctionDescriptor.of(JAVA_INT, JAVA_INT), increment);
+    public void applyToCurrentThread() {
+        CURRENT.set(this);
+        if (CLibrary.IS_LINUX && niceIncrement != 0) {
+            CLibrary.callFunction("nice", FunctionDescriptor.of(JAVA_INT, JAVA_INT), niceIncrement);
+        }
+        if (CLibrary.IS_LINUX && cpu != ANY_CPU) {
+            try (Arena arena = Arena.ofConfined()) {
+                MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORD_COUNT);
+                mask.setAtIndex(JAVA_LONG, cpu / Long.SIZE, 1L << cpu);
+                CLibrary.callFunction("sched_setaffinity", AFFINITY_SIGNATURE, 0, mask.byteSize(), mask);
+            }
         }
     }
 
-    /** Binds thread {@code threadIndex} to a CPU of its own, if the process may use exactly {@code threadCount} CPUs. */
-    static void pinToCpu(int threadIndex, int threadCount) {
+    /** Returns the kernel's id of the calling thread, or 0 without a proc file system. Older C libraries lack gettid. */
+    public static int getKernelThreadId() {
+        try {
+            return Integer.parseInt(Files.readSymbolicLink(Path.of("/proc/thread-self"))
+                    .getFileName()
+                    .toString());
+        } catch (IOException _) {
+            return 0;
+        }
+    }
+
+    /** Adds {@code increment} to the nice value of a thread, which may belong to a child process. */
+    public static void lowerPriority(int kernelThreadId, int increment) {
+        if (kernelThreadId != 0) {
+            int nice = (int) CLibrary.callFunction(
+                    "getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT), PRIO_PROCESS, kernelThreadId);
+            CLibrary.callFunction(
+                    "setpriority",
+                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
+                    PRIO_PROCESS,
+                    kernelThreadId,
+                    nice + increment);
+        }
+    }
+
+    /** Returns a CPU of its own for thread {@code threadIndex}, if the calling thread may use exactly {@code threadCount} CPUs. */
+    static int selectCpu(int threadIndex, int threadCount) {
         if (!CLibrary.IS_LINUX) {
-            return;
+            return ANY_CPU;
         }
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORD_COUNT);
             CLibrary.callFunction("sched_getaffinity", AFFINITY_SIGNATURE, 0, mask.byteSize(), mask);
             int[] cpus = BitSet.valueOf(mask.toArray(JAVA_LONG)).stream().toArray();
-            if (cpus.length == threadCount) {
-                int cpu = cpus[threadIndex % threadCount];
-                mask.fill((byte) 0).setAtIndex(JAVA_LONG, cpu / Long.SIZE, 1L << cpu);
-                CLibrary.callFunction("sched_setaffinity", AFFINITY_SIGNATURE, 0, mask.byteSize(), mask);
-            }
+            return cpus.length == threadCount ? cpus[threadIndex % threadCount] : ANY_CPU;
         }
     }
 }

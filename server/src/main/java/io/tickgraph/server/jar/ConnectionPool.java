@@ -1,0 +1,156 @@
+package io.tickgraph.server.jar;
+
+import io.tickgraph.server.transport.ThreadScheduling;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The connections to one child process. Each is served by a thread with the priority and CPU of the worker's thread that
+ * uses it, so a call switches threads on one CPU instead of waking another. Thread-safe.
+ */
+final class ConnectionPool implements AutoCloseable {
+    /** A tenth of the CPU share of another run's thread. */
+    private static final int OVERDUE_NICE_INCREMENT = 10;
+
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final DataOutputStream childInput;
+    private final List<Connection> idleConnections = new ArrayList<>();
+    private final Set<Connection> busyConnections = new HashSet<>();
+    private final Set<ServerSocketChannel> listeners = new HashSet<>();
+    private boolean isClosed;
+
+    static final class Connection {
+        final MessageChannel<Request, Reply> channel;
+        private final ThreadScheduling scheduling;
+        private final int childThreadId;
+        private int busyCheckCount;
+        private boolean isOverdue;
+
+        private Connection(MessageChannel<Request, Reply> channel, ThreadScheduling scheduling, int childThreadId) {
+            this.channel = channel;
+            this.scheduling = scheduling;
+            this.childThreadId = childThreadId;
+        }
+    }
+
+    ConnectionPool(OutputStream childInput) {
+        this.childInput = new DataOutputStream(childInput);
+    }
+
+    Connection acquireConnection() {
+        ThreadScheduling scheduling = ThreadScheduling.getCurrent();
+        synchronized (this) {
+            // The thread that was used last has its buffers in the CPU's cache.
+            for (int index = idleConnections.size() - 1; index >= 0; index--) {
+                if (idleConnections.get(index).scheduling.equals(scheduling)) {
+                    return markBusy(idleConnections.remove(index));
+                }
+            }
+        }
+        try {
+            return markBusy(openConnection(scheduling));
+        } catch (IOException exception) {
+            throw new MessageChannel.DisconnectedException(exception);
+        }
+    }
+
+    /** {@code isReusable} is false if the call ended before its last reply. */
+    synchronized void releaseConnection(Connection connection, boolean isReusable) {
+        busyConnections.remove(connection);
+        // An unprivileged process cannot raise a thread's priority again.
+        if (isReusable && !connection.isOverdue && !isClosed) {
+            idleConnections.add(connection);
+        } else {
+            connection.channel.close();
+        }
+    }
+
+    /**
+     * Lowers the priority of each call that this method has found running {@code maxCheckCount} times. Counting instead of
+     * timing keeps a pause of the worker from making a call overdue.
+     */
+    synchronized void deprioritizeOverdueCalls(int maxCheckCount) {
+        for (Connection connection : busyConnections) {
+            if (++connection.busyCheckCount == maxCheckCount) {
+                connection.isOverdue = true;
+                ThreadScheduling.lowerPriority(connection.childThreadId, OVERDUE_NICE_INCREMENT);
+            }
+        }
+    }
+
+    /** A call that transfers a stream is not overdue. */
+    synchronized void recordProgress(Connection connection) {
+        connection.busyCheckCount = 0;
+    }
+
+    /** Called once the child has exited, which ends the calls on the busy connections. */
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        idleConnections.forEach(connection -> connection.channel.close());
+        idleConnections.clear();
+        try {
+            for (ServerSocketChannel listener : listeners) {
+                listener.close();
+            }
+        } catch (IOException exception) {
+            throw new MessageChannel.DisconnectedException(exception);
+        }
+    }
+
+    private synchronized Connection markBusy(Connection connection) {
+        recordProgress(connection);
+        busyConnections.add(connection);
+        return connection;
+    }
+
+    private synchronized void addListener(ServerSocketChannel listener) throws IOException {
+        if (isClosed) {
+            throw new IOException("The model process has exited");
+        }
+        listeners.removeIf(previous -> !previous.isOpen());
+        listeners.add(listener);
+    }
+
+    /** The socket file exists only until the child has connected, and the token proves that it was the child. */
+    private Connection openConnection(ThreadScheduling scheduling) throws IOException {
+        try (ServerSocketChannel listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+            addListener(listener);
+            Path path = ((UnixDomainSocketAddress) listener.bind(null).getLocalAddress()).getPath();
+            try {
+                long token = RANDOM.nextLong();
+                synchronized (childInput) {
+                    childInput.writeUTF(path.toString());
+                    childInput.writeLong(token);
+                    childInput.writeInt(scheduling.niceIncrement());
+                    childInput.writeInt(scheduling.cpu());
+                    childInput.flush();
+                }
+                var channel = new MessageChannel<>(listener.accept(), Request.CODEC, Reply.CODEC);
+                try {
+                    if (channel.receiveMessage() instanceof Reply.Connected connected && connected.token() == token) {
+                        return new Connection(channel, scheduling, connected.threadId());
+                    }
+                    throw new IOException("Another process connected to " + path);
+                } catch (IOException | RuntimeException exception) {
+                    channel.close();
+                    throw exception;
+                }
+            } finally {
+                Files.deleteIfExists(path);
+            }
+        }
+    }
+}

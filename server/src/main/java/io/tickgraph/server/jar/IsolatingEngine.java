@@ -1,0 +1,39 @@
+package io.tickgraph.server.jar;
+
+import io.tickgraph.engine.Engine;
+import io.tickgraph.engine.GlobalPlan;
+import io.tickgraph.engine.ShardProgram;
+import java.util.List;
+
+/** A worker's engine: built-in models execute in this process, and each program of a jar in a child process. */
+public final class IsolatingEngine implements Engine, AutoCloseable {
+    private final Engine localEngine;
+    private final JarSupervisor supervisor;
+
+    /**
+     * @param command starts {@link JarProcessMain}
+     * @param memoryLimitBytes the resident memory of all child processes together
+     */
+    public IsolatingEngine(Engine localEngine, List<String> command, long memoryLimitBytes) {
+        this.localEngine = localEngine;
+        supervisor = new JarSupervisor(command, memoryLimitBytes);
+    }
+
+    /** For a jar, the first call of the program reports an invalid scenario. */
+    @Override
+    public ShardProgram loadProgram(String scenarioJson, String graphManifestJson, byte[] modelJar) {
+        return modelJar.length == 0
+                ? localEngine.loadProgram(scenarioJson, graphManifestJson, modelJar)
+                : new RemoteProgram(supervisor, new Request.LoadProgram(scenarioJson, graphManifestJson, modelJar));
+    }
+
+    @Override
+    public GlobalPlan decodeGlobalPlan(byte[] encoded) {
+        return localEngine.decodeGlobalPlan(encoded);
+    }
+
+    @Override
+    public void close() {
+        supervisor.close();
+    }
+}

@@ -1,0 +1,262 @@
+package io.tickgraph.server.jar;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.engine.CorruptStateException;
+import io.tickgraph.engine.Engine;
+import io.tickgraph.engine.ExecutorLostException;
+import io.tickgraph.engine.IsolatedExecutor;
+import io.tickgraph.engine.ModelException;
+import io.tickgraph.engine.ShardExecutor;
+import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.engine.StateCapture;
+import io.tickgraph.engine.local.LocalRun;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.engine.shard.ShardedEngine;
+import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.generate.GeneratorSpec;
+import io.tickgraph.graph.generate.GraphGenerator;
+import io.tickgraph.graph.generate.Profile;
+import io.tickgraph.server.process.JvmOptions;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.spi.ToolProvider;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(120)
+@EnabledOnOs(OS.LINUX)
+class IsolatingEngineTest {
+    private static final String SOURCE = """
+            import io.tickgraph.api.*;
+            import java.util.*;
+            public final class Custom implements Model, VertexProgram {
+                static final ThreadLocal<List<Object>> RETAINED = ThreadLocal.withInitial(LinkedList::new);
+                String defect;
+                Field value;
+                SignalType signal;
+                public String getName() { return "custom"; }
+                public VertexProgram configure(ModelBuilder builder) {
+                    defect = builder.getParameters().get("defect").asString();
+                    value = builder.addField("value", FieldType.INT64);
+                    signal = builder.addSignalType("value", 8).buildCombined(Combiner.of(Reduction.SUM));
+                    while (defect.equals("configure-loop")) {}
+                    return this;
+                }
+                public void initialize(Vertex vertex) { vertex.broadcast(signal, vertex.getId()); }
+                public void update(Vertex vertex) {
+                    vertex.setLong(value, Hashing.mix64(vertex.getLong(value) + vertex.getId() + vertex.getSignalCount(signal)));
+                    if (vertex.getLong(value) % 8 != 0) vertex.broadcast(signal, vertex.getLong(value));
+                    switch (defect) {
+                        case "throw" -> throw new IllegalStateException("planted defect");
+                        case "exit" -> System.exit(0);
+                        case "halt" -> Runtime.getRuntime().halt(3);
+                        case "heap-leak" -> { while (true) RETAINED.get().add(new long[1024]); }
+                        case "native-leak" -> {
+                            for (int index = 0; index < 700; index++) java.lang.foreign.Arena.global().allocate(1 << 20).fill((byte) 1);
+                            while (true) {}
+                        }
+                        case "loop" -> { while (true) {} }
+                        default -> Thread.currentThread().interrupt();
+                    }
+                }
+            }
+            """;
+
+    @TempDir
+    static Path directory;
+
+    private static GraphManifest manifest;
+    private static List<MemorySegment> shardFiles;
+
+    private final IsolatingEngine engine = new IsolatingEngine(
+            new ShardedEngine(),
+            JvmOptions.createCommand(
+                    Stream.concat(
+                                    JvmOptions.listValidatorOptions().stream(),
+                                    Stream.of("-Xmx96m", "-XX:MaxDirectMemorySize=1g"))
+                            .toList(),
+                    JarProcessMain.class),
+            400 << 20);
+
+    /** Graph files, batches and captures all exceed the buffer of a connection. */
+    @BeforeAll
+    static void createInputs() throws IOException {
+        Path graphDirectory = Files.createDirectory(directory.resolve("graph"));
+        manifest = new GraphGenerator(new GeneratorSpec(
+                        GeneratorSpec.VERSION, Profile.UNIFORM, 100_000, 4, 0.45, 2, 1, false, 0, false, 1))
+                .writeGraph(graphDirectory);
+        shardFiles = LocalRun.mapShardFiles(graphDirectory, manifest, Arena.ofAuto());
+        String classes = directory.resolve("classes").toString();
+        Path source = Files.writeString(directory.resolve("Custom.java"), SOURCE);
+        runTool("javac", "-cp", System.getProperty("java.class.path"), "-d", classes, source.toString());
+        runTool("jar", "-cf", directory.resolve("model.jar").toString(), "-C", classes, ".");
+    }
+
+    @AfterEach
+    void stopProcesses() {
+        engine.close();
+        listChildren().forEach(child -> child.onExit().join());
+    }
+
+    @Test
+    void matchesInProcessEngineAcrossCaptures() throws IOException {
+        ShardProgram program = loadProgram(engine, "none");
+        try (var expected = new LocalRun(loadProgram(new ShardedEngine(), "none"), shardFiles, 1);
+                var actual = new LocalRun(program, shardFiles, 2)) {
+            for (int tick = 0; tick < 6; tick++) {
+                long expectedDigest = expected.executeNextTick().digest();
+                Thread.interrupted();
+                assertEquals(expectedDigest, actual.executeNextTick().digest());
+                actual.reloadShard(tick % 2, program);
+            }
+            assertTrue(((IsolatedExecutor) actual.getExecutor(0)).verifyGraphCopy());
+            actual.getExecutor(0).flipStateBit(5);
+            assertThrows(CorruptStateException.class, () -> actual.reloadShard(0, program));
+        }
+    }
+
+    @Test
+    void continuesAfterFailedTransfers() throws IOException {
+        ShardProgram program = loadProgram(engine, "none");
+        try (var run = new LocalRun(program, shardFiles, 1);
+                ShardExecutor restored = program.createExecutor(0, shardFiles.getFirst())) {
+            run.executeNextTick();
+            run.executeNextTick();
+            ShardExecutor executor = run.getExecutor(0);
+            OutputStream closedOutput = OutputStream.nullOutputStream();
+            closedOutput.close();
+            try (StateCapture capture = executor.captureState(false)) {
+                assertThrows(IOException.class, () -> capture.writeTo(closedOutput));
+            }
+            executor.captureState(false).close();
+            assertThrows(IOException.class, () -> restored.restoreState(new ByteArrayInputStream(new byte[3])));
+            try (StateCapture capture = executor.captureState(false)) {
+                assertEquals(executor.computeFullDigest(), capture.writeTo(OutputStream.nullOutputStream()));
+            }
+        }
+    }
+
+    @Test
+    void reportsStackTraceOfModelException() throws IOException {
+        ShardProgram program = loadProgram(engine, "throw");
+        assertMessageMatches(
+                "tick=1.*planted defect\n +at Custom.update\\(Custom.java:\\d+\\)$",
+                assertThrows(ModelException.class, () -> executeTwoTicks(program)));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            native-leak | memory limit of 400 MiB
+            """)
+    void reportsSecondCrashAsRecurrent(String defect, String expectedMessage) throws IOException {
+        ShardProgram program = loadProgram(engine, defect);
+        for (boolean isRecurrent : List.of(false, true, true)) {
+            ExecutorLostException loss = assertThrows(ExecutorLostException.class, () -> executeTwoTicks(program));
+            assertEquals(isRecurrent, loss.isRecurrent());
+            assertMessageMatches(expectedMessage, loss);
+        }
+    }
+
+    @Test
+    void restartsKilledProcessWhileRunMakesProgress() throws IOException {
+        ShardProgram program = loadProgram(engine, "none");
+        int[] tickCounts = {1, 2, 3, 3, 3};
+        for (int index = 0; index < tickCounts.length; index++) {
+            try (var run = new LocalRun(program, shardFiles, 1)) {
+                for (int tick = 0; tick < tickCounts[index]; tick++) {
+                    run.executeNextTick();
+                }
+                listChildren().forEach(ProcessHandle::destroyForcibly);
+                ExecutorLostException loss = assertThrows(ExecutorLostException.class, run::executeNextTick);
+                assertMessageMatches("killed by signal 9", loss);
+                assertEquals(index == tickCounts.length - 1, loss.isRecurrent());
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"loop", "configure-loop"})
+    void deprioritizesAndStopsInfiniteLoop(String defect) throws Exception {
+        ShardProgram program = loadProgram(engine, defect);
+        CompletableFuture<ExecutorLostException> loss = CompletableFuture.supplyAsync(
+                () -> assertThrows(ExecutorLostException.class, () -> executeTwoTicks(program)),
+                Thread.ofPlatform()::start);
+        while (!hasDeprioritizedThread()) {
+            Thread.sleep(100);
+        }
+        program.stopExecutors();
+        assertFalse(loss.get().isRecurrent());
+        assertEquals(List.of(), listChildren());
+    }
+
+    private static boolean hasDeprioritizedThread() {
+        for (ProcessHandle child : listChildren()) {
+            try (Stream<Path> threads = Files.list(Path.of("/proc/" + child.pid() + "/task"))) {
+                for (Path thread : threads.toList()) {
+                    if (readNiceValue(thread) > readNiceValue(Path.of("/proc/self"))) {
+                        return true;
+                    }
+                }
+            } catch (IOException _) {
+                return false; // A thread ended during the scan.
+            }
+        }
+        return false;
+    }
+
+    private static int readNiceValue(Path procDirectory) throws IOException {
+        String stat = Files.readString(procDirectory.resolve("stat"));
+        return Integer.parseInt(stat.substring(stat.lastIndexOf(')')).split(" ", -1)[17]);
+    }
+
+    private static List<ProcessHandle> listChildren() {
+        return ProcessHandle.current().children().toList();
+    }
+
+    private static void executeTwoTicks(ShardProgram program) {
+        try (var run = new LocalRun(program, shardFiles, 1)) {
+            run.executeNextTick();
+            run.executeNextTick();
+        }
+    }
+
+    private static ShardProgram loadProgram(Engine engine, String defect) throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("scenario.toml"),
+                "ticks = 9\n[model]\njar = 'model.jar'\nclass = 'Custom'\ndefect = '" + defect + "'");
+        Scenario scenario = Scenario.readFile(file, List.of());
+        return engine.loadProgram(scenario.toJson(), manifest.toJson(), scenario.getModelJar());
+    }
+
+    private static void assertMessageMatches(String regex, Throwable failure) {
+        assertTrue(
+                Pattern.compile(regex, Pattern.DOTALL)
+                        .matcher(String.valueOf(failure.getMessage()))
+                        .find(),
+                failure::toString);
+    }
+
+    private static void runTool(String name, String... arguments) {
+        assertEquals(0, ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments));
+    }
+}
