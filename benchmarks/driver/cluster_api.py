@@ -2,9 +2,11 @@
 
 import http.client
 import json
+import random
 import ssl
 import threading
 import time
+from collections import deque
 from collections.abc import Iterator
 from pathlib import Path
 from queue import SimpleQueue
@@ -12,6 +14,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 TERMINAL_STATES = frozenset({"COMPLETED", "FAILED", "CANCELLED"})
+READ_TIMEOUT_SECONDS = 60
 
 
 class Coordinator:
@@ -40,6 +43,30 @@ class Coordinator:
 
     def get_json(self, path: str) -> Any:
         return json.loads(self.send_request("GET", f"/api/v1/{path}") or "null")
+
+
+class ClusterReader:
+    """Keeps a connection to each coordinator, and asks the one that answered last first. Not thread-safe."""
+
+    def __init__(self, cluster: dict[str, Any]) -> None:
+        self._coordinators = deque(Coordinator(cluster, url, timeout_seconds=5) for url in cluster["api_urls"])
+        self._coordinators.rotate(random.randrange(len(self._coordinators)))
+
+    def ask_each_coordinator(self, path: str) -> Iterator[Any]:
+        """Yields the answer of each coordinator that gives one."""
+        for _ in range(len(self._coordinators)):
+            answer = self._coordinators[0].get_json(path)
+            if answer is not None:
+                yield answer
+            self._coordinators.rotate()
+
+    def get_json(self, path: str) -> Any:
+        deadline = time.monotonic() + READ_TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            for answer in self.ask_each_coordinator(path):
+                return answer
+            time.sleep(0.2)
+        raise ConnectionError(f"No coordinator answered GET {path}")
 
 
 def read_cluster(cluster_path: Path) -> dict[str, Any]:

@@ -1,73 +1,120 @@
-#!/usr/bin/env python3
-"""The standard fault load. As a command, it applies the pauses of that load to the workers of one machine.
+"""The standard fault load.
 
-Every machine derives the same schedule from the seed and the committed tick, so they need no connection to each other.
-Each fault is printed with its Unix time.
+Every machine derives the same schedule from the seed and the run's progress, and applies it to its own processes, so
+machines need no connection to each other. Each fault is printed with its Unix time.
 """
 
-import argparse
 import contextlib
-import functools
 import os
 import random
-import shutil
 import signal
-import subprocess
 import threading
 import time
 from collections.abc import Callable
-from pathlib import Path
-from typing import Any
+from typing import Any, Protocol
 
-from cluster_api import get_json, read_cluster, watch_run
+from cluster_api import TERMINAL_STATES, ClusterReader
 
 PAUSE_INTERVAL_TICKS = 300
 PAUSE_SECONDS = 30
 CRASH_INTERVAL_TICKS = 5000
 RESTART_SECONDS = 20
+# Candidates are listed this long before a fault, since the takeover that follows it changes the list.
+SELECTION_LEAD_TICKS = 50
+MIN_TICK_SECONDS = 0.006
+
+
+class Processes(Protocol):
+    """The processes that this machine controls. Names of other machines' processes are ignored."""
+
+    def find_pid(self, name: str) -> int | None: ...
+
+    def kill_machine(self, name: str, erases_disk: bool) -> Callable[[], object]:
+        """Kills every process on the machine of the process name, and returns the function that restarts them."""
 
 
 class FaultLoad:
-    """Pauses a random running worker at regular ticks, unless an eighth of the workers are paused."""
+    """Pauses a random executing worker at regular ticks, unless an eighth of the run's workers are paused."""
 
-    def __init__(self, cluster_path: Path, seed: int, find_pid: Callable[[str], int | None]) -> None:
-        self.cluster_path = cluster_path
+    def __init__(self, cluster: dict[str, Any], seed: int, processes: Processes, kinds: set[str]) -> None:
+        """kinds is a subset of 'pause', 'crash' and 'coordinator'."""
+        self._reader = ClusterReader(cluster)
         self._seed = seed
-        self._find_pid = find_pid
-        self._worker_names = sorted(w["name"] for w in get_json(read_cluster(cluster_path), "cluster")["workers"])
+        self._processes = processes
+        self._kinds = kinds
         self._resume_times: dict[str, float] = {}
         self._is_finished = threading.Event()
         self._repairs: list[threading.Thread] = []
 
     def apply_to_run(self, run_id: str) -> None:
         """Returns when the run has ended and every fault is repaired."""
-        previous_tick = max(0, get_json(read_cluster(self.cluster_path), f"runs/{run_id}")["committed_tick"])
+        path = f"runs/{run_id}"
+        status = self._reader.get_json(path)
         try:
-            for _, status in watch_run(read_cluster(self.cluster_path), run_id, interval_seconds=0.25):
-                for tick in range(previous_tick + 1, min(status["committed_tick"] + 1, status["final_tick"])):
-                    self.inject_faults(tick, status)
-                previous_tick = status["committed_tick"]
+            for tick, kinds in self._list_faults(status["committed_tick"], status["final_tick"]):
+                self._wait_for_tick(path, tick - SELECTION_LEAD_TICKS)
+                executing_names = {shard["worker"] for shard in self._reader.get_json(f"{path}/shards")}
+                status = self._wait_for_tick(path, tick)
+                if status["state"] in TERMINAL_STATES:
+                    break
+                self._inject_faults(path, tick, kinds, executing_names, status["coordinator"])
+            self._wait_for_tick(path, status["final_tick"] + 1)
         finally:
             self._is_finished.set()
             for repair in self._repairs:
                 repair.join()
 
-    def inject_faults(self, tick: int, status: dict[str, Any]) -> None:
-        if tick % PAUSE_INTERVAL_TICKS != 0:
-            return
-        running_names = self.shuffle_running_workers(tick)
-        if 8 * (len(self._worker_names) - len(running_names)) < len(self._worker_names):
-            self._resume_times[running_names[0]] = time.monotonic() + PAUSE_SECONDS
-            pid = self._find_pid(running_names[0])
-            if pid is not None:
-                send_signal(pid, signal.SIGSTOP)
-                self.repair_later(f"pause {running_names[0]}", PAUSE_SECONDS, lambda: send_signal(pid, signal.SIGCONT))
+    def _list_faults(self, committed_tick: int, final_tick: int) -> list[tuple[int, set[str]]]:
+        ticks_by_kind = {
+            "pause": set(range(PAUSE_INTERVAL_TICKS, final_tick, PAUSE_INTERVAL_TICKS)),
+            "crash": set(range(CRASH_INTERVAL_TICKS, final_tick, CRASH_INTERVAL_TICKS)),
+            "coordinator": {final_tick * 3 // 8 // PAUSE_INTERVAL_TICKS * PAUSE_INTERVAL_TICKS or final_tick // 2},
+        }
+        ticks = sorted({tick for kind in self._kinds for tick in ticks_by_kind[kind] if tick > committed_tick})
+        return [(tick, {kind for kind in self._kinds if tick in ticks_by_kind[kind]}) for tick in ticks]
 
-    def shuffle_running_workers(self, tick: int) -> list[str]:
-        names = random.Random(f"{self._seed} {tick}").sample(self._worker_names, len(self._worker_names))
-        return [name for name in names if self._resume_times.get(name, 0) <= time.monotonic()]
+    def _wait_for_tick(self, path: str, tick: int) -> dict[str, Any]:
+        """Polls rarely while tick is distant, because every machine polls."""
+        while True:
+            status: dict[str, Any] = self._reader.get_json(path)
+            if status["committed_tick"] >= tick or status["state"] in TERMINAL_STATES:
+                return status
+            time.sleep(min(max((tick - status["committed_tick"]) * MIN_TICK_SECONDS, 0.2), 2))
 
-    def repair_later(self, description: str, delay_seconds: float, repair: Callable[[], object]) -> None:
+    def _inject_faults(
+        self, path: str, tick: int, kinds: set[str], executing_names: set[str], coordinator: str
+    ) -> None:
+        tick_time = self._read_tick_time(path, tick)
+        paused_names = {name for name, resume_time in self._resume_times.items() if resume_time > tick_time}
+        candidates = sorted(
+            executing_names - paused_names, key=lambda name: random.Random(f"{self._seed} {tick} {name}").random()
+        )
+        if "pause" in kinds and candidates and 8 * len(paused_names) < len(executing_names | paused_names):
+            self._resume_times[candidates[0]] = tick_time + PAUSE_SECONDS
+            self._pause_worker(candidates[0])
+        if "crash" in kinds and candidates:
+            self._crash_machine(candidates[-1], erases_disk=tick % (2 * CRASH_INTERVAL_TICKS) == 0)
+        if "coordinator" in kinds:
+            self._crash_machine(coordinator, erases_disk=False)
+
+    def _read_tick_time(self, path: str, tick: int) -> float:
+        """Returns the same time on all machines, unless the run's coordinator has just failed."""
+        for tick_times in self._reader.ask_each_coordinator(f"{path}/tick-times?from={tick}"):
+            if tick_times:
+                return float(tick_times[0]["epoch_millis"] / 1000)
+        return time.time()
+
+    def _pause_worker(self, name: str) -> None:
+        pid = self._processes.find_pid(name)
+        if pid is not None:
+            send_signal(pid, signal.SIGSTOP)
+            self._repair_later(f"pause {name}", PAUSE_SECONDS, lambda: send_signal(pid, signal.SIGCONT))
+
+    def _crash_machine(self, name: str, erases_disk: bool) -> None:
+        if self._processes.find_pid(name) is not None:
+            self._repair_later(f"crash {name}", RESTART_SECONDS, self._processes.kill_machine(name, erases_disk))
+
+    def _repair_later(self, description: str, delay_seconds: float, repair: Callable[[], object]) -> None:
         print(f"{time.time():.3f} {description}", flush=True)
 
         def wait_and_repair() -> None:
@@ -78,56 +125,6 @@ class FaultLoad:
         self._repairs[-1].start()
 
 
-class LocalFaultLoad(FaultLoad):
-    """Adds the crashes of workers and of the run's coordinator, on a cluster that 'cluster start' created."""
-
-    def __init__(self, launcher: Path, cluster_path: Path, seed: int) -> None:
-        super().__init__(cluster_path, seed, lambda name: int(self._read_processes()[name]["pid"]))
-        self._launcher = launcher
-
-    def inject_faults(self, tick: int, status: dict[str, Any]) -> None:
-        super().inject_faults(tick, status)
-        if tick % CRASH_INTERVAL_TICKS == 0:
-            self._crash_machine(self.shuffle_running_workers(tick)[0], tick % (2 * CRASH_INTERVAL_TICKS) == 0)
-        if tick == status["final_tick"] * 3 // 8:
-            self._crash_machine(status["coordinator"], erases_disk=False)
-
-    def _read_processes(self) -> dict[str, dict[str, Any]]:
-        return {process["name"]: process for process in read_cluster(self.cluster_path)["processes"]}
-
-    def _crash_machine(self, process_name: str, erases_disk: bool) -> None:
-        processes = self._read_processes()
-        command = [str(self._launcher), "cluster", "start", "--directory", str(self.cluster_path.parent)]
-        for name, process in processes.items():
-            if process["machine"] == processes[process_name]["machine"]:
-                send_signal(process["pid"], signal.SIGKILL)
-                command += ["--process", name]
-                if erases_disk:
-                    shutil.rmtree(process["data_directory"], ignore_errors=True)
-        self.repair_later(f"crash {process_name}", RESTART_SECONDS, lambda: subprocess.check_output(command))
-
-
 def send_signal(pid: int, signal_number: signal.Signals) -> None:
     with contextlib.suppress(ProcessLookupError):
         os.kill(pid, signal_number)
-
-
-def read_pid(pid_directory: Path, name: str) -> int | None:
-    path = pid_directory / f"{name}.pid"
-    return int(path.read_text()) if path.exists() else None
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("run_id")
-    parser.add_argument("--cluster", type=Path, required=True)
-    parser.add_argument("--pid-directory", type=Path, required=True, help="holds NAME.pid for each local worker")
-    parser.add_argument("--seed", type=int, default=1)
-    arguments = parser.parse_args()
-
-    find_pid = functools.partial(read_pid, arguments.pid_directory)
-    FaultLoad(arguments.cluster, arguments.seed, find_pid).apply_to_run(arguments.run_id)
-
-
-if __name__ == "__main__":
-    main()

@@ -14,8 +14,9 @@ from pathlib import Path
 from typing import Any
 
 from cluster_api import read_cluster
-from faults import LocalFaultLoad
+from faults import FaultLoad
 from measure import CLI_POLL_SECONDS, DEFAULT_LAUNCHER, GAP_POLL_SECONDS, check_digests, measure_run
+from processes import LocalClusterProcesses
 from shard_faults import FAULT_SYNTAX, WorkerControl, apply_faults, parse_fault
 from tick_times import TickTrace
 
@@ -59,6 +60,7 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
     scenario_name, graph_options = WORKLOADS[arguments.workload]
     graph = arguments.graph or directory / "graph"
     cluster_path = directory / "cluster" / "cluster.json"
+    processes = LocalClusterProcesses(arguments.launcher, cluster_path)
     threads: list[threading.Thread] = []
     added_figures: dict[str, Any] = {}
 
@@ -81,7 +83,7 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
 
         def apply_shard_faults(run_id: str) -> None:
             control = WorkerControl(
-                lambda name: {p["name"]: p["pid"] for p in read_cluster(cluster_path)["processes"]}.get(name),
+                processes.find_pid,
                 lambda name: run_tickgraph(f"cluster start --process {name} --directory", cluster_path.parent),
                 delay_seconds=0,
             )
@@ -90,7 +92,8 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
         def start_threads(run_id: str) -> None:
             targets: list[Callable[[str], None]] = []
             if arguments.faults:
-                targets.append(LocalFaultLoad(arguments.launcher, cluster_path, arguments.seed).apply_to_run)
+                kinds = {"pause", "crash", "coordinator"}
+                targets.append(FaultLoad(read_cluster(cluster_path), arguments.seed, processes, kinds).apply_to_run)
             if arguments.shard_fault:
                 targets.append(apply_shard_faults)
             if arguments.tick_times:

@@ -73,6 +73,10 @@ def summarize_activity(cluster: dict[str, Any], run_id: str) -> dict[str, Any]:
     }
 
 
+def write_commits(path: Path, commits: list[tuple[float, int]]) -> None:
+    path.write_text("".join(f"{commit_time:.3f} {tick}\n" for commit_time, tick in commits))
+
+
 def check_digests(cluster_path: Path, run_id: str, reference_path: Path) -> int:
     """Returns the number of ticks that both the run and the reference have. Exits if a digest differs."""
     with reference_path.open(newline="") as reference_file:
@@ -98,7 +102,7 @@ def main() -> None:
         lambda run_id: print(f"Submitted run {run_id}", file=sys.stderr),
     )
     if arguments.commits:
-        arguments.commits.write_text("".join(f"{commit_time:.3f} {tick}\n" for commit_time, tick in commits))
+        write_commits(arguments.commits, commits)
     if arguments.reference:
         figures["verified_tick_count"] = check_digests(arguments.cluster, figures["run_id"], arguments.reference)
     print(json.dumps(figures))

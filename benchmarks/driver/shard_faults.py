@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from cluster_api import get_json, read_cluster, watch_run
-from faults import PAUSE_SECONDS, read_pid, send_signal
+from faults import PAUSE_SECONDS, send_signal
 
 FAULT_SYNTAX = "TICK:pause|kill:SHARD[:SECONDS]"
 
@@ -73,6 +73,11 @@ def apply_faults(
     for repair in repairs:
         repair.join()
     return results
+
+
+def read_pid(pid_directory: Path, name: str) -> int | None:
+    path = pid_directory / f"{name}.pid"
+    return int(path.read_text()) if path.exists() else None
 
 
 def main() -> None:

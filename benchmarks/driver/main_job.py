@@ -1,0 +1,135 @@
+#!/usr/bin/env python3
+"""Times a job on real machines, alternating between builds. Start it on every machine with the same arguments.
+
+Each trial starts new processes on empty data directories, generates the graph on the workers and submits one run. The
+client machine prints a line of JSON per trial. Trial N needs its own credentials, so that machines which are still in
+the previous trial cannot join it:
+
+    tickgraph cluster init --directory CONFIGS/N --coordinators HOST,HOST,HOST,HOST
+"""
+
+import argparse
+import contextlib
+import json
+import shutil
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from cluster_api import ClusterReader, call_api, read_cluster
+from faults import FaultLoad
+from measure import check_digests, measure_run, write_commits
+from processes import MachineProcesses
+
+RUN_ID = "1"
+FIRST_WORKER_PORT = 7500
+START_TIMEOUT_SECONDS = 600
+# Every machine must see the run's final state before the client deletes the run, which ends the trial.
+FINAL_STATE_SECONDS = 3
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--role", choices=["coordinator", "worker", "client"], required=True)
+    parser.add_argument("--host", required=True, help="the name under which the others reach this machine")
+    parser.add_argument("--configs", type=Path, required=True, help="holds a directory of 'cluster init' per trial")
+    parser.add_argument("--data-directory", type=Path, required=True, help="each trial uses and deletes a subdirectory")
+    parser.add_argument("--output-directory", type=Path, required=True, help="gets logs and samples of each trial")
+    parser.add_argument("--launcher", type=Path, action="append", required=True, help="a build; repeatable")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--first-trial", type=int, default=1)
+    parser.add_argument("--machines", type=int, default=32, help="the number of worker machines")
+    parser.add_argument("--workers-per-machine", type=int, default=1)
+    parser.add_argument("--graph-options", default="--people 50000000 --profile regional")
+    parser.add_argument("--scenario", type=Path, default=Path(__file__).resolve().parents[2] / "examples/endemic.toml")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--faults", nargs="*", default=["pause", "crash", "coordinator"], metavar="KIND")
+    parser.add_argument("--fault-seed", type=int, default=1)
+    parser.add_argument("--reference", type=Path, help="the ticks.csv of 'tickgraph reference'")
+    parser.add_argument("--rejoin", action="store_true", help="keep the data: this machine has lost power in a trial")
+    return parser.parse_args()
+
+
+def wait_until(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + START_TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            sys.exit(f"The other machines made no progress in {START_TIMEOUT_SECONDS} s")
+        time.sleep(1)
+
+
+def serve_trial(arguments: argparse.Namespace, launcher: Path, config: Path, output_directory: Path, seed: int) -> None:
+    cluster = read_cluster(config / "cluster.json")
+    command = [str(launcher), arguments.role, f"--config={config}", f"--machine={arguments.host}"]
+    if arguments.role == "coordinator":
+        index = [urlsplit(url).hostname for url in cluster["api_urls"]].index(arguments.host)
+        commands_by_name = {f"coordinator-{index + 1}": command}
+    else:
+        commands_by_name = {
+            f"{arguments.host}-{index + 1}": [
+                *command,
+                f"--host={arguments.host}",
+                f"--port={FIRST_WORKER_PORT + index}",
+            ]
+            for index in range(arguments.workers_per_machine)
+        }
+    data_directory = arguments.data_directory.resolve() / f"trial-{config.name}"
+    if not arguments.rejoin:
+        shutil.rmtree(data_directory, ignore_errors=True)
+    processes = MachineProcesses(commands_by_name, data_directory, output_directory)
+    reader = ClusterReader(cluster)
+    processes.start_processes()
+    try:
+        wait_until(lambda: any(reader.ask_each_coordinator(f"runs/{RUN_ID}")))
+        with (output_directory / "faults.txt").open("a") as file, contextlib.redirect_stdout(file):
+            FaultLoad(cluster, seed, processes, set(arguments.faults)).apply_to_run(RUN_ID)
+        wait_until(lambda: not any(reader.ask_each_coordinator(f"runs/{RUN_ID}")))
+    finally:
+        processes.kill_processes(erases_disk=True)
+
+
+def measure_trial(arguments: argparse.Namespace, launcher: Path, config: Path, output_directory: Path) -> None:
+    cluster_path = config / "cluster.json"
+    cluster = read_cluster(cluster_path)
+    reader = ClusterReader(cluster)
+    graph = output_directory / "graph"
+    worker_count = arguments.machines * arguments.workers_per_machine
+    subprocess.check_call(
+        [launcher, "cluster", "bootstrap", f"--config={config}", f"--timeout={START_TIMEOUT_SECONDS}"]
+    )
+    wait_until(lambda: len(reader.get_json("cluster")["workers"]) == worker_count)
+    graph_options = [*arguments.graph_options.split(), f"--cluster={cluster_path}", f"--output={graph}"]
+    subprocess.check_call([launcher, "graph", "generate", *graph_options], stdout=sys.stderr)
+    run_command = [str(launcher), "run", str(arguments.scenario), f"--graph={graph}"]
+    figures, commits = measure_run(
+        [*run_command, *(f"--set={text}" for text in arguments.set)], cluster_path, lambda _: None
+    )
+    write_commits(output_directory / "commits.txt", commits)
+    for name in ("events", "ticks"):
+        (output_directory / f"{name}.json").write_text(json.dumps(reader.get_json(f"runs/{RUN_ID}/{name}")))
+    if arguments.reference:
+        figures["verified_tick_count"] = check_digests(cluster_path, RUN_ID, arguments.reference)
+    print(json.dumps({"trial": config.name, "launcher": str(launcher), **figures}), flush=True)
+    time.sleep(FINAL_STATE_SECONDS)
+    with contextlib.suppress(ConnectionError):  # The coordinators may stop before they answer.
+        call_api(cluster, "DELETE", f"runs/{RUN_ID}")
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    for index, launcher in enumerate(arguments.launcher * arguments.repeats):
+        config = arguments.configs.resolve() / str(arguments.first_trial + index)
+        output_directory = arguments.output_directory / f"trial-{config.name}"
+        output_directory.mkdir(parents=True, exist_ok=True)
+        if arguments.role == "client":
+            measure_trial(arguments, launcher.resolve(), config, output_directory)
+        else:
+            seed = arguments.fault_seed + index // len(arguments.launcher)
+            serve_trial(arguments, launcher.resolve(), config, output_directory, seed)
+
+
+if __name__ == "__main__":
+    main()
