@@ -14,6 +14,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ModelJarTest {
     @TempDir
@@ -59,6 +61,38 @@ class ModelJarTest {
         assertRefused("jar is invalid", () -> loadModel("model.jar=" + directory.resolve("s.toml")));
         Scenario scenario = Scenario.readFile(directory.resolve("s.toml"), List.of());
         assertRefused("expected a jar with SHA-256", () -> ModelLoader.loadModel(scenario, GRAPH, new byte[1]));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Math.exp(1)                        | [java.lang.Math.exp in class lab.Custom of the model jar]
+            java.util.Set.of(1, 2).iterator()  | [java.util.Set.of in class lab.Custom of the model jar]
+            java.util.Set.of(1, 2).contains(1) | []
+            StrictMath.exp(Math.sqrt(2))       | []
+            """)
+    void marksStoredRunWhoseJarUsesCorrectedCall(String statement, String expectedRules, @TempDir Path jarDirectory)
+            throws IOException {
+        ModelJars.buildJar(jarDirectory, """
+                package lab;
+                import io.tickgraph.api.*;
+                public final class Custom implements Model, VertexProgram {
+                    public String getName() { return "custom"; }
+                    public VertexProgram configure(ModelBuilder builder) { return this; }
+                    public void initialize(Vertex vertex) {}
+                    public void update(Vertex vertex) { %s; }
+                }
+                """.formatted(statement));
+        Scenario scenario = Scenario.readFile(
+                Files.writeString(jarDirectory.resolve("s.toml"), "ticks = 1\n[model]\njar = 'model.jar'"), List.of());
+        Scenario stored = Scenario.parseJson(scenario.formatInputs());
+        assertEquals(
+                expectedRules,
+                ModelLoader.loadModel(stored, GRAPH, scenario.getModelJar())
+                        .correctedRules()
+                        .toString());
+        assertEquals(
+                List.of(),
+                ModelLoader.loadModel(scenario, GRAPH, scenario.getModelJar()).correctedRules());
     }
 
     /** Loads the model as a worker does: from the resolved JSON and the jar's bytes. */

@@ -4,6 +4,7 @@ import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.jar.ClassHierarchy;
 import io.tickgraph.engine.jar.ClassRewriter;
+import io.tickgraph.engine.jar.CorrectedCalls;
 import io.tickgraph.engine.jar.JarContent;
 import io.tickgraph.engine.jar.runtime.NondeterminismError;
 import java.io.ByteArrayInputStream;
@@ -53,6 +54,11 @@ public final class ModelClassLoader extends ClassLoader {
         entries = new JarContent(jar);
         rewriter = new ClassRewriter(entries);
         clearAssertionStatus();
+    }
+
+    /** See {@link CorrectedCalls}. */
+    public Optional<String> findCorrectedCall() {
+        return CorrectedCalls.findCall(entries);
     }
 
     /**

@@ -3,8 +3,9 @@ package io.tickgraph.engine.jar;
 import io.tickgraph.engine.jar.runtime.PlatformCalls;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
@@ -18,7 +19,7 @@ public final class JarContent {
     private static final int MAX_UNCOMPRESSED_BYTES = 256 << 20;
     private static final int FIRST_VERSIONED_RELEASE = 9;
 
-    private final Map<String, byte[]> entries = new HashMap<>();
+    private final Map<String, byte[]> entries = new TreeMap<>();
     private final boolean isMultiRelease;
 
     public JarContent(byte[] jar) throws IOException {
@@ -38,6 +39,13 @@ public final class JarContent {
         }
         var manifest = new Manifest(new ByteArrayInputStream(entries.getOrDefault(JarFile.MANIFEST_NAME, new byte[0])));
         isMultiRelease = Boolean.parseBoolean(manifest.getMainAttributes().getValue(Attributes.Name.MULTI_RELEASE));
+    }
+
+    List<byte[]> listClassFiles() {
+        return entries.entrySet().stream()
+                .filter(entry -> entry.getKey().endsWith(".class"))
+                .map(Map.Entry::getValue)
+                .toList();
     }
 
     /** In a multi-release jar, returns the latest version of the entry up to {@link PlatformCalls#JAVA_RELEASE}. */

@@ -7,6 +7,7 @@ import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.Models;
 import io.tickgraph.api.Parameter;
+import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.api.VertexProgram;
 import io.tickgraph.engine.guard.ModelClassLoader;
 import io.tickgraph.engine.jar.runtime.IdentityHashes;
@@ -19,7 +20,7 @@ import java.util.Objects;
 public final class ModelLoader {
     private static final String CONFIGURE_SCOPE_NAME = "<configure>";
 
-    private record ScopedModel(Model model) implements Model {
+    private record JarModel(Model model, ModelClassLoader loader) implements Model {
         @Override
         public String getName() {
             return model.getName();
@@ -27,6 +28,9 @@ public final class ModelLoader {
 
         @Override
         public VertexProgram configure(ModelBuilder builder) {
+            if (builder.getParameters().getHistory().version() == ScenarioHistory.FIRST_VERSION) {
+                loader.findCorrectedCall().ifPresent(builder::requireCorrectedRule);
+            }
             return new IdentityHashes.ScopedProgram(
                     Objects.requireNonNull(model.configure(builder), "configure returned null"));
         }
@@ -79,7 +83,7 @@ public final class ModelLoader {
         IdentityHashes.enterInitializer(CONFIGURE_SCOPE_NAME);
         try {
             ModelDefinition definition = ModelDefinition.configure(
-                    new ScopedModel(findJarModel(parameters, loader)), parameters, graph, seed);
+                    new JarModel(findJarModel(parameters, loader), loader), parameters, graph, seed);
             loader.recordDefinition(definition);
             return definition;
         } finally {
