@@ -74,7 +74,8 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
         int addedCount = history.storedSegments().size()
                 - previous.progress().history().storedSegments().size();
         if (addedCount != 0) {
-            world.recordPath(addedCount > 0 ? "observed: history stored" : "recovery: history restored", run.id());
+            world.recordPath(
+                    run.isInternal() ? "recovery: stored history compared" : "observed: history stored", run.id());
             checkTicks(run, history.getFirstResidentTick() + 1);
         }
     }

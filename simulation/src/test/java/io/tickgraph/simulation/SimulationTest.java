@@ -25,7 +25,7 @@ class SimulationTest {
                 "event: REPLAY from a checkpoint",
                 "observed: delta file",
                 "observed: delta downloaded with its base",
-                "recovery: history restored",
+                "recovery: stored history compared",
                 "recovery: new run epoch",
                 "recovery: stale coordinator fenced",
                 "recovery: pause for MEMORY",

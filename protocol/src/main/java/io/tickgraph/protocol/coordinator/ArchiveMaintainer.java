@@ -7,12 +7,15 @@ import io.tickgraph.protocol.run.RunServices;
 import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.RunBlobs;
+import io.tickgraph.protocol.state.RunCatalog;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -23,10 +26,15 @@ final class ArchiveMaintainer {
 
     private final RunServices services;
     private final BlobCatalog catalog;
+    private final BlobReferences references;
+    private final CatalogMaintainer runCatalog;
     private Map<BlobRef, Long> missingSinceNanos = Map.of();
     private boolean isReading;
 
-    ArchiveMaintainer(RunServices services, BlobCatalog catalog) {
+    ArchiveMaintainer(
+            RunServices services, BlobCatalog catalog, BlobReferences references, CatalogMaintainer runCatalog) {
+        this.references = references;
+        this.runCatalog = runCatalog;
         this.services = services;
         this.catalog = catalog;
     }
@@ -44,7 +52,10 @@ final class ArchiveMaintainer {
     }
 
     private void maintainBlobs(ClusterState state) {
-        catalog.maintainBlobs(state.sequence(), state.getInputBlobGroups(), state.getDerivedBlobGroups());
+        if (!references.isComplete(state)) {
+            return;
+        }
+        catalog.maintainBlobs(state.sequence(), references.listInputGroups(state), references.listDerivedGroups(state));
         long nowNanos = services.environment().getNanos();
         Map<BlobRef, Long> previous = services.directory().getWorkers().isEmpty() ? Map.of() : missingSinceNanos;
         missingSinceNanos = catalog.listMissingBlobs().stream()
@@ -52,6 +63,23 @@ final class ArchiveMaintainer {
         state.runs()
                 .forEach(run -> findRepair(state, run)
                         .ifPresent(command -> services.commitLog().propose(command, _ -> {})));
+        if (!missingSinceNanos.isEmpty()) {
+            state.catalog().pages().forEach(page -> restoreDamagedRuns(state, page));
+        }
+    }
+
+    /** A run is repaired only while it is in the commit log. */
+    private void restoreDamagedRuns(ClusterState state, RunCatalog.Page page) {
+        Set<Long> runIds = references
+                .streamPageRuns(page)
+                .filter(run -> run.snapshots().stream().flatMap(List::stream).anyMatch(this::isLost)
+                        || (run.recomputesOutputs()
+                                && run.outputParts().stream().anyMatch(this::isLost)))
+                .map(RunBlobs::runId)
+                .collect(Collectors.toSet());
+        if (!runIds.isEmpty()) {
+            runCatalog.restoreRuns(state.catalog(), page, runIds::contains);
+        }
     }
 
     private Optional<Command> findRepair(ClusterState state, RunRecord run) {
@@ -65,8 +93,7 @@ final class ArchiveMaintainer {
         List<Archive.OutputPart> lostParts = run.archive().outputParts().stream()
                 .filter(part -> isLost(part.blob()))
                 .toList();
-        boolean isUnsealed = run.lifecycle().isRetired() && run.getOutputTick() < run.getCommittedTick();
-        if ((lostParts.isEmpty() && !isUnsealed)
+        if ((lostParts.isEmpty() && !run.lacksOutputs())
                 || run.isInternal()
                 || !run.lifecycle().recomputesOutputs()
                 || !state.getRecomputations(run.id()).isEmpty()) {

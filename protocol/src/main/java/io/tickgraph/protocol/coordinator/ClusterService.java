@@ -36,6 +36,9 @@ public interface ClusterService {
 
     BlobCatalog getBlobCatalog();
 
+    /** Returns whether every blob that {@code state} refers to has all its copies on workers that are not drained. */
+    boolean areBlobsReplicated(ClusterState state);
+
     /** Has the workers generate a graph, for as long as the call is repeated at least every few seconds. */
     GenerationProgress requestGeneration(GeneratorSpec spec);
 

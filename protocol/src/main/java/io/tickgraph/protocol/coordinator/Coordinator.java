@@ -48,6 +48,7 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator implements Node, ClusterService {
     private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
     private static final long HEARTBEAT_INTERVAL_NANOS = 100 * MILLISECOND_NANOS;
+    private static final long OFFLOAD_INTERVAL_NANOS = 250 * MILLISECOND_NANOS;
 
     private final Environment environment;
     private final CoordinatorSettings settings;
@@ -56,6 +57,8 @@ public final class Coordinator implements Node, ClusterService {
     private final BlobNode blobs;
     private final BlobCatalog catalog;
     private final RunServices services;
+    private final LogBlobs logBlobs;
+    private final BlobReferences references;
     private final RunScheduler scheduler;
     private final GenerationCoordinator generation;
     private final Set<String> peerAddresses;
@@ -80,6 +83,8 @@ public final class Coordinator implements Node, ClusterService {
         blobs = new BlobNode(environment, disk, settings.identity(), settings.coordinatorAddresses());
         catalog = new BlobCatalog(environment, settings.identity(), directory);
         services = new RunServices(environment, engine, directory, catalog, log);
+        logBlobs = new LogBlobs(services, blobs, settings.coordinatorAddresses().size());
+        references = new BlobReferences(blobs, logBlobs);
         scheduler = new RunScheduler(services);
         generation = new GenerationCoordinator(environment, directory, catalog);
         peerAddresses = new TreeSet<>(settings.coordinatorAddresses());
@@ -91,18 +96,31 @@ public final class Coordinator implements Node, ClusterService {
         lastHeartbeatNanos = environment.getNanos();
         lastResumeNanos = lastHeartbeatNanos;
         sendHeartbeats();
-        var historyMaintainer = new HistoryMaintainer(services, blobs, settings);
-        blobs.start(() -> environment.scheduleRepeatedly(
-                SECOND_NANOS, () -> historyMaintainer.maintainHistories(isActingLeader())));
+        blobs.start(this::startMaintainers);
         catalog.start();
         log.setListener(this::handleState);
         environment.scheduleRepeatedly(HEARTBEAT_INTERVAL_NANOS, () -> {
             sendHeartbeats();
             scheduleRuns();
         });
-        var archiveMaintainer = new ArchiveMaintainer(services, catalog);
-        environment.scheduleRepeatedly(SECOND_NANOS, () -> archiveMaintainer.maintainArchives(isActingLeader()));
         handleState();
+    }
+
+    private void startMaintainers() {
+        var historyMaintainer = new HistoryMaintainer(log, logBlobs, settings.residentHistoryBytes());
+        var catalogMaintainer = new CatalogMaintainer(log, logBlobs, settings.residentRunCount());
+        var archiveMaintainer = new ArchiveMaintainer(services, catalog, references, catalogMaintainer);
+        environment.scheduleRepeatedly(OFFLOAD_INTERVAL_NANOS, () -> {
+            if (isActingLeader()) {
+                references.loadPages(log.getLocalState().catalog());
+                historyMaintainer.maintainHistories(log.getLocalState());
+                catalogMaintainer.maintainCatalog(log.getLocalState());
+            }
+        });
+        environment.scheduleRepeatedly(SECOND_NANOS, () -> {
+            references.retainLogBlobs(log.getLocalState());
+            archiveMaintainer.maintainArchives(isActingLeader());
+        });
     }
 
     @Override
@@ -271,6 +289,15 @@ public final class Coordinator implements Node, ClusterService {
     @Override
     public BlobCatalog getBlobCatalog() {
         return catalog;
+    }
+
+    @Override
+    public boolean areBlobsReplicated(ClusterState state) {
+        return references.isComplete(state)
+                && Stream.concat(
+                                references.listInputGroups(state).stream(),
+                                references.listDerivedGroups(state).stream())
+                        .allMatch(catalog::isFullyReplicated);
     }
 
     @Override

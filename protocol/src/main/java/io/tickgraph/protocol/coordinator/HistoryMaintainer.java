@@ -1,159 +1,132 @@
 package io.tickgraph.protocol.coordinator;
 
-import io.tickgraph.protocol.Environment;
-import io.tickgraph.protocol.NodeIdentity;
-import io.tickgraph.protocol.ThrottledLogger;
-import io.tickgraph.protocol.blob.BlobMessage;
-import io.tickgraph.protocol.blob.LocalBlobs;
-import io.tickgraph.protocol.message.ClusterMessage;
-import io.tickgraph.protocol.run.RunServices;
+import io.tickgraph.protocol.CommitLog;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
-import io.tickgraph.protocol.state.FenceKey;
 import io.tickgraph.protocol.state.HistoryFile;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.TickHistory;
-import io.tickgraph.storage.BlobRef;
-import java.lang.foreign.ValueLayout;
-import java.util.ArrayList;
+import io.tickgraph.protocol.state.TickSummary;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
-import org.slf4j.LoggerFactory;
+import java.util.TreeMap;
 
 /**
- * Keeps the commit log small. The leader moves the histories of the oldest finished runs to blobs, and restores one when
- * a fork or recomputation needs it. Every coordinator keeps a copy of these blobs, as it does of the commit log.
+ * On the leader, moves tick summaries out of the commit log as they accumulate. Those of a user's run go to new blobs.
+ * Those of a recomputation are compared with its target's blobs, which then replace them.
  */
 final class HistoryMaintainer {
+    private static final long MAX_SEGMENT_BYTES = 4 << 20;
+    private static final int MAX_CONCURRENT_RUN_COUNT = 8;
 
-    /** A larger history stays resident, because its restoration would exceed the size limit of a command. */
-    private static final long MAX_FILE_BYTES = 12 << 20;
+    /** A run that is not executing keeps this fraction of the resident size, since there may be thousands. */
+    private static final int IDLE_RUN_DIVISOR = 16;
 
-    private static final int MIN_COORDINATOR_COPY_COUNT = 3;
+    /** A run with more stored history needs a larger disk reserve, so that it pauses before any other run does. */
+    private static final long LARGE_HISTORY_BYTES = 64L << 20;
 
-    /** No replication job waits for these copies; the next round finds them in the inventories. */
-    private static final long NO_JOB_ID = -1;
-
-    private final RunServices services;
-    private final LocalBlobs blobs;
-    private final ThrottledLogger logger;
+    private final CommitLog<ClusterState, Command> commitLog;
+    private final LogBlobs blobs;
     private final long maxResidentBytes;
-    private final int requiredCopyCount;
-    private Set<BlobRef> requiredBlobs = Set.of();
-    private boolean isStoring;
-    private boolean isRestoring;
+    private final Set<Long> busyRunIds = new HashSet<>();
 
-    HistoryMaintainer(RunServices services, LocalBlobs blobs, CoordinatorSettings settings) {
-        this.services = services;
+    HistoryMaintainer(CommitLog<ClusterState, Command> commitLog, LogBlobs blobs, long maxResidentBytes) {
+        this.commitLog = commitLog;
         this.blobs = blobs;
-        logger =
-                new ThrottledLogger(LoggerFactory.getLogger(HistoryMaintainer.class), services.environment()::getNanos);
-        maxResidentBytes = settings.residentHistoryBytes();
-        requiredCopyCount = Math.min(
-                MIN_COORDINATOR_COPY_COUNT, settings.coordinatorAddresses().size());
+        this.maxResidentBytes = maxResidentBytes;
     }
 
-    void maintainHistories(boolean isLeader) {
-        ClusterState state = services.commitLog().getLocalState();
-        Set<BlobRef> historyBlobs = Set.copyOf(state.getHistoryBlobs());
-        if (!historyBlobs.equals(requiredBlobs)) {
-            requiredBlobs = historyBlobs;
-            blobs.requireBlobs("histories", historyBlobs, () -> {});
-        }
-        if (isLeader && !isRestoring) {
-            restoreRequiredHistory(state);
-        }
-        if (isLeader && !isStoring) {
-            storeOldestHistory(state);
-        }
-    }
-
-    private void restoreRequiredHistory(ClusterState state) {
-        state.runs().stream()
-                .filter(run -> run.progress()
-                        .history()
-                        .findLastSegment()
-                        .filter(segment -> blobs.containsBlob(segment.blob()))
-                        .isPresent())
-                .filter(state::needsResidentHistory)
-                .findFirst()
-                .ifPresent(this::restoreHistory);
-    }
-
-    /** Does nothing while the histories that could be stored are within {@code maxResidentBytes}. */
-    private void storeOldestHistory(ClusterState state) {
+    void maintainHistories(ClusterState state) {
+        // Runs with few segments come first, so that those with the most history cannot occupy all slots.
         List<RunRecord> candidates = state.runs().stream()
-                .filter(run -> run.estimateHistoryBytes() > 0 && run.estimateHistoryBytes() <= MAX_FILE_BYTES)
-                .filter(run -> !run.isInternal() && !state.needsResidentHistory(run))
+                .filter(run -> run.isInternal() || exceedsResidentSize(run))
+                .sorted(Comparator.comparingInt(
+                        run -> run.getHistory().storedSegments().size()))
                 .toList();
-        if (candidates.stream().mapToLong(RunRecord::estimateHistoryBytes).sum() > maxResidentBytes) {
-            storeHistory(candidates.getFirst(), state.sequence());
+        for (RunRecord run : candidates) {
+            if (busyRunIds.size() < MAX_CONCURRENT_RUN_COUNT && busyRunIds.add(run.id())) {
+                state.findTarget(run).ifPresentOrElse(target -> compareTicks(run, target), () -> storeTicks(run));
+            }
         }
     }
 
-    private void storeHistory(RunRecord run, long readSequence) {
-        isStoring = true;
-        TickHistory history = run.progress().history();
-        blobs.storeBlob(
-                output -> output.write(new HistoryFile(history, run.activity().events()).encode()),
-                blob -> services.blobs().replicateBlobs(List.of(blob), isReplicated -> {
-                    if (!isReplicated || !ensureCoordinatorCopies(blob)) {
-                        isStoring = false;
-                        return;
-                    }
-                    var command = new Command.StoreHistory(
-                            history.storedSegments(), new TickHistory.Segment(run.id(), blob, history.getLastTick()));
-                    services.commitLog()
-                            .propose(
-                                    new Command.Fenced(readSequence, command, List.of(FenceKey.HISTORY_FILES)),
-                                    _ -> isStoring = false);
-                }),
-                failure -> {
-                    logger.logWarning("Cannot store the history of runId={}: {}", run.id(), failure.toString());
-                    isStoring = false;
-                });
+    private boolean exceedsResidentSize(RunRecord run) {
+        return run.getHistory().estimateResidentBytes()
+                > maxResidentBytes / (run.lifecycle().isLive() ? 1 : IDLE_RUN_DIVISOR);
     }
 
-    /** Requests the missing copies. Returns whether the coordinators hold {@code blob} as widely as a committed entry. */
-    private boolean ensureCoordinatorCopies(BlobRef blob) {
-        List<String> holderNames = services.blobs().getHolderNames(blob);
-        var sourceAddresses = new ArrayList<String>();
-        var targetAddresses = new ArrayList<String>();
-        for (ClusterMessage.CoordinatorHeartbeat heartbeat :
-                services.directory().getCoordinatorHeartbeats()) {
-            NodeIdentity coordinator = heartbeat.coordinator();
-            (holderNames.contains(coordinator.name()) ? sourceAddresses : targetAddresses).add(coordinator.address());
+    private void storeTicks(RunRecord run) {
+        TickHistory history = run.getHistory();
+        int firstTick = history.getFirstResidentTick();
+        // The number of counters changes only at a fork.
+        int lastTick = run.getSpec().limitToScenario(firstTick, history.getLastTick());
+        int segmentTickCount = (int) Math.ceilDiv(
+                MAX_SEGMENT_BYTES,
+                history.getRange(lastTick, lastTick).getFirst().estimateSizeBytes());
+        int segmentCount = (lastTick - firstTick) / segmentTickCount + 1;
+        boolean isLarge = history.storedSegments().stream()
+                        .mapToLong(segment -> segment.blob().sizeBytes())
+                        .sum()
+                > LARGE_HISTORY_BYTES;
+        var results = new TreeMap<Integer, Optional<TickHistory.Segment>>();
+        for (int index = 0; index < segmentCount; index++) {
+            int fromTick = firstTick + index * segmentTickCount;
+            int toTick = fromTick + Math.min(lastTick - fromTick, segmentTickCount - 1);
+            blobs.writeBlob(
+                    () -> HistoryFile.encodeTicks(run.id(), history.getRange(fromTick, toTick)),
+                    LogBlobs.DISK_RESERVE_BYTES * (isLarge ? 4 : 1),
+                    result -> {
+                        results.put(toTick, result.map(blob -> new TickHistory.Segment(run.id(), blob, toTick)));
+                        if (results.size() == segmentCount) {
+                            List<TickHistory.Segment> segments = results.values().stream()
+                                    .takeWhile(Optional::isPresent)
+                                    .map(Optional::orElseThrow)
+                                    .toList();
+                            finishRun(
+                                    run,
+                                    segments.isEmpty()
+                                            ? Optional.empty()
+                                            : Optional.of(new Command.StoreTicks(run.id(), firstTick, segments)));
+                        }
+                    });
         }
-        var request = new BlobMessage.Retain(NO_JOB_ID, blob, sourceAddresses, false);
-        targetAddresses.forEach(address -> services.environment().send(address, request));
-        return targetAddresses.isEmpty() && sourceAddresses.size() >= requiredCopyCount;
     }
 
-    private void restoreHistory(RunRecord run) {
-        isRestoring = true;
-        TickHistory.Segment segment = run.progress().history().findLastSegment().orElseThrow();
-        Consumer<Throwable> onFailure = failure -> {
-            logger.logWarning("Cannot read the history of runId={}: {}", run.id(), failure.toString());
-            isRestoring = false;
-        };
-        blobs.invalidateVerification(segment.blob());
-        blobs.mapBlob(
+    private void compareTicks(RunRecord run, RunRecord target) {
+        int firstTick = run.getHistory().getFirstResidentTick();
+        int lastTick = run.lifecycle().isRetired()
+                ? run.getCommittedTick()
+                : run.getSpec().finalTick();
+        TickHistory.Segment segment = target.getHistory().listSegments(firstTick, lastTick).stream()
+                .findFirst()
+                .orElse(null);
+        if (segment == null || segment.lastTick() > run.getCommittedTick() || !blobs.containsBlob(segment.blob())) {
+            finishRun(run, Optional.empty());
+            return;
+        }
+        blobs.<Command>readBlob(
                 segment.blob(),
-                mapping -> services.environment()
-                        .submit(
-                                Environment.Lane.DISK,
-                                () -> {
-                                    try (mapping) {
-                                        return HistoryFile.decode(
-                                                mapping.getSegment().toArray(ValueLayout.JAVA_BYTE));
-                                    }
-                                },
-                                content -> services.commitLog()
-                                        .propose(
-                                                new Command.RestoreHistory(run.id(), segment, content),
-                                                _ -> isRestoring = false),
-                                onFailure),
-                onFailure);
+                content -> new Command.CompareTicks(
+                        new Command.StoreTicks(run.id(), firstTick, List.of(segment)),
+                        TickSummary.findMismatch(
+                                HistoryFile.decode(content).getRange(firstTick, segment.lastTick()),
+                                run.getHistory().getRange(firstTick, segment.lastTick()))),
+                command -> finishRun(run, command));
+    }
+
+    private void finishRun(RunRecord run, Optional<Command> command) {
+        if (command.isEmpty()) {
+            busyRunIds.remove(run.id());
+            return;
+        }
+        commitLog.propose(command.get(), state -> {
+            busyRunIds.remove(run.id());
+            if (run.isInternal()) {
+                state.ifPresent(this::maintainHistories); // Further segments may be waiting for their comparison.
+            }
+        });
     }
 }

@@ -69,8 +69,7 @@ final class RunScheduler {
                         && state.getRecomputations(run.id()).isEmpty()) {
                     proposeCommand(admission, Command.Recompute.createForSnapshot(run.id(), run.getCommittedTick()));
                 }
-            } else if (run.lifecycle().getState() == RunState.QUEUED
-                    && (run.isInternal() ? !state.isAwaitingHistory(run) : !isQueueBlocked)) {
+            } else if (run.lifecycle().getState() == RunState.QUEUED && (run.isInternal() || !isQueueBlocked)) {
                 // A recomputation bypasses the queue, because a user or a paused run is waiting for it.
                 isQueueBlocked |= !admitIfPossible(run, state);
             }

@@ -1,8 +1,6 @@
 package io.tickgraph.protocol.state;
 
-import io.tickgraph.storage.BlobRef;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -15,7 +13,7 @@ import java.util.stream.Stream;
  * @param sequence the number of commands applied
  * @param fenceSequence the sequence at which every key that is not in {@code fences} counts as fenced
  * @param nextRunId every lower id belongs to a run that exists or was deleted
- * @param runs ascending by id, including internal runs
+ * @param runs ascending by id, including internal runs, but not those in {@code catalog}
  * @param formatVersion 0 until a command of format version 2 or later has been applied
  * @param fences the most recently fenced keys, oldest first
  */
@@ -27,8 +25,10 @@ public record ClusterState(
         List<RunRecord> runs,
         List<String> drainedWorkerNames,
         int formatVersion,
-        List<Fence> fences) {
-    public static final ClusterState INITIAL = new ClusterState(0, 0, 1, List.of(), List.of(), List.of(), 0, List.of());
+        List<Fence> fences,
+        RunCatalog catalog) {
+    public static final ClusterState INITIAL =
+            new ClusterState(0, 0, 1, List.of(), List.of(), List.of(), 0, List.of(), RunCatalog.EMPTY);
 
     /** Above this size, runs pause. Coordinators hold the state on the heap and send it in a frame of at most 1 GiB. */
     public static final long MAX_SIZE_BYTES = 384L << 20;
@@ -64,7 +64,8 @@ public record ClusterState(
     }
 
     public Optional<RunRecord> findRun(long runId) {
-        return runs.reversed().stream().filter(run -> run.id() == runId).findFirst();
+        int index = findInsertionIndex(runId);
+        return index < runs.size() && runs.get(index).id() == runId ? Optional.of(runs.get(index)) : Optional.empty();
     }
 
     public Optional<RunRecord> findRunByRequest(String requestId) {
@@ -82,58 +83,46 @@ public record ClusterState(
         return runs.stream().filter(run -> run.lifecycle().isLive()).toList();
     }
 
-    /** Returns whether a recomputation is, or at any time may have to be, verified against the history of {@code run}. */
-    public boolean needsResidentHistory(RunRecord run) {
-        return !run.lifecycle().isRetired() || !getRecomputations(run.id()).isEmpty();
+    /** Returns the run whose ticks {@code run} recomputes. */
+    public Optional<RunRecord> findTarget(RunRecord run) {
+        return run.submission().recomputation().flatMap(purpose -> findRun(purpose.targetRunId()));
     }
 
-    /** Returns whether {@code run} is a recomputation that cannot start until the history of its target is restored. */
-    public boolean isAwaitingHistory(RunRecord run) {
-        return run.submission()
-                .recomputation()
-                .flatMap(purpose -> findRun(purpose.targetRunId()))
-                .flatMap(target -> target.progress().history().findLastSegment())
-                .isPresent();
+    /** Returns whether {@code run} is a user's run for which no work is pending, so that it may leave the commit log. */
+    public boolean isSettled(RunRecord run) {
+        return run.lifecycle().isRetired()
+                && !run.isInternal()
+                && !run.lacksOutputs()
+                && getRecomputations(run.id()).isEmpty();
     }
 
-    public List<BlobRef> getHistoryBlobs() {
-        return runs.stream()
-                .flatMap(run -> run.progress().history().storedSegments().stream())
-                .map(TickHistory.Segment::blob)
-                .toList();
-    }
-
-    /** Returns the referenced blobs that cannot be recomputed: graphs, histories and model jars. */
-    public List<List<BlobRef>> getInputBlobGroups() {
-        var groups = new LinkedHashSet<List<BlobRef>>();
-        graphs.forEach(graph -> groups.add(graph.shards()));
-        getHistoryBlobs().forEach(blob -> groups.add(List.of(blob)));
-        for (RunRecord run : runs) {
-            run.getSpec().listModelJars().forEach(jar -> groups.add(List.of(jar)));
+    /** Returns the index of the first run whose id is at least {@code runId}. */
+    private int findInsertionIndex(long runId) {
+        int low = 0;
+        for (int high = runs.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (runs.get(middle).id() < runId) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
         }
-        return List.copyOf(groups);
+        return low;
     }
 
-    /** Returns the referenced blobs that can be recomputed: snapshots and output parts. */
-    public List<List<BlobRef>> getDerivedBlobGroups() {
-        var groups = new ArrayList<List<BlobRef>>();
-        for (RunRecord run : runs) {
-            run.archive().snapshots().forEach(snapshot -> groups.add(snapshot.shards()));
-            groups.add(run.archive().outputParts().stream()
-                    .map(Archive.OutputPart::blob)
-                    .toList());
-        }
-        groups.removeIf(List::isEmpty);
-        return groups;
-    }
-
-    /** Replaces the run with the same id, or appends a new one. */
+    /** Replaces the run with the same id, or inserts a new one. */
+    @SuppressWarnings("ReferenceEquality") // A command without effect returns the same instance.
     ClusterState putRun(RunRecord run) {
+        RunRecord previous = findRun(run.id()).orElse(null);
+        if (previous == run) {
+            return this;
+        }
         var newRuns = new ArrayList<>(runs);
-        if (run.id() == nextRunId) {
-            newRuns.add(run);
+        RunRecord changed = run.withChangeSequence(isVersionOne() ? 0 : sequence);
+        if (previous == null) {
+            newRuns.add(findInsertionIndex(run.id()), changed);
         } else {
-            newRuns.replaceAll(other -> other.id() == run.id() ? run : other);
+            newRuns.set(findInsertionIndex(run.id()), changed);
         }
         return copyWith(copy -> {
             copy.runs = newRuns;
@@ -153,6 +142,10 @@ public record ClusterState(
 
     public ClusterState withRuns(List<RunRecord> value) {
         return copyWith(copy -> copy.runs = value);
+    }
+
+    ClusterState withCatalog(RunCatalog value) {
+        return copyWith(copy -> copy.catalog = value);
     }
 
     ClusterState withGraphs(List<GraphRecord> value) {
@@ -200,7 +193,8 @@ public record ClusterState(
                 copy.runs,
                 copy.drainedWorkerNames,
                 copy.formatVersion,
-                copy.fences);
+                copy.fences,
+                copy.catalog);
     }
 
     /** A mutable copy of the components. */
@@ -213,6 +207,7 @@ public record ClusterState(
         List<String> drainedWorkerNames;
         int formatVersion;
         List<Fence> fences;
+        RunCatalog catalog;
 
         Components(ClusterState state) {
             sequence = state.sequence;
@@ -223,6 +218,7 @@ public record ClusterState(
             drainedWorkerNames = state.drainedWorkerNames;
             formatVersion = state.formatVersion;
             fences = state.fences;
+            catalog = state.catalog;
         }
     }
 }

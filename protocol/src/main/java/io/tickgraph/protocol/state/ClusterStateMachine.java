@@ -25,7 +25,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                 command instanceof Command.FromVersionOne ? 0 : VersionedCodec.FORMAT_VERSION);
         if (previous.isVersionOne() && !state.isVersionOne()) {
             for (RunRecord run : previous.runs()) {
-                state = SuspectTicks.markRelatives(state, run);
+                state = SuspectTick.markRelatives(state, run);
             }
         }
         return applyCommand(state, command);
@@ -49,18 +49,34 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                 Recomputations.startRecomputation(state, recompute.purpose(), recompute.tick());
             case Command.DropSnapshot(long runId, int tick) ->
                 changeRun(state, runId, run -> run.withArchive(run.archive().removeSnapshot(tick)));
-            case Command.StoreHistory store -> StoredHistories.storeHistory(state, store);
-            case Command.RestoreHistory restore -> StoredHistories.restoreHistory(state, restore);
+            case Command.StoreHistory store -> VersionOneHistories.storeHistory(state, store);
+            case Command.RestoreHistory restore -> VersionOneHistories.restoreHistory(state, restore);
+            case Command.StoreTicks store -> changeRun(state, store.runId(), run -> Offloading.storeTicks(run, store));
+            case Command.CompareTicks comparison -> Recomputations.applyComparison(state, comparison);
+            case Command.StoreRuns store -> Offloading.storeRuns(state, store);
+            case Command.RestoreRuns restore -> Offloading.restoreRuns(state, restore);
+            case Command.Batch(List<Command> commands) -> applyCommands(state, commands);
             case Command.SetDrained drain ->
                 setDrained(state, drain).advanceFences(List.of(FenceKey.forWorker(drain.workerName())));
             case Command.AdmitRun admit ->
-                changeRun(state, admit.runId(), run -> state.isAwaitingHistory(run) ? run : admitRun(run, admit));
+                changeRun(
+                        state,
+                        admit.runId(),
+                        run -> VersionOneHistories.isAwaitingHistory(state, run) ? run : admitRun(run, admit));
             case Command.SetSuspension suspend -> changeRun(state, suspend.runId(), run -> setSuspension(run, suspend));
             case Command.AssignRun assign -> changeRun(state, assign.runId(), run -> assignRun(run, assign));
             case Command.UpdateRun update ->
                 Recomputations.applyRetirement(
                         changeRun(state, update.runId(), run -> RunUpdates.applyUpdate(run, update)), update.runId());
         };
+    }
+
+    private static ClusterState applyCommands(ClusterState original, List<Command> commands) {
+        ClusterState state = original;
+        for (Command command : commands) {
+            state = applyCommand(state, command);
+        }
+        return state;
     }
 
     private static ClusterState changeRun(ClusterState state, long runId, UnaryOperator<RunRecord> change) {
@@ -76,7 +92,8 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
     }
 
     private static ClusterState deleteGraph(ClusterState state, String graphId) {
-        if (state.runs().stream().anyMatch(run -> run.getSpec().graphId().equals(graphId))) {
+        if (state.catalog().usesGraph(graphId)
+                || state.runs().stream().anyMatch(run -> run.getSpec().graphId().equals(graphId))) {
             return state;
         }
         return state.withGraphs(state.graphs().stream()
@@ -90,11 +107,10 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
         var keys = new ArrayList<FenceKey>();
         state.findRun(runId).ifPresent(run -> {
             keys.add(FenceKey.forRequest(run.submission().requestId()));
-            keys.add(FenceKey.HISTORY_FILES);
             run.getSpec().listModelJars().stream()
                     .filter(jar -> remaining.runs().stream()
                             .noneMatch(other -> other.getSpec().listModelJars().contains(jar)))
-                    .forEach(jar -> keys.add(FenceKey.forModelJar(jar)));
+                    .forEach(jar -> keys.add(FenceKey.forBlob(jar)));
         });
         return remaining.advanceFences(keys);
     }

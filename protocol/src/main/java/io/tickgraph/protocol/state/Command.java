@@ -1,9 +1,12 @@
 package io.tickgraph.protocol.state;
 
 import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.StoredTag;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
 
 /**
  * An entry of the commit log. A command whose precondition does not hold changes nothing; the proposer reads the outcome
@@ -68,16 +71,33 @@ public sealed interface Command {
     @StoredTag(0xdbb56c19)
     record DropSnapshot(long runId, int tick) implements Command {}
 
-    /**
-     * Replaces the resident summaries and the events of a finished run by a replicated blob, if its stored segments are still
-     * {@code earlierSegments}.
-     */
+    /** Occurs only in format version 1. */
     @StoredTag(0xb3f21195)
     record StoreHistory(List<TickHistory.Segment> earlierSegments, TickHistory.Segment segment) implements Command {}
 
-    /** Makes {@code segment} resident, if it is the run's last stored one. */
+    /** Occurs only in format version 1. */
     @StoredTag(0x4ae125b7)
     record RestoreHistory(long runId, TickHistory.Segment segment, HistoryFile content) implements Command {}
+
+    /** Replaces resident summaries by durable blobs, if {@code firstTick} is still the run's first resident tick. */
+    @StoredTag(3)
+    record StoreTicks(long runId, int firstTick, List<TickHistory.Segment> segments) implements Command {}
+
+    /** Reports the comparison of a recomputation's first resident summaries with a segment of its target. */
+    @StoredTag(4)
+    record CompareTicks(StoreTicks replacement, OptionalInt mismatchTick) implements Command {}
+
+    /** Replaces by a durable page of the {@link RunCatalog} those runs that are unchanged since {@code readSequence}. */
+    @StoredTag(5)
+    record StoreRuns(long readSequence, BlobRef blob, Set<Long> runIds) implements Command {}
+
+    /** Moves {@code runs} back into the commit log, if the page {@code blob} still has their current records. */
+    @StoredTag(6)
+    record RestoreRuns(BlobRef blob, List<RunRecord> runs) implements Command {}
+
+    /** Applies {@code commands} in order, with no other command between them. */
+    @StoredTag(7)
+    record Batch(List<Command> commands) implements Command {}
 
     /** Moves all work off a worker, or lets it take work again. */
     @StoredTag(0x43561d72)

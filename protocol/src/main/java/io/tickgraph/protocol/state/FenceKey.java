@@ -7,8 +7,6 @@ public record FenceKey(int hash) {
     /** The files of all graphs, since two graphs may have a file in common. */
     public static final FenceKey GRAPH_FILES = createKey("graph-files");
 
-    public static final FenceKey HISTORY_FILES = createKey("history-files");
-
     public static FenceKey forRun(long runId) {
         return createKey("run:" + runId);
     }
@@ -25,8 +23,8 @@ public record FenceKey(int hash) {
         return createKey("worker:" + workerName);
     }
 
-    public static FenceKey forModelJar(BlobRef modelJar) {
-        return createKey("jar:" + modelJar.sha256());
+    public static FenceKey forBlob(BlobRef blob) {
+        return createKey("blob:" + blob.sha256());
     }
 
     private static FenceKey createKey(String name) {

@@ -1,6 +1,5 @@
 package io.tickgraph.protocol.state;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -57,7 +56,35 @@ final class Recomputations {
             return original;
         }
         ClusterState state = removeRecoveries(original, runId);
-        return run.isInternal() ? deliverResult(state, run) : SuspectTicks.markRelatives(state, run);
+        RunRecord target = state.findTarget(run).orElse(null);
+        if (target == null) {
+            return SuspectTick.markRelatives(state, run);
+        }
+        int firstTick = run.getHistory().getFirstResidentTick();
+        int lastTick = run.getCommittedTick();
+        if (!target.getHistory().listSegments(firstTick, lastTick).isEmpty()) {
+            return state; // Only the leader can read the target's stored ticks; its CompareTicks continues from here.
+        }
+        return deliverResult(
+                state,
+                run,
+                TickSummary.findMismatch(
+                        target.getHistory().getRange(firstTick, lastTick),
+                        run.getHistory().getRange(firstTick, lastTick)));
+    }
+
+    /** The stored segments of a recomputation are those of its target, so only its resident ticks are unverified. */
+    static ClusterState applyComparison(ClusterState state, Command.CompareTicks comparison) {
+        Command.StoreTicks replacement = comparison.replacement();
+        RunRecord original = state.findRun(replacement.runId()).orElse(null);
+        if (original == null || original.getHistory().getFirstResidentTick() != replacement.firstTick()) {
+            return state;
+        }
+        RunRecord run = Offloading.storeTicks(original, replacement);
+        if (comparison.mismatchTick().isEmpty()) {
+            return applyRetirement(state.putRun(run), run.id());
+        }
+        return deliverResult(removeRecoveries(state.putRun(run), run.id()), run, comparison.mismatchTick());
     }
 
     static ClusterState removeRecoveries(ClusterState original, long runId) {
@@ -70,10 +97,9 @@ final class Recomputations {
         return state;
     }
 
-    private static ClusterState deliverResult(ClusterState state, RunRecord run) {
+    private static ClusterState deliverResult(ClusterState state, RunRecord run, OptionalInt mismatchTick) {
         Submission.Recomputation purpose = run.submission().recomputation().orElseThrow();
         RunRecord target = state.findRun(purpose.targetRunId()).orElseThrow();
-        OptionalInt mismatchTick = findMismatch(run, target);
         if (mismatchTick.isPresent() || run.lifecycle().hasFailure()) {
             // The first fault may be the recomputation's own, which says nothing about the target.
             return purpose.isRetry()
@@ -111,18 +137,8 @@ final class Recomputations {
                 run.withLifecycle(run.lifecycle().withFailure(reason)).withArchive(Archive.EMPTY));
         RunRecord markedTarget = target.withLifecycle(lifecycle);
         return lifecycle.phase().isTerminal() && !target.isInternal()
-                ? SuspectTicks.markRelatives(marked.putRun(markedTarget), markedTarget)
+                ? SuspectTick.markRelatives(marked.putRun(markedTarget), markedTarget)
                 : applyRetirement(
                         marked.putRun(RunUpdates.retireRun(target, lifecycle.withFailure(reason))), target.id());
-    }
-
-    private static OptionalInt findMismatch(RunRecord run, RunRecord target) {
-        List<TickSummary> expected = target.progress().history().getRange(0, run.getCommittedTick());
-        return run.progress().history().getRange(0, run.getCommittedTick()).stream()
-                .filter(actual -> actual.digest() != expected.get(actual.tick()).digest()
-                        || !Arrays.equals(
-                                actual.counters(), expected.get(actual.tick()).counters()))
-                .mapToInt(TickSummary::tick)
-                .findFirst();
     }
 }

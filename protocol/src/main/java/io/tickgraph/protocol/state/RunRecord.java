@@ -1,6 +1,10 @@
 package io.tickgraph.protocol.state;
 
-/** Everything that the commit log holds about one run. */
+/**
+ * Everything that the commit log holds about one run.
+ *
+ * @param changeSequence the sequence of the last command that changed the run; {@link ClusterState} sets it
+ */
 public record RunRecord(
         long id,
         Submission submission,
@@ -8,12 +12,24 @@ public record RunRecord(
         Ownership ownership,
         Progress progress,
         Archive archive,
-        Activity activity) {
+        Activity activity,
+        long changeSequence) {
 
     /** Above this size a run pauses, so that one run without an end cannot pause the others. */
     public static final long MAX_SIZE_BYTES = 128L << 20;
 
     private static final long BYTES_PER_EVENT_OR_SHARD = 80;
+
+    public RunRecord(
+            long id,
+            Submission submission,
+            Lifecycle lifecycle,
+            Ownership ownership,
+            Progress progress,
+            Archive archive,
+            Activity activity) {
+        this(id, submission, lifecycle, ownership, progress, archive, activity, 0);
+    }
 
     static RunRecord createQueued(long id, Submission submission, Progress progress, Archive archive) {
         return new RunRecord(
@@ -33,22 +49,34 @@ public record RunRecord(
     /** Returns the approximate encoded size. */
     public long estimateSizeBytes() {
         long entryCount = archive.outputParts().size()
+                + activity.events().size()
                 + (2L + archive.snapshots().size()) * getSpec().getShardCount();
         return entryCount * BYTES_PER_EVENT_OR_SHARD
-                + estimateHistoryBytes()
+                + getHistory().estimateResidentBytes()
                 + getSpec().listLineage().stream()
                         .mapToLong(spec -> (long) spec.scenarioJson().length() + spec.globalPlan().length)
                         .sum();
     }
 
-    /** Returns the approximate encoded size of the events and the resident tick summaries. */
-    public long estimateHistoryBytes() {
-        TickHistory history = progress.history();
-        int counterCount =
-                history.tail().isEmpty() ? 0 : history.tail().getFirst().counters().length;
-        return activity.events().size() * BYTES_PER_EVENT_OR_SHARD
-                + history.tail().size() * (counterCount + 3L) * Long.BYTES
-                + history.chunks().stream().mapToLong(chunk -> chunk.length).sum();
+    public TickHistory getHistory() {
+        return progress.history();
+    }
+
+    public RunBlobs listBlobs() {
+        return new RunBlobs(
+                id,
+                getSpec().listModelJars(),
+                getHistory().storedSegments().stream()
+                        .map(TickHistory.Segment::blob)
+                        .toList(),
+                archive.snapshots().stream().map(Archive.Snapshot::shards).toList(),
+                archive.outputParts().stream().map(Archive.OutputPart::blob).toList(),
+                lifecycle.recomputesOutputs());
+    }
+
+    /** Returns whether the run was retired before its last output rows were stored, so that they must be recomputed. */
+    public boolean lacksOutputs() {
+        return lifecycle.isRetired() && lifecycle.recomputesOutputs() && getOutputTick() < getCommittedTick();
     }
 
     /** Returns the last committed tick, or -1. */
@@ -129,5 +157,13 @@ public record RunRecord(
 
     RunRecord withActivity(Activity value) {
         return new RunRecord(id, submission, lifecycle, ownership, progress, archive, value);
+    }
+
+    RunRecord withHistory(TickHistory value) {
+        return withProgress(new Progress(value, progress.frontier(), progress.discards()));
+    }
+
+    RunRecord withChangeSequence(long value) {
+        return new RunRecord(id, submission, lifecycle, ownership, progress, archive, activity, value);
     }
 }

@@ -5,6 +5,7 @@ import io.tickgraph.storage.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The summaries of ticks 0 to {@link #getLastTick}. Full chunks are kept encoded, at about 50 bytes per tick.
@@ -49,8 +50,31 @@ public record TickHistory(List<byte[]> chunks, List<TickSummary> tail, List<Segm
         return range;
     }
 
+    /** Returns the stored segments that have a tick in {@code firstTick..lastTick} inclusive. */
+    public List<Segment> listSegments(int firstTick, int lastTick) {
+        return truncateSegments(lastTick).stream()
+                .filter(segment -> segment.lastTick() >= firstTick)
+                .toList();
+    }
+
+    /** Returns the approximate encoded size of the resident summaries. */
+    public long estimateResidentBytes() {
+        return tail.stream().mapToLong(TickSummary::estimateSizeBytes).sum()
+                + chunks.stream().mapToLong(chunk -> chunk.length).sum();
+    }
+
+    /** Replaces the first resident summaries by {@code segments}. */
+    TickHistory appendSegments(List<Segment> segments) {
+        return new TickHistory(
+                        List.of(),
+                        List.of(),
+                        Stream.concat(storedSegments.stream(), segments.stream())
+                                .toList())
+                .appendTicks(getRange(segments.getLast().lastTick() + 1, getLastTick()));
+    }
+
     /** Makes the last stored segment resident, given the {@code content} of its blob. */
-    public TickHistory restoreLastSegment(HistoryFile content) {
+    TickHistory restoreLastSegment(HistoryFile content) {
         return content.history().truncateAfter(getFirstResidentTick() - 1).appendTicks(getRange(0, getLastTick()));
     }
 
@@ -75,6 +99,10 @@ public record TickHistory(List<byte[]> chunks, List<TickSummary> tail, List<Segm
                     getRange(lastTick + 1 - residentCount % CHUNK_TICKS, lastTick),
                     storedSegments);
         }
+        return new TickHistory(List.of(), List.of(), truncateSegments(lastTick));
+    }
+
+    private List<Segment> truncateSegments(int lastTick) {
         var segments = new ArrayList<Segment>();
         int firstTick = 0;
         for (Segment segment : storedSegments) {
@@ -83,7 +111,7 @@ public record TickHistory(List<byte[]> chunks, List<TickSummary> tail, List<Segm
             }
             firstTick = segment.lastTick() + 1;
         }
-        return new TickHistory(List.of(), List.of(), segments);
+        return segments;
     }
 
     private List<TickSummary> decodeChunk(int index) {

@@ -1,7 +1,14 @@
 package io.tickgraph.protocol.state;
 
 import io.tickgraph.storage.RecordCodec;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 
 /** The stored form of states, commands and histories: one byte with the format version, then the record. */
 final class VersionedCodec<T> {
@@ -34,5 +41,29 @@ final class VersionedCodec<T> {
 
     static boolean isVersionOne(byte[] encoded) {
         return encoded[0] == 1;
+    }
+
+    /** Returns the form for blobs. Its first byte, that of a zlib stream, is no format version. */
+    byte[] encodeCompressed(T value) {
+        var output = new ByteArrayOutputStream();
+        try (var deflater = new Deflater(Deflater.BEST_SPEED);
+                var compressor = new DeflaterOutputStream(output, deflater)) {
+            compressor.write(encodeValue(value));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return output.toByteArray();
+    }
+
+    /** Also decodes the blobs of format version 1, which are not compressed. */
+    T decodeCompressed(byte[] encoded) {
+        if (isVersionOne(encoded)) {
+            return decodeValue(encoded);
+        }
+        try (var decompressor = new InflaterInputStream(new ByteArrayInputStream(encoded))) {
+            return decodeValue(decompressor.readAllBytes());
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 }

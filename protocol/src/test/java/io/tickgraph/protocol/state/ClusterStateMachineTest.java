@@ -3,6 +3,7 @@ package io.tickgraph.protocol.state;
 import static io.tickgraph.protocol.state.StateFixture.FINAL_TICK;
 import static io.tickgraph.protocol.state.StateFixture.MACHINE;
 import static io.tickgraph.protocol.state.StateFixture.createCommit;
+import static io.tickgraph.protocol.state.StateFixture.createSnapshot;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -176,10 +177,10 @@ class ClusterStateMachineTest {
     void oneFaultyRecomputationDoesNotFailTarget() {
         fixture.updateRun(runId, createCommit(0, 8));
         fixture.applyCommand(Command.Recompute.createForSnapshot(runId, 5));
-        finishRecomputation(3);
+        fixture.finishRecomputation(runId, 3);
         assertLifecycle(RunState.RUNNING, OptionalInt.empty());
         assertEquals(List.of(), getRun().archive().snapshots());
-        finishRecomputation(Integer.MAX_VALUE);
+        fixture.finishRecomputation(runId, Integer.MAX_VALUE);
         assertTrue(getRun().archive().findSnapshot(5).isPresent());
     }
 
@@ -227,23 +228,8 @@ class ClusterStateMachineTest {
 
     private void recomputeTwiceWithMismatch() {
         fixture.applyCommand(Command.Recompute.createForSnapshot(runId, 5));
-        finishRecomputation(3);
-        finishRecomputation(3);
-    }
-
-    private void finishRecomputation(int firstWrongTick) {
-        fixture.updateRun(
-                fixture.startRun(
-                        fixture.state.getRecomputations(runId).getFirst().id()),
-                createCommit(0, 5, tick -> tick < firstWrongTick ? tick : -1),
-                new RunChange.Complete(),
-                createSnapshot(5),
-                new RunChange.Retire());
-    }
-
-    private static RunChange createSnapshot(int tick) {
-        return new RunChange.AddSnapshot(
-                new Archive.Snapshot(new Frontier(tick, new long[0], List.of(), 0, 0, -1), List.of()));
+        fixture.finishRecomputation(runId, 3);
+        fixture.finishRecomputation(runId, 3);
     }
 
     private void assertLifecycle(RunState expectedState, OptionalInt expectedSuspectTick) {

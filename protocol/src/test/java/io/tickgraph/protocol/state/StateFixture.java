@@ -96,4 +96,21 @@ public final class StateFixture {
                 new Frontier(lastTick, new long[0], List.of(), 0, 0, -1),
                 TickTimings.ZERO);
     }
+
+    /** Executes the pending recomputation of tick 5, and returns its run id. */
+    long finishRecomputation(long targetRunId, int firstWrongTick) {
+        long runId = startRun(state.getRecomputations(targetRunId).getFirst().id());
+        updateRun(
+                runId,
+                createCommit(0, 5, tick -> tick < firstWrongTick ? tick : -1),
+                new RunChange.Complete(),
+                createSnapshot(5),
+                new RunChange.Retire());
+        return runId;
+    }
+
+    static RunChange createSnapshot(int tick) {
+        return new RunChange.AddSnapshot(
+                new Archive.Snapshot(new Frontier(tick, new long[0], List.of(), 0, 0, -1), List.of()));
+    }
 }

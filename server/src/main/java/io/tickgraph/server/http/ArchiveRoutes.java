@@ -20,10 +20,12 @@ import java.util.Optional;
 /** Lists the blobs of snapshots and outputs. The leader recomputes lost blobs, so clients poll until they are ready. */
 final class ArchiveRoutes {
     private final ClusterGateway cluster;
+    private final RunRepository runs;
     private final ClusterBlobs blobs;
 
-    ArchiveRoutes(ClusterGateway cluster, ClusterBlobs blobs) {
+    ArchiveRoutes(ClusterGateway cluster, RunRepository runs, ClusterBlobs blobs) {
         this.cluster = cluster;
+        this.runs = runs;
         this.blobs = blobs;
     }
 
@@ -34,7 +36,7 @@ final class ArchiveRoutes {
 
     private SnapshotStatus requestSnapshot(Context context) {
         ClusterState state = cluster.readState();
-        RunRecord run = Requests.requireRun(state, Requests.parseRunId(context));
+        RunRecord run = runs.requireRun(state, Requests.parseRunId(context));
         int tick = Requests.requireCommittedTick(run, Requests.parseLong("tick", context.pathParam("tick")));
         Archive.Snapshot snapshot = run.archive().findSnapshot(tick).orElse(null);
         if (snapshot != null) {
@@ -49,7 +51,10 @@ final class ArchiveRoutes {
         }
         return findRecomputation(state, run, tick)
                 .or(() -> findRecomputation(
-                        cluster.proposeCommand(Command.Recompute.createForSnapshot(run.id(), tick)), run, tick))
+                        cluster.proposeCommand(runs.prependRestoration(
+                                state, run.id(), Command.Recompute.createForSnapshot(run.id(), tick))),
+                        run,
+                        tick))
                 .map(internal -> createPending(
                         tick, internal.getCommittedTick(), internal.lifecycle().getReason()))
                 .orElseGet(() -> createPending(tick, -1, ""));
@@ -57,7 +62,7 @@ final class ArchiveRoutes {
 
     private OutputStatus listOutputs(Context context) {
         ClusterState state = cluster.readState();
-        RunRecord run = Requests.requireRun(state, Requests.parseRunId(context));
+        RunRecord run = runs.requireRun(state, Requests.parseRunId(context));
         List<Archive.OutputPart> parts =
                 run.archive().truncateAfter(run.getLastTrustedTick()).outputParts();
         String reason =

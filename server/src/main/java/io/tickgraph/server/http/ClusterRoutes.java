@@ -14,21 +14,21 @@ import io.tickgraph.protocol.state.FenceKey;
 import io.tickgraph.server.api.ClusterStatus;
 import io.tickgraph.server.api.DrainStatus;
 import io.tickgraph.server.api.Readiness;
-import io.tickgraph.storage.BlobRef;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** Membership, draining, health and metrics. */
 final class ClusterRoutes {
     private static final String DRAIN_PATH = "/api/v1/workers/{worker}/drain";
 
     private final ClusterGateway cluster;
+    private final RunRepository runs;
 
-    ClusterRoutes(ClusterGateway cluster) {
+    ClusterRoutes(ClusterGateway cluster, RunRepository runs) {
         this.cluster = cluster;
+        this.runs = runs;
     }
 
     void registerRoutes(RoutesConfig routes) {
@@ -48,7 +48,7 @@ final class ClusterRoutes {
         report.addProcessMetrics();
         try {
             ClusterState state = cluster.readState();
-            report.addClusterMetrics(state, describeCluster(state));
+            report.addClusterMetrics(state, describeCluster(state), runs.listStatuses(state, RunViews::describeRun));
             report.addQuorumMetric(true);
         } catch (ServiceUnavailableResponse noQuorum) {
             report.addQuorumMetric(false);
@@ -60,15 +60,11 @@ final class ClusterRoutes {
         ClusterState state = cluster.readState();
         String name = requireWorkerName(context, state);
         var loads = new WorkerLoads(state);
-        List<BlobRef> referenced = Stream.concat(
-                        state.getInputBlobGroups().stream(), state.getDerivedBlobGroups().stream())
-                .flatMap(List::stream)
-                .toList();
         context.json(new DrainStatus(
                 state.drainedWorkerNames().contains(name),
                 loads.getShardCount(name),
                 loads.getReplicaCount(name),
-                cluster.queryService(service -> service.getBlobCatalog().isFullyReplicated(referenced))));
+                cluster.queryService(service -> service.areBlobsReplicated(state))));
     }
 
     private void setDrained(Context context, boolean isDrained) {

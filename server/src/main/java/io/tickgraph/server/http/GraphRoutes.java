@@ -14,19 +14,23 @@ import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.FenceKey;
 import io.tickgraph.protocol.state.GraphRecord;
-import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.server.api.GraphStatus;
 import io.tickgraph.server.api.RunSpecs;
+import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
 import java.util.List;
 
 /** Generation, registration, listing and deletion of graphs. */
 final class GraphRoutes {
+    private static final int MAX_NAMED_RUN_COUNT = 20;
+
     private final ClusterGateway cluster;
+    private final RunRepository runs;
     private final ClusterBlobs blobs;
 
-    GraphRoutes(ClusterGateway cluster, ClusterBlobs blobs) {
+    GraphRoutes(ClusterGateway cluster, RunRepository runs, ClusterBlobs blobs) {
         this.cluster = cluster;
+        this.runs = runs;
         this.blobs = blobs;
     }
 
@@ -86,15 +90,16 @@ final class GraphRoutes {
                 state -> {
                     List<Long> runIds = listRunIds(state, graphId);
                     if (!runIds.isEmpty()) {
-                        throw new ConflictResponse(
-                                "Graph " + graphId + " is used by the runs " + runIds + ". Delete them first.");
+                        throw new ConflictResponse("Graph " + graphId + " is used by " + runIds.size()
+                                + " runs, among them " + runIds.subList(0, Math.min(runIds.size(), MAX_NAMED_RUN_COUNT))
+                                + ". Delete them first.");
                     }
                     return new Command.DeleteGraph(graphId);
                 });
         context.status(HttpStatus.NO_CONTENT);
     }
 
-    private static GraphStatus describeGraph(ClusterState state, GraphManifest manifest) {
+    private GraphStatus describeGraph(ClusterState state, GraphManifest manifest) {
         return new GraphStatus(
                 manifest.graphId(),
                 manifest.vertexCount(),
@@ -104,10 +109,10 @@ final class GraphRoutes {
                 listRunIds(state, manifest.graphId()).size());
     }
 
-    private static List<Long> listRunIds(ClusterState state, String graphId) {
-        return RunViews.listVisibleRuns(state).stream()
-                .filter(run -> run.getSpec().graphId().equals(graphId))
-                .map(RunRecord::id)
+    private List<Long> listRunIds(ClusterState state, String graphId) {
+        return runs.listStatuses(state, RunViews::describeRun).stream()
+                .filter(run -> run.graphId().equals(graphId))
+                .map(RunStatus::runId)
                 .toList();
     }
 }

@@ -57,17 +57,18 @@ public final class HttpApi implements AutoCloseable {
     public static HttpApi start(Options options, Executor eventLoop, ClusterService service, Engine engine) {
         var cluster = new ClusterGateway(eventLoop, service);
         var blobs = new ClusterBlobs(eventLoop, service, cluster);
+        var runs = new RunRepository(blobs);
         return new HttpApi(Javalin.start(config -> {
             configureServer(config, options);
             config.routes.before(context -> authenticateRequest(context, options.credentials()));
             registerErrorHandlers(config.routes);
             DashboardRoutes.registerRoutes(config.routes);
-            new ClusterRoutes(cluster).registerRoutes(config.routes);
+            new ClusterRoutes(cluster, runs).registerRoutes(config.routes);
             new BlobRoutes(blobs).registerRoutes(config.routes);
-            new GraphRoutes(cluster, blobs).registerRoutes(config.routes);
-            new SubmissionRoutes(cluster, blobs, engine).registerRoutes(config.routes);
-            new RunRoutes(cluster, blobs, engine).registerRoutes(config.routes);
-            new ArchiveRoutes(cluster, blobs).registerRoutes(config.routes);
+            new GraphRoutes(cluster, runs, blobs).registerRoutes(config.routes);
+            new SubmissionRoutes(cluster, runs, blobs, engine).registerRoutes(config.routes);
+            new RunRoutes(cluster, runs, blobs, engine).registerRoutes(config.routes);
+            new ArchiveRoutes(cluster, runs, blobs).registerRoutes(config.routes);
         }));
     }
 

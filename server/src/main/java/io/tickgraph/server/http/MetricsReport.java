@@ -12,6 +12,7 @@ import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.TickTimings;
 import io.tickgraph.server.api.ClusterStatus;
+import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -55,7 +56,7 @@ final class MetricsReport {
         process.addCounter("coordinator_cpu_seconds", "CPU time of this coordinator", _ -> cpuTime.toNanos() / 1e9);
     }
 
-    void addClusterMetrics(ClusterState state, ClusterStatus status) {
+    void addClusterMetrics(ClusterState state, ClusterStatus status, List<RunStatus> allRuns) {
         var cluster = new Series<>(List.of(status), _ -> Labels.EMPTY);
         cluster.addGauge(
                 "coordinators", "Live coordinators", _ -> status.coordinators().size());
@@ -66,7 +67,7 @@ final class MetricsReport {
                 _ -> status.unreachableWorkers().size());
         cluster.addCounter("commit_log_commands", "Commands applied", _ -> (double) state.sequence());
         addWorkerMetrics(status.workers());
-        addRunMetrics(RunViews.listVisibleRuns(state));
+        addRunMetrics(state, allRuns);
     }
 
     void writeTo(OutputStream output) throws IOException {
@@ -87,26 +88,21 @@ final class MetricsReport {
                 (double) worker.capacity().checkpointBytesWritten());
     }
 
-    private void addRunMetrics(List<RunRecord> allRuns) {
+    private void addRunMetrics(ClusterState cluster, List<RunStatus> allRuns) {
         new Series<>(List.of(RunState.values()), state -> Labels.of("state", state.name()))
-                .addGauge("runs", "Runs in each state", state -> (double) allRuns.stream()
-                        .filter(run -> run.lifecycle().getState() == state)
-                        .count());
-        new Series<>(
-                        allRuns.stream()
-                                .filter(run ->
-                                        run.lifecycle().firstSuspectTick().isPresent())
-                                .toList(),
-                        MetricsReport::createRunLabels)
+                .addGauge("runs", "Runs in each state", state -> (double)
+                        allRuns.stream().filter(run -> run.state() == state).count());
+        new Series<>(allRuns.stream().filter(RunStatus::hasSuspectTicks).toList(), run -> createRunLabels(run.runId()))
                 .addGauge(
                         "run_first_suspect_tick",
                         "First committed tick that may be wrong",
-                        run -> run.getLastTrustedTick() + 1);
+                        RunStatus::firstSuspectTick);
         var runs = new Series<>(
-                allRuns.stream()
-                        .filter(run -> !run.lifecycle().phase().isTerminal())
+                cluster.runs().stream()
+                        .filter(run ->
+                                !run.isInternal() && !run.lifecycle().phase().isTerminal())
                         .toList(),
-                MetricsReport::createRunLabels);
+                run -> createRunLabels(run.id()));
         runs.addGauge("run_committed_tick", "Last committed tick", RunRecord::getCommittedTick);
         runs.addGauge(
                 "run_final_tick",
@@ -122,8 +118,8 @@ final class MetricsReport {
                 run -> nanos.applyAsDouble(run.activity().timings()) / 1e9));
     }
 
-    private static Labels createRunLabels(RunRecord run) {
-        return Labels.of("run", Long.toString(run.id()));
+    private static Labels createRunLabels(long runId) {
+        return Labels.of("run", Long.toString(runId));
     }
 
     /** Adds metrics that have one sample per element of {@code subjects}. */

@@ -8,7 +8,6 @@ import io.javalin.http.ContentTooLargeResponse;
 import io.javalin.http.Context;
 import io.javalin.http.NotFoundResponse;
 import io.tickgraph.api.InvalidInputException;
-import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.server.api.ApiJson;
 import java.io.IOException;
@@ -92,12 +91,6 @@ final class Requests {
         }
     }
 
-    static RunRecord requireRun(ClusterState state, long runId) {
-        return state.findRun(runId)
-                .filter(run -> !run.isInternal())
-                .orElseThrow(() -> createRunNotFound(Long.toString(runId)));
-    }
-
     static int requireCommittedTick(RunRecord run, long tick) {
         if (tick < 0 || tick > run.getCommittedTick()) {
             throw new InvalidInputException(
@@ -111,7 +104,7 @@ final class Requests {
         return (int) tick;
     }
 
-    private static NotFoundResponse createRunNotFound(String runId) {
+    static NotFoundResponse createRunNotFound(String runId) {
         return new NotFoundResponse("Run " + runId + " does not exist");
     }
 }

@@ -1,6 +1,9 @@
 package io.tickgraph.server.http;
 
+import com.fasterxml.jackson.databind.SequenceWriter;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import io.javalin.config.RoutesConfig;
+import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import io.tickgraph.api.InvalidInputException;
@@ -13,18 +16,25 @@ import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.TickHistory;
+import io.tickgraph.protocol.state.TickSummary;
+import io.tickgraph.server.api.ApiJson;
+import io.tickgraph.server.api.CommittedTick;
+import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
 
 /** Status and control of existing runs. */
 final class RunRoutes {
     private final ClusterGateway cluster;
+    private final RunRepository runs;
     private final ClusterBlobs blobs;
     private final Engine engine;
 
-    RunRoutes(ClusterGateway cluster, ClusterBlobs blobs, Engine engine) {
+    RunRoutes(ClusterGateway cluster, RunRepository runs, ClusterBlobs blobs, Engine engine) {
         this.blobs = blobs;
         this.cluster = cluster;
+        this.runs = runs;
         this.engine = engine;
     }
 
@@ -50,20 +60,18 @@ final class RunRoutes {
 
     private RunRecord readRun(Context context) {
         long runId = Requests.parseRunId(context);
-        return Requests.requireRun(cluster.readState(), runId);
+        return runs.requireRun(cluster.readState(), runId);
     }
 
     private void listRuns(Context context) {
         ClusterState state = cluster.readState();
-        context.json(RunViews.listVisibleRuns(state).stream()
-                .map(run -> RunViews.describeRun(run, state))
-                .toList());
+        context.json(runs.listStatuses(state, run -> RunViews.describeRun(run, state)));
     }
 
     private void getRun(Context context) {
         long runId = Requests.parseRunId(context);
         ClusterState state = cluster.readState();
-        context.json(RunViews.describeRun(Requests.requireRun(state, runId), state));
+        context.json(RunViews.describeRun(runs.requireRun(state, runId), state));
     }
 
     private void listTickTimes(Context context) {
@@ -72,24 +80,43 @@ final class RunRoutes {
         context.json(cluster.queryService(service -> service.listTickTimes(runId, firstTick)));
     }
 
-    private void listTicks(Context context) {
+    private void listTicks(Context context) throws IOException {
         int fromTick =
                 Requests.clampToInt(Requests.findQueryLong(context, "from").orElse(0));
         int toTick = Requests.clampToInt(Requests.findQueryLong(context, "to").orElse(Long.MAX_VALUE));
         RunRecord run = readRun(context);
-        TickHistory history = run.progress().history();
-        while (history.getFirstResidentTick() > Math.max(0, fromTick)) {
-            history = history.restoreLastSegment(
-                    readSegment(history.storedSegments().getLast()));
+        TickHistory history = run.getHistory();
+        int lastTick = Math.min(toTick, run.getLastTrustedTick());
+        List<TickHistory.Segment> segments = history.listSegments(fromTick, lastTick);
+        for (TickHistory.Segment segment : segments) {
+            blobs.openBlob(segment.blob()).close(); // An error status is possible only before the body starts.
         }
-        context.writeJsonStream(RunViews.streamTicks(run, history, engine, fromTick, toTick));
+        Function<TickSummary, CommittedTick> describeTick = RunViews.createTickDescriber(run, engine);
+        // The array is closed only on success, so that a client cannot take a part of it for the whole.
+        SequenceWriter writer = ApiJson.MAPPER
+                .writer()
+                .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
+                .writeValuesAsArray(
+                        context.contentType(ContentType.APPLICATION_JSON).outputStream());
+        for (TickHistory.Segment segment : segments) {
+            for (TickSummary summary : readSegment(segment).getRange(fromTick, segment.lastTick())) {
+                writer.write(describeTick.apply(summary));
+            }
+        }
+        for (TickSummary summary : history.getRange(Math.max(0, fromTick), Math.max(-1, lastTick))) {
+            writer.write(describeTick.apply(summary));
+        }
+        writer.close();
     }
 
+    /** Format version 1 stored the events of a finished run with its ticks. */
     private List<RunEvent> readEvents(RunRecord run) {
         return run.progress()
                 .history()
                 .findLastSegment()
-                .filter(segment -> segment.runId() == run.id())
+                .filter(segment -> segment.runId() == run.id()
+                        && run.lifecycle().isRetired()
+                        && run.activity().events().isEmpty())
                 .map(segment -> readSegment(segment).events())
                 .orElse(run.activity().events());
     }
@@ -104,17 +131,17 @@ final class RunRoutes {
                 Requests.findClientSequence(context),
                 FenceKey.forRun(runId),
                 state -> {
-                    Lifecycle lifecycle = Requests.requireRun(state, runId).lifecycle();
+                    Lifecycle lifecycle = runs.requireRun(state, runId).lifecycle();
                     return lifecycle.phase().isTerminal() || lifecycle.isPausedByUser() == isPaused;
                 },
                 _ -> new Command.SetPaused(runId, isPaused));
-        context.json(RunViews.describeRun(Requests.requireRun(result, runId)));
+        context.json(RunViews.describeRun(runs.requireRun(result, runId)));
     }
 
     private void cancelRun(Context context) {
         long runId = readRun(context).id();
         context.json(
-                RunViews.describeRun(Requests.requireRun(cluster.proposeCommand(new Command.CancelRun(runId)), runId)));
+                RunViews.describeRun(runs.requireRun(cluster.proposeCommand(new Command.CancelRun(runId)), runId)));
     }
 
     private void injectBitFlip(Context context) {
@@ -133,13 +160,14 @@ final class RunRoutes {
 
     private void deleteRun(Context context) {
         long runId = Requests.parseRunId(context);
-        ClusterState state = cluster.readState();
-        boolean isDeleted =
-                runId > 0 && runId < state.nextRunId() && state.findRun(runId).isEmpty();
-        if (!isDeleted) {
-            cluster.proposeCommand(
-                    new Command.DeleteRun(Requests.requireRun(state, runId).id()));
-        }
+        cluster.proposeFenced(
+                OptionalLong.empty(),
+                FenceKey.forRun(runId),
+                state -> runId > 0 && runId < state.nextRunId() && !RunRepository.containsRun(state, runId),
+                state -> runs.prependRestoration(
+                        state,
+                        runId,
+                        new Command.DeleteRun(runs.requireRun(state, runId).id())));
         context.status(HttpStatus.NO_CONTENT);
     }
 }

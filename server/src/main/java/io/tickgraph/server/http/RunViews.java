@@ -8,7 +8,6 @@ import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Submission;
-import io.tickgraph.protocol.state.TickHistory;
 import io.tickgraph.protocol.state.TickSummary;
 import io.tickgraph.server.api.CommittedTick;
 import io.tickgraph.server.api.EventStatus;
@@ -23,18 +22,13 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Derives the responses about a run from its record in the commit log. */
 final class RunViews {
-    private static final int TICKS_PER_PAGE = 1024;
 
     private RunViews() {}
-
-    static List<RunRecord> listVisibleRuns(ClusterState state) {
-        return state.runs().stream().filter(run -> !run.isInternal()).toList();
-    }
 
     /** A fork that waits for its first state shows the reason of the recomputation, which is not listed itself. */
     static RunStatus describeRun(RunRecord run, ClusterState state) {
@@ -123,20 +117,14 @@ final class RunViews {
                 .toList();
     }
 
-    /** Returns the trusted ticks in {@code fromTick..toTick} inclusive, which it decodes one page at a time. */
-    static Stream<CommittedTick> streamTicks(
-            RunRecord run, TickHistory history, Engine engine, int fromTick, int toTick) {
+    static Function<TickSummary, CommittedTick> createTickDescriber(RunRecord run, Engine engine) {
         NavigableMap<Integer, List<String>> counterNames = new TreeMap<>();
         indexSpecsByFirstTick(run)
                 .forEach((firstTick, spec) -> counterNames.put(
                         firstTick, engine.decodeGlobalPlan(spec.globalPlan()).getCounterNames()));
-        int lastTick = Math.min(toTick, run.getLastTrustedTick());
-        return Stream.iterate(Math.max(0, fromTick), tick -> tick <= lastTick, tick -> tick + TICKS_PER_PAGE)
-                .flatMap(tick -> history.getRange(tick, Math.min(lastTick, tick + TICKS_PER_PAGE - 1)).stream())
-                .map(summary -> describeTick(
-                        summary,
-                        Objects.requireNonNull(counterNames.floorEntry(summary.tick()))
-                                .getValue()));
+        return summary -> describeTick(
+                summary,
+                Objects.requireNonNull(counterNames.floorEntry(summary.tick())).getValue());
     }
 
     private static CommittedTick describeTick(TickSummary summary, List<String> counterNames) {

@@ -37,12 +37,14 @@ final class SubmissionRoutes {
     private static final long MAX_MODEL_JAR_BYTES = 64 << 20;
 
     private final ClusterGateway cluster;
+    private final RunRepository runs;
     private final ClusterBlobs blobs;
     private final Engine engine;
     private final VertexIdChecker vertexIdChecker;
 
-    SubmissionRoutes(ClusterGateway cluster, ClusterBlobs blobs, Engine engine) {
+    SubmissionRoutes(ClusterGateway cluster, RunRepository runs, ClusterBlobs blobs, Engine engine) {
         this.cluster = cluster;
+        this.runs = runs;
         this.blobs = blobs;
         this.engine = engine;
         vertexIdChecker = new VertexIdChecker(blobs);
@@ -77,7 +79,7 @@ final class SubmissionRoutes {
 
     private void forkRun(Context context) throws IOException {
         RunRequest request = Requests.parseBody(context, RunRequest.class);
-        RunRecord parent = Requests.requireRun(cluster.readState(), Requests.parseRunId(context));
+        RunRecord parent = runs.requireRun(cluster.readState(), Requests.parseRunId(context));
         String graphId = parent.getSpec().graphId();
         if (request.graphId() != null && !request.graphId().equals(graphId)) {
             throw new InvalidInputException("A fork runs on the graph of its parent, " + graphId);
@@ -89,7 +91,7 @@ final class SubmissionRoutes {
             throw new InvalidInputException("ticks=" + scenario.getFinalTick() + " is before the fork's tick=" + tick);
         }
         RunRecord run = queueRun(context, request, Optional.of(new Command.ForkPoint(parent.id(), tick)), state -> {
-            RunSpec parentSpec = Requests.requireRun(state, parent.id()).getSpec();
+            RunSpec parentSpec = runs.requireRun(state, parent.id()).getSpec();
             List<RunSpec> ancestors = parentSpec.getSpecAt(tick).listLineage();
             if (ancestors.size() > RunSpec.MAX_ANCESTOR_COUNT) {
                 throw new InvalidInputException("The fork would have " + ancestors.size() + " ancestors, the limit is "
@@ -129,7 +131,7 @@ final class SubmissionRoutes {
         ClusterState result = cluster.proposeFenced(
                 Requests.findClientSequence(context),
                 FenceKey.forRequest(requestId),
-                state -> state.findRunByRequest(requestId).isPresent(),
+                state -> runs.findRunByRequest(state, requestId).isPresent(),
                 state -> {
                     if (state.estimateSizeBytes() > ClusterState.MAX_SIZE_BYTES_AT_SUBMISSION) {
                         throw new ConflictResponse("The scenarios and tick summaries of the existing runs exceed "
@@ -138,16 +140,19 @@ final class SubmissionRoutes {
                     }
                     RunSpec spec = specsByRequestId.computeIfAbsent(requestId, _ -> createSpec.apply(state));
                     GraphRoutes.requireGraph(state, spec.graphId());
-                    forkPoint.ifPresent(point -> Requests.requireCommittedTick(
-                            Requests.requireRun(state, point.parentRunId()), point.tick()));
+                    forkPoint.ifPresent(point ->
+                            Requests.requireCommittedTick(runs.requireRun(state, point.parentRunId()), point.tick()));
                     spec.modelJar().map(List::of).ifPresent(blobs::replicateBlobs);
-                    return new Command.Fenced(
+                    Command command = new Command.Fenced(
                             state.sequence(),
                             new Command.SubmitRun(
                                     requestId, System.currentTimeMillis(), spec, countMachines(state), forkPoint),
-                            spec.modelJar().map(FenceKey::forModelJar).stream().toList());
+                            spec.modelJar().map(FenceKey::forBlob).stream().toList());
+                    return forkPoint
+                            .map(point -> runs.prependRestoration(state, point.parentRunId(), command))
+                            .orElse(command);
                 });
-        return result.findRunByRequest(requestId).orElseThrow();
+        return runs.findRunByRequest(result, requestId).orElseThrow();
     }
 
     /** Includes unreachable workers, so that an outage does not reduce the number of replicas of a new run. */

@@ -54,7 +54,8 @@ final class RatisProperties {
         RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
         RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
         RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
-        RaftServerConfigKeys.Log.setPurgePreservationLogNum(properties, snapshotIntervalEntries / 2);
+        // An entry may have megabytes, and a follower that lags further gets a snapshot of a similar size.
+        RaftServerConfigKeys.Log.setPurgePreservationLogNum(properties, 16);
         return properties;
     }
 

@@ -12,8 +12,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
@@ -26,9 +28,13 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Feeds one member's committed entries and snapshots to the {@link AppliedState}, and writes its snapshots. */
 final class RatisStateMachine extends BaseStateMachine {
+    private static final long MIN_SNAPSHOT_INTERVAL_BYTES = 32 << 20;
+    private static final long SNAPSHOT_TIMEOUT_MILLIS = 30_000;
+
     private final AppliedState<?, ?> appliedState;
     private final long clusterId;
     private final Consumer<Throwable> onStorageFailure;
@@ -40,6 +46,11 @@ final class RatisStateMachine extends BaseStateMachine {
     private volatile @Nullable LogEntryProto configuration;
     /** Used by the log writer thread only. */
     private String @Nullable [] syncedLogFileNames;
+
+    /** Used by the updater thread only, like {@link #snapshotBytes}. */
+    private long bytesSinceSnapshot;
+
+    private long snapshotBytes;
 
     RatisStateMachine(AppliedState<?, ?> appliedState, long clusterId, Consumer<Throwable> onStorageFailure) {
         this.appliedState = appliedState;
@@ -101,7 +112,24 @@ final class RatisStateMachine extends BaseStateMachine {
         byte[] batch = entry.getStateMachineLogEntry().getLogData().toByteArray();
         appliedState.applyBatch(new IndexedBytes(entry.getIndex(), batch));
         notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
+        bytesSinceSnapshot += batch.length;
+        if (bytesSinceSnapshot > Math.max(MIN_SNAPSHOT_INTERVAL_BYTES, 2 * snapshotBytes)) {
+            bytesSinceSnapshot = 0;
+            Thread.ofPlatform().name("raft-snapshot").daemon().start(this::requestSnapshot);
+        }
         return CompletableFuture.completedFuture(Message.EMPTY);
+    }
+
+    /** Ratis triggers snapshots only by the number of entries. The request blocks until the updater thread serves it. */
+    private void requestSnapshot() {
+        try {
+            getServer()
+                    .join()
+                    .snapshotManagement(SnapshotManagementRequest.newCreate(
+                            ClientId.randomId(), getId(), getGroupId(), 0, SNAPSHOT_TIMEOUT_MILLIS, 1));
+        } catch (IOException exception) {
+            LoggerFactory.getLogger(RatisStateMachine.class).debug("The snapshot request failed", exception);
+        }
     }
 
     @Override
@@ -133,6 +161,8 @@ final class RatisStateMachine extends BaseStateMachine {
             onStorageFailure.accept(exception);
             throw exception;
         }
+        bytesSinceSnapshot = 0;
+        snapshotBytes = Files.size(file);
         latestSnapshot = snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, null), position));
         return position.getIndex();
     }

@@ -54,7 +54,7 @@ final class ApiFixture implements AutoCloseable {
                 engine,
                 commitLog,
                 new CoordinatorSettings(
-                        new NodeIdentity("coordinator", "machine-0", addresses.getFirst(), 1), addresses, 0));
+                        new NodeIdentity("coordinator", "machine-0", addresses.getFirst(), 1), addresses, 0, 0));
         coordinatorRuntime.start(coordinator);
         workerRuntime.start(new Worker(
                 workerRuntime,

@@ -122,21 +122,33 @@ class HttpApiTest {
     void servesAndRecomputesRunWhoseHistoryLeftTheCommitLog() throws Exception {
         String run = completeRun("stored");
         JsonNode expectedTicks = api.assertStatus(200, "GET", run + "/ticks?from=2");
-        api.waitUntil(
-                "GET",
-                run,
-                _ -> api.getCommitLog()
-                                .getLocalState()
-                                .findRunByRequest("stored")
-                                .orElseThrow()
-                                .estimateHistoryBytes()
-                        == 0);
-
+        JsonNode expectedStatus = api.assertStatus(200, "GET", run);
+        waitUntilStored("stored");
+        assertEquals(expectedStatus, api.assertStatus(200, "GET", run));
         assertEquals(9, expectedTicks.size());
         assertEquals(expectedTicks, api.assertStatus(200, "GET", run + "/ticks?from=2"));
         assertTrue(api.assertStatus(200, "GET", run + "/events").isArray());
         api.waitUntil(
                 "POST", run + "/snapshots/5", snapshot -> snapshot.path("ready").asBoolean());
+    }
+
+    @Test
+    void listsForksAndDeletesRunThatLeftTheCommitLog() throws Exception {
+        String run = completeRun("cataloged");
+        JsonNode expectedTicks = api.assertStatus(200, "GET", run + "/ticks");
+        waitUntilStored("cataloged");
+        assertEquals(run, submitRun("cataloged"));
+        assertTrue(api.assertStatus(200, "GET", RUNS)
+                .findValuesAsText("request_id")
+                .contains("cataloged"));
+        String fork = RUNS + "/"
+                + api.assertStatus(200, "POST", run + "/fork", Map.of("tick", 5))
+                        .path("run_id");
+        waitUntilStored("cataloged");
+        api.assertStatus(204, "DELETE", run);
+        api.assertStatus(404, "GET", run);
+        api.waitUntil("GET", fork, status -> status.path("state").asText().equals("COMPLETED"));
+        assertEquals(expectedTicks, api.assertStatus(200, "GET", fork + "/ticks"));
     }
 
     @Test
@@ -386,6 +398,16 @@ class HttpApiTest {
                 api.assertStatus(200, "POST", fork, Map.of("tick", 5))
                         .path("fork_tick")
                         .asInt());
+    }
+
+    private static void waitUntilStored(String requestId) throws Exception {
+        api.waitUntil(
+                "GET",
+                "/health/ready",
+                _ -> api.getCommitLog()
+                        .getLocalState()
+                        .findRunByRequest(requestId)
+                        .isEmpty());
     }
 
     private static void assertKeys(JsonNode object, String expectedKeys) {

@@ -73,6 +73,21 @@ class RatisCommitLogTest {
     }
 
     @Test
+    void fewLargeEntriesTriggerASnapshot() throws Exception {
+        try (var cluster = TestCluster.createRunning(directory, 2)) {
+            for (int index = 0; index < 4; index++) {
+                TestCluster.waitUntil(
+                        "the command is committed",
+                        () -> cluster.propose("A", ValueListMachine.MAX_SIZE_VALUE)
+                                .isPresent());
+            }
+            TestCluster.waitUntil(
+                    "B has a snapshot",
+                    () -> !cluster.findFiles("B", "snapshot.").isEmpty());
+        }
+    }
+
+    @Test
     void commandSizeIsLimited() throws Exception {
         try (var cluster = TestCluster.createRunning(directory, 2)) {
             assertEquals(Optional.empty(), cluster.propose("A", ValueListMachine.OVERSIZED_VALUE));

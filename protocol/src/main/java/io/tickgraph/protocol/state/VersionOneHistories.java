@@ -4,14 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Applies the commands that move a run's tick summaries and events out of the commit log and back. */
-final class StoredHistories {
-    private StoredHistories() {}
+/** Replays the commands with which format version 1 moved a finished run's history out of the commit log and back. */
+final class VersionOneHistories {
+    private VersionOneHistories() {}
 
     static ClusterState storeHistory(ClusterState state, Command.StoreHistory command) {
         RunRecord run = state.findRun(command.segment().runId()).orElse(null);
         if (run == null
-                || state.needsResidentHistory(run)
+                || !run.lifecycle().isRetired()
+                || !state.getRecomputations(run.id()).isEmpty()
                 || run.getCommittedTick() != command.segment().lastTick()
                 || !run.progress().history().storedSegments().equals(command.earlierSegments())) {
             return state;
@@ -32,12 +33,18 @@ final class StoredHistories {
         List<RunEvent> events = segment.runId() == run.id()
                 ? command.content().events()
                 : run.activity().events();
-        return state.putRun(replaceHistory(run, history, events)).advanceFences(List.of(FenceKey.HISTORY_FILES));
+        return state.putRun(replaceHistory(run, history, events)).advanceFences(List.of());
+    }
+
+    /** Returns whether {@code run} is a recomputation that could not start until its target's history was restored. */
+    static boolean isAwaitingHistory(ClusterState state, RunRecord run) {
+        return state.isVersionOne()
+                && state.findTarget(run)
+                        .flatMap(target -> target.getHistory().findLastSegment())
+                        .isPresent();
     }
 
     private static RunRecord replaceHistory(RunRecord run, TickHistory history, List<RunEvent> events) {
-        return run.withProgress(new Progress(
-                        history, run.progress().frontier(), run.progress().discards()))
-                .withActivity(run.activity().withEvents(events));
+        return run.withHistory(history).withActivity(run.activity().withEvents(events));
     }
 }

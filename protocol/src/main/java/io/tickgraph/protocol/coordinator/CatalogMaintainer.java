@@ -1,0 +1,104 @@
+package io.tickgraph.protocol.coordinator;
+
+import io.tickgraph.protocol.CommitLog;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.RunCatalog;
+import io.tickgraph.protocol.state.RunRecord;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** On the leader, moves finished runs to the {@link RunCatalog}, and dissolves pages that have few current records. */
+final class CatalogMaintainer {
+    /** Also the limit of the finished runs in the commit log. A page must fit in a {@link Command.RestoreRuns}. */
+    private static final long MAX_PAGE_BYTES = 4 << 20;
+
+    /** A larger record could not be restored by one command, and stays in the commit log. */
+    private static final long MAX_RECORD_BYTES = 8 << 20;
+
+    private static final int MAX_PAGE_RUN_COUNT = 256;
+    private static final int SPARSE_PAGE_DIVISOR = 4;
+
+    private final CommitLog<ClusterState, Command> commitLog;
+    private final LogBlobs blobs;
+    private final int maxResidentRunCount;
+    private boolean isBusy;
+
+    CatalogMaintainer(CommitLog<ClusterState, Command> commitLog, LogBlobs blobs, int maxResidentRunCount) {
+        this.commitLog = commitLog;
+        this.blobs = blobs;
+        this.maxResidentRunCount = maxResidentRunCount;
+    }
+
+    void maintainCatalog(ClusterState state) {
+        // Format version 1 does not record when a run has changed.
+        if (isBusy || state.isVersionOne()) {
+            return;
+        }
+        List<RunRecord> candidates = state.runs().stream()
+                .filter(run -> run.lifecycle().isRetired() && run.estimateSizeBytes() <= MAX_RECORD_BYTES)
+                .toList();
+        if (exceedsLimits(candidates)) {
+            candidates = candidates.stream()
+                    .filter(state::isSettled)
+                    .sorted(Comparator.comparingLong(RunRecord::changeSequence))
+                    .toList();
+        }
+        if (exceedsLimits(candidates)) {
+            storeRuns(state.sequence(), selectPage(candidates));
+        } else {
+            state.catalog().pages().stream()
+                    .filter(page -> page.countRuns() < page.recordCount() / SPARSE_PAGE_DIVISOR)
+                    .findFirst()
+                    .ifPresent(page -> restoreRuns(state.catalog(), page, page::containsRun));
+        }
+    }
+
+    /** Does nothing while another change of the catalog is in progress. */
+    void restoreRuns(RunCatalog catalog, RunCatalog.Page page, Predicate<Long> runIdFilter) {
+        if (!isBusy && blobs.containsBlob(page.blob())) {
+            isBusy = true;
+            blobs.<Command>readBlob(
+                    page.blob(),
+                    content -> new Command.RestoreRuns(
+                            page.blob(),
+                            catalog.decodePage(content).stream()
+                                    .filter(run -> runIdFilter.test(run.id()))
+                                    .toList()),
+                    this::proposeCommand);
+        }
+    }
+
+    private boolean exceedsLimits(List<RunRecord> runs) {
+        return runs.size() > maxResidentRunCount
+                || runs.stream().mapToLong(RunRecord::estimateSizeBytes).sum() > MAX_PAGE_BYTES;
+    }
+
+    /** Leaves the more recently changed half, whose results clients may be about to read. */
+    private static List<RunRecord> selectPage(List<RunRecord> candidates) {
+        int maxRunCount = Math.min(MAX_PAGE_RUN_COUNT, Math.ceilDiv(candidates.size(), 2));
+        int runCount = 0;
+        for (long sizeBytes = 0; runCount < maxRunCount && sizeBytes < MAX_PAGE_BYTES; runCount++) {
+            sizeBytes += candidates.get(runCount).estimateSizeBytes();
+        }
+        return candidates.subList(0, runCount);
+    }
+
+    private void storeRuns(long readSequence, List<RunRecord> runs) {
+        isBusy = true;
+        Set<Long> runIds = runs.stream().map(RunRecord::id).collect(Collectors.toSet());
+        blobs.writeBlob(
+                () -> RunCatalog.encodePage(readSequence, runs),
+                LogBlobs.DISK_RESERVE_BYTES,
+                result -> proposeCommand(result.map(blob -> new Command.StoreRuns(readSequence, blob, runIds))));
+    }
+
+    private void proposeCommand(Optional<Command> command) {
+        isBusy = command.isPresent();
+        command.ifPresent(value -> commitLog.propose(value, _ -> isBusy = false));
+    }
+}

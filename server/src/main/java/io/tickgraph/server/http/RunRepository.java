@@ -1,0 +1,120 @@
+package io.tickgraph.server.http;
+
+import io.javalin.http.FailedDependencyResponse;
+import io.javalin.http.ServiceUnavailableResponse;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.RunCatalog;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.server.api.RunStatus;
+import io.tickgraph.storage.BlobRef;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds users' runs, in the commit log or in the pages of its {@link RunCatalog}. Thread-safe. */
+final class RunRepository {
+    /** A new suspect tick may change the records of any page. */
+    private record PageVersion(BlobRef blob, int suspectTickCount) {
+        PageVersion(RunCatalog catalog, RunCatalog.Page page) {
+            this(page.blob(), catalog.suspectTicks().size());
+        }
+    }
+
+    private record DecodedPage(PageVersion version, List<RunRecord> runs) {}
+
+    private final ClusterBlobs blobs;
+    private final Map<PageVersion, List<RunStatus>> statusesByPage = new ConcurrentHashMap<>();
+    private volatile @Nullable DecodedPage lastPage;
+
+    RunRepository(ClusterBlobs blobs) {
+        this.blobs = blobs;
+    }
+
+    static boolean containsRun(ClusterState state, long runId) {
+        return state.findRun(runId).isPresent()
+                || state.catalog().findPage(runId).isPresent();
+    }
+
+    RunRecord requireRun(ClusterState state, long runId) {
+        return state.findRun(runId)
+                .filter(run -> !run.isInternal())
+                .or(() -> state.catalog().findPage(runId).stream()
+                        .flatMap(page -> readPage(state.catalog(), page).stream())
+                        .filter(run -> run.id() == runId)
+                        .findFirst())
+                .orElseThrow(() -> Requests.createRunNotFound(Long.toString(runId)));
+    }
+
+    Optional<RunRecord> findRunByRequest(ClusterState state, String requestId) {
+        return state.findRunByRequest(requestId)
+                .or(() -> streamCatalog(state.catalog())
+                        .filter(status -> status.requestId().equals(requestId))
+                        .findFirst()
+                        .map(status -> requireRun(state, status.runId())));
+    }
+
+    /** Returns the statuses of all runs, ascending by id. {@code describeRun} is applied to those in the commit log. */
+    List<RunStatus> listStatuses(ClusterState state, Function<RunRecord, RunStatus> describeRun) {
+        return Stream.concat(
+                        streamCatalog(state.catalog()),
+                        state.runs().stream().filter(run -> !run.isInternal()).map(describeRun))
+                .sorted(Comparator.comparingLong(RunStatus::runId))
+                .toList();
+    }
+
+    /** Returns {@code command}, preceded by the restoration of the run if it has left the commit log. */
+    Command prependRestoration(ClusterState state, long runId, Command command) {
+        return state.catalog()
+                .findPage(runId)
+                .<Command>map(page -> new Command.Batch(
+                        List.of(new Command.RestoreRuns(page.blob(), List.of(requireRun(state, runId))), command)))
+                .orElse(command);
+    }
+
+    private Stream<RunStatus> streamCatalog(RunCatalog catalog) {
+        evictObsoletePages(catalog);
+        return catalog.pages().stream().flatMap(page -> {
+            var version = new PageVersion(catalog, page);
+            List<RunStatus> statuses = statusesByPage.get(version);
+            if (statuses == null) {
+                statuses = readPage(catalog, page).stream()
+                        .map(RunViews::describeRun)
+                        .toList();
+                statusesByPage.put(version, statuses);
+            }
+            boolean areAllCurrent = page.countRuns() == statuses.size();
+            return statuses.stream().filter(status -> areAllCurrent || page.containsRun(status.runId()));
+        });
+    }
+
+    private void evictObsoletePages(RunCatalog catalog) {
+        statusesByPage
+                .keySet()
+                .retainAll(catalog.pages().stream()
+                        .map(page -> new PageVersion(catalog, page))
+                        .collect(Collectors.toSet()));
+    }
+
+    private List<RunRecord> readPage(RunCatalog catalog, RunCatalog.Page page) {
+        var version = new PageVersion(catalog, page);
+        DecodedPage decoded = lastPage;
+        if (decoded == null || !decoded.version().equals(version)) {
+            evictObsoletePages(catalog);
+            try {
+                decoded = new DecodedPage(version, catalog.decodePage(blobs.readBlob(page.blob())));
+            } catch (FailedDependencyResponse exception) {
+                // The page may have been dissolved and collected since the state was read.
+                throw new ServiceUnavailableResponse("Cannot read the finished runs: " + exception.getMessage());
+            }
+            lastPage = decoded;
+        }
+        return decoded.runs();
+    }
+}
