@@ -1,12 +1,44 @@
 package io.tickgraph.protocol;
 
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 /**
  * The intervals and timeouts of a worker.
  *
- * @param verificationIntervalNanos between two verifications of the primaries' states
+ * @param verificationIntervalNanos between two verifications of the primaries' states, after which their records leave
+ * @param logSyncIntervalNanos the least time between two writes of the log
+ * @param segmentAgeNanos after which the log continues in a new segment
+ * @param resendIntervalNanos the unit of the timeouts of requests to peers
+ * @param failureBackoffNanos before a failed disk operation or allocation is repeated
+ * @param replaySliceNanos after which a replay that no tick waits for yields its thread
+ * @param maxBackgroundReplayNanos after which the replay of a light shard stops yielding the CPU to ticks
+ * @param checkpointReplayNanos the execution time after which a light shard is due for a checkpoint
+ * @param warmStartDelayNanos before the graph files of replicas are loaded; a shorter run is unlikely to see a takeover
  */
-public record WorkerTiming(long verificationIntervalNanos) {
-    static final WorkerTiming DEFAULTS = new WorkerTiming(100 * MILLISECOND_NANOS);
+public record WorkerTiming(
+        long verificationIntervalNanos,
+        long logSyncIntervalNanos,
+        long segmentAgeNanos,
+        long resendIntervalNanos,
+        long failureBackoffNanos,
+        long replaySliceNanos,
+        long maxBackgroundReplayNanos,
+        long checkpointReplayNanos,
+        long warmStartDelayNanos) {
+    static final WorkerTiming DEFAULTS = new WorkerTiming(
+            100 * MILLISECOND_NANOS,
+            70 * MILLISECOND_NANOS,
+            2 * SECOND_NANOS,
+            100 * MILLISECOND_NANOS,
+            SECOND_NANOS,
+            4 * MILLISECOND_NANOS,
+            3 * SECOND_NANOS,
+            250 * MILLISECOND_NANOS,
+            5 * SECOND_NANOS);
+
+    /** Returns the time after which a peer has lost a message, or cannot be reached. */
+    public long getPeerTimeoutNanos() {
+        return 5 * resendIntervalNanos;
+    }
 }

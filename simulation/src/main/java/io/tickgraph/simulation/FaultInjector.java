@@ -27,7 +27,7 @@ final class FaultInjector {
     private final Map<String, NavigableMap<String, Inode>> oldImages = new HashMap<>();
     private final double meanGapMillis;
     private boolean isStopped;
-    private boolean hasMiscalculated;
+
     private int remainingFlipCount = 12;
 
     private enum Kind {
@@ -242,8 +242,8 @@ final class FaultInjector {
 
     /** Only {@code verify = "all"} promises to catch this before its commit, and a recurring fault fails the run. */
     private void miscalculateTick() {
-        if (cluster.workload.spec.verifiesAll() && !hasMiscalculated) {
-            hasMiscalculated = true;
+        if (cluster.workload.spec.verifiesAll() && !cluster.checker.hasMiscalculation) {
+            cluster.checker.hasMiscalculation = true;
             cluster.engine.miscalculatingShard = world.random.nextInt(cluster.workload.spec.getShardCount());
         }
     }

@@ -1,5 +1,6 @@
 package io.tickgraph.simulation;
 
+import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Frontier;
@@ -10,10 +11,12 @@ import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.Stall;
 import io.tickgraph.protocol.state.TickHistory;
 import io.tickgraph.protocol.state.TickSummary;
+import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.LogPosition;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -26,6 +29,11 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
     /** False after a fault that the promises do not cover. */
     boolean isEnabled = true;
 
+    /** A recomputation is executed once and compared afterwards, so a miscalculation may reach its ticks. */
+    boolean hasMiscalculation;
+
+    private final Set<Long> wrongRecomputationIds = new HashSet<>();
+    private final Set<List<BlobRef>> wrongSnapshots = new HashSet<>();
     private final World world;
     private final Workload workload;
     private final DurabilityOracle durability;
@@ -63,8 +71,22 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
                 world.recordPath("recovery: new run epoch", run.id() + " " + run.ownership());
             }
             checkStoredSegments(previous, run);
+            checkSnapshots(run);
             if (command instanceof Command.UpdateRun update && update.runId() == run.id()) {
                 checkUpdate(previous, update, run);
+            }
+        }
+    }
+
+    private void checkSnapshots(RunRecord run) {
+        for (Archive.Snapshot snapshot : run.archive().snapshots()) {
+            if (wrongRecomputationIds.contains(run.id())
+                    && snapshot.getTick() == run.getSpec().finalTick()) {
+                wrongSnapshots.add(snapshot.shards());
+            } else {
+                world.checkInvariant(
+                        !wrongSnapshots.contains(snapshot.shards()),
+                        () -> "P1: the snapshot of a wrong recomputation was accepted");
             }
         }
     }
@@ -117,6 +139,11 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
         long signalsSent = signalsSentByTick.getOrDefault(firstTick - 1, 0L);
         for (TickSummary summary : run.progress().history().getRange(firstTick - 1, run.getCommittedTick())) {
             int tick = summary.tick();
+            if (hasMiscalculation && run.isInternal() && summary.digest() != workload.expectedDigests.get(tick)) {
+                world.recordPath("observed: wrong recomputation", run.id());
+                wrongRecomputationIds.add(run.id());
+                return;
+            }
             world.checkInvariant(
                     summary.digest() == workload.expectedDigests.get(tick)
                             && Arrays.equals(summary.counters(), workload.expectedCounters.get(tick)),

@@ -29,7 +29,7 @@ final class BlobFetch {
     private final Set<String> contributingAddresses = new LinkedHashSet<>();
     private ChunkAssembler assembler;
     private @Nullable String sourceAddress;
-    private @Nullable FetchPacing pacing;
+    private ChunkAssembler.@Nullable Pacing pacing;
     private int windowChunks;
     private long requestedBytes;
     private long waitingSinceNanos;
@@ -46,7 +46,7 @@ final class BlobFetch {
         assembler = new ChunkAssembler(environment, storage, blob, this::handleAssemblerEvent);
     }
 
-    void setPacing(FetchPacing fetchPacing) {
+    void setPacing(ChunkAssembler.Pacing fetchPacing) {
         pacing = fetchPacing;
     }
 

@@ -2,10 +2,11 @@ package io.tickgraph.protocol.blob;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tickgraph.protocol.CheckpointBudget;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.Environment.Lane;
 import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.transfer.TransferPriority;
+import io.tickgraph.protocol.transfer.TransferScheduler;
 import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.BlobWriter;
@@ -22,7 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 
 /** The blob state machine of every process: stores, fetches and serves copies, and reports them to the catalogs. */
 public final class BlobNode implements LocalBlobs {
@@ -45,7 +46,7 @@ public final class BlobNode implements LocalBlobs {
 
     private long highestStateSequence = Long.MIN_VALUE;
     private boolean isReady;
-    private Optional<CheckpointBudget> budget = Optional.empty();
+    private Optional<TransferScheduler> transfers = Optional.empty();
 
     private record Requirement(Set<BlobRef> blobs, Runnable onStored) {}
 
@@ -70,9 +71,9 @@ public final class BlobNode implements LocalBlobs {
                 identity.incarnation());
     }
 
-    /** Sets the budget of paced copies. Without one, they are written as fast as they arrive. */
-    public void setBudget(CheckpointBudget checkpointBudget) {
-        budget = Optional.of(checkpointBudget);
+    /** Sets the scheduler of paced copies. Without one, they are written as fast as they arrive. */
+    public void setTransferScheduler(TransferScheduler scheduler) {
+        transfers = Optional.of(scheduler);
     }
 
     /** Reads the list of stored blobs, then calls {@code onReady}. Messages that arrive before that are dropped. */
@@ -127,9 +128,9 @@ public final class BlobNode implements LocalBlobs {
     }
 
     @Override
-    public void paceFetch(BlobRef blob, IntToLongFunction throttle) {
-        budget.ifPresent(checkpointBudget -> fetcher.findFetch(blob)
-                .ifPresent(fetch -> fetch.setPacing(new FetchPacing(checkpointBudget, throttle))));
+    public void paceFetch(BlobRef blob, Supplier<TransferPriority> priority) {
+        transfers.ifPresent(scheduler -> fetcher.findFetch(blob)
+                .ifPresent(fetch -> fetch.setPacing(new ChunkAssembler.Pacing(scheduler, priority))));
     }
 
     @Override
@@ -208,7 +209,7 @@ public final class BlobNode implements LocalBlobs {
             fetcher.setSources(blob, retain.sourceAddresses());
             // A tick may be waiting for a required blob, so its owner decides on the pacing.
             if (retain.isPaced() && !ownerCounts.containsKey(blob)) {
-                paceFetch(blob, _ -> 0);
+                paceFetch(blob, () -> TransferPriority.URGENT);
             }
         }
         boolean hasDiskFailed =

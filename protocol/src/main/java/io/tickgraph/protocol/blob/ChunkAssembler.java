@@ -1,8 +1,9 @@
 package io.tickgraph.protocol.blob;
 
-import io.tickgraph.protocol.CheckpointBudget;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.Environment.Lane;
+import io.tickgraph.protocol.transfer.TransferPriority;
+import io.tickgraph.protocol.transfer.TransferScheduler;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.BlobWriter;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the chunks of one blob in order, checks the hash and publishes the copy. Not reused after a failure. */
@@ -22,7 +24,7 @@ final class ChunkAssembler {
     private final Consumer<Event> listener;
     private final Map<Long, byte[]> unwrittenChunks = new HashMap<>();
     private @Nullable BlobWriter writer;
-    private @Nullable FetchPacing pacing;
+    private @Nullable Pacing pacing;
     private long contiguousBytes;
     private long writtenBytes;
     private boolean isTaskRunning;
@@ -41,7 +43,10 @@ final class ChunkAssembler {
         this.listener = listener;
     }
 
-    void setPacing(@Nullable FetchPacing fetchPacing) {
+    /** Each chunk waits for {@code transfers}, with the priority that the fetch has at that time. */
+    record Pacing(TransferScheduler transfers, Supplier<TransferPriority> priority) {}
+
+    void setPacing(@Nullable Pacing fetchPacing) {
         pacing = fetchPacing;
     }
 
@@ -92,17 +97,11 @@ final class ChunkAssembler {
         }
     }
 
-    private void writePacedChunk(BlobWriter output, FetchPacing fetchPacing) {
+    private void writePacedChunk(BlobWriter output, Pacing paced) {
         int sizeBytes = BlobMessage.Chunk.getSizeBytes(blob, writtenBytes);
         isTaskRunning = true;
-        environment.schedule(
-                fetchPacing.throttle().applyAsLong(sizeBytes),
-                () -> writeWithinBudget(output, fetchPacing.budget(), sizeBytes));
-    }
-
-    private void writeWithinBudget(BlobWriter output, CheckpointBudget budget, int sizeBytes) {
-        environment.schedule(budget.reserveBytes(sizeBytes, environment.getNanos()), () -> {
-            budget.recordWrite(sizeBytes);
+        paced.transfers().scheduleChunk(environment, paced.priority().get(), sizeBytes, () -> {
+            paced.transfers().recordWrite(sizeBytes);
             writeChunks(output, writtenBytes + sizeBytes);
         });
     }

@@ -1,12 +1,13 @@
 package io.tickgraph.protocol.blob;
 
+import io.tickgraph.protocol.transfer.TransferPriority;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.MappedFile;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 
 /** The blobs on this process's disk. Called on the event loop, where the callbacks also run. */
 public interface LocalBlobs {
@@ -18,11 +19,8 @@ public interface LocalBlobs {
      */
     void requireBlobs(String owner, Set<BlobRef> blobs, Runnable onStored);
 
-    /**
-     * Charges the running fetch of {@code blob}, if any, to the checkpoint budget, and delays each chunk by the
-     * nanoseconds that {@code throttle} returns for its size.
-     */
-    void paceFetch(BlobRef blob, IntToLongFunction throttle);
+    /** Charges the running fetch of {@code blob}, if any, to the checkpoint budget. */
+    void paceFetch(BlobRef blob, Supplier<TransferPriority> priority);
 
     /**
      * Maps a blob whose hash this process has verified. A corrupt or unreadable copy is deleted, and fetched again if

@@ -43,7 +43,8 @@ public sealed interface Order extends Message {
             int relayVersion,
             int committedTick,
             int[] shardIndexes,
-            List<ShardPlacement> shards) {
+            List<ShardPlacement> shards)
+            implements Order {
         public Placement applyTo(Placement previous) {
             var merged = new ArrayList<>(previous.shards());
             for (int index = 0; index < shardIndexes.length; index++) {

@@ -1,19 +1,25 @@
 package io.tickgraph.protocol.worker;
 
-import static io.tickgraph.protocol.Durations.SECOND_NANOS;
-
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.TaskScope;
 import io.tickgraph.protocol.blob.LocalBlobs;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.transfer.TransferPriority;
+import io.tickgraph.protocol.worker.common.CoordinatorView;
+import io.tickgraph.protocol.worker.common.RunDescription;
+import io.tickgraph.protocol.worker.replica.Replica;
+import io.tickgraph.protocol.worker.replica.ReplicaStore;
+import io.tickgraph.protocol.worker.replica.TemporaryFile;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.CheckpointFile;
-import io.tickgraph.storage.DiskFile;
 import io.tickgraph.storage.DiskStreams;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.MappedFile;
+import io.tickgraph.storage.RunFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.BitSet;
@@ -25,20 +31,38 @@ import org.jspecify.annotations.Nullable;
 
 /** Obtains the blobs that this worker's replicas need, loads the model, and seeds replicas from snapshots. */
 final class RunInputs {
-    static final long RETRY_INTERVAL_NANOS = SECOND_NANOS / 4;
 
-    private final RunContext context;
+    private final TaskScope scope;
+    private final RunDescription run;
+    private final CoordinatorView coordinator;
+    private final Engine engine;
+    private final LocalBlobs blobs;
     private final ReplicaStore store;
     private final Runnable onChange;
+    private final long backoffNanos;
     private final BitSet importingShards = new BitSet();
     private Set<BlobRef> required = Set.of();
     private @Nullable ShardProgram program;
     private boolean isLoadingProgram;
+    private Optional<Report.Fault> fault = Optional.empty();
 
-    RunInputs(RunContext context, ReplicaStore store, Runnable onChange) {
-        this.context = context;
+    RunInputs(
+            TaskScope scope,
+            RunDescription run,
+            CoordinatorView coordinator,
+            Engine engine,
+            LocalBlobs blobs,
+            ReplicaStore store,
+            Runnable onChange) {
+        this.scope = scope;
+        this.run = run;
+        this.coordinator = coordinator;
+        this.engine = engine;
+        this.blobs = blobs;
         this.store = store;
         this.onChange = onChange;
+        backoffNanos = scope.getSettings().worker().failureBackoffNanos();
+        scope.scheduleRepeatedly(backoffNanos / 4, this::acquireInputs);
     }
 
     @Nullable
@@ -46,23 +70,26 @@ final class RunInputs {
         return program;
     }
 
+    Optional<Report.Fault> findFault() {
+        return fault;
+    }
+
     boolean hasInputs(int shard) {
-        LocalBlobs blobs = context.worker.blobs;
-        return blobs.containsBlob(context.graph.shards().get(shard))
-                && context.spec.modelJar().map(blobs::containsBlob).orElse(true);
+        return blobs.containsBlob(run.getTopology(shard))
+                && run.spec().modelJar().map(blobs::containsBlob).orElse(true);
     }
 
     /** Starts whatever the current placement needs and the stored blobs permit. */
     void acquireInputs() {
         var needed = new LinkedHashSet<BlobRef>();
-        if (!context.placement.memberShards.isEmpty()) {
-            context.spec.modelJar().ifPresent(needed::add);
+        if (!coordinator.getPlacement().memberShards.isEmpty()) {
+            run.spec().modelJar().ifPresent(needed::add);
             loadProgram();
         }
-        for (int shard : context.placement.memberShards) {
-            if (context.placement.isSource(shard)) {
-                needed.add(context.graph.shards().get(shard));
-                Order.ShardPlacement placement = context.placement.getShard(shard);
+        for (int shard : coordinator.getPlacement().memberShards) {
+            if (coordinator.getPlacement().isSource(shard)) {
+                needed.add(run.getTopology(shard));
+                Order.ShardPlacement placement = coordinator.getPlacement().getShard(shard);
                 if (placement.snapshot().isPresent()
                         && store.getReplica(shard).getLastPosition().tick()
                                 < placement.committed().tick()) {
@@ -71,32 +98,36 @@ final class RunInputs {
                 }
             }
         }
-        for (int shard : context.placement.memberShards) {
-            BlobRef topology = context.graph.shards().get(shard);
-            if (context.placement.needsTopology(shard) || context.worker.blobs.containsBlob(topology)) {
+        for (int shard : coordinator.getPlacement().memberShards) {
+            BlobRef topology = run.getTopology(shard);
+            if (coordinator.getPlacement().needsTopology(shard) || blobs.containsBlob(topology)) {
                 needed.add(topology);
             }
         }
         if (!needed.equals(required)) {
             required = needed;
-            context.worker.blobs.requireBlobs(context.directory, needed, context.scope.guardCallback(onChange));
-            context.placement.memberShards.forEach(this::paceTopologyFetch);
+            blobs.requireBlobs(RunFiles.getDirectory(run.getId()), needed, scope.guardCallback(onChange));
+            coordinator.getPlacement().memberShards.forEach(this::paceTopologyFetch);
         }
     }
 
     /** A repair fetches the graph file of a heavy shard within the checkpoint budget; the start of a run does not. */
     private void paceTopologyFetch(int shard) {
-        if (context.spec.isHeavy(shard) && context.committedTick >= 0 && !context.placement.isSource(shard)) {
-            BlobRef topology = context.graph.shards().get(shard);
-            context.worker.blobs.paceFetch(
+        if (run.spec().isHeavy(shard)
+                && coordinator.getCommittedTick() >= 0
+                && !coordinator.getPlacement().isSource(shard)) {
+            BlobRef topology = run.getTopology(shard);
+            blobs.paceFetch(
                     topology,
-                    chunkBytes -> RepairThrottle.computeDelayNanos(context, shard, chunkBytes, topology.sizeBytes()));
+                    () -> coordinator.canDeferRepair(shard)
+                            ? TransferPriority.Repair.createForFile(topology.sizeBytes())
+                            : TransferPriority.URGENT);
         }
     }
 
     private void loadProgram() {
-        Optional<BlobRef> jar = context.spec.modelJar();
-        if (isLoadingProgram || (jar.isPresent() && !context.worker.blobs.containsBlob(jar.get()))) {
+        Optional<BlobRef> jar = run.spec().modelJar();
+        if (isLoadingProgram || (jar.isPresent() && !blobs.containsBlob(jar.get()))) {
             return;
         }
         isLoadingProgram = true;
@@ -108,10 +139,10 @@ final class RunInputs {
     }
 
     private void configureProgram(byte[] jar) {
-        context.scope.submit(
+        scope.submit(
                 Environment.Lane.COMPUTE,
-                () -> context.worker.engine.loadProgram(
-                        context.spec.resolveScenarioJson(), context.graph.manifestJson(), jar),
+                () -> engine.loadProgram(
+                        run.spec().resolveScenarioJson(), run.graph().manifestJson(), jar),
                 loaded -> {
                     program = loaded;
                     onChange.run();
@@ -119,48 +150,46 @@ final class RunInputs {
                 failure -> {
                     if (failure instanceof OutOfMemoryError || failure.getCause() instanceof OutOfMemoryError) {
                         // The model fitted in a smaller heap at submission, so another run is the cause.
-                        context.scope.schedule(SECOND_NANOS, () -> isLoadingProgram = false);
+                        scope.schedule(backoffNanos, () -> isLoadingProgram = false);
                     } else if (failure instanceof InvalidInputException) {
-                        context.reportFault(new Report.Fault(
-                                -1,
-                                context.committedTick + 1,
-                                String.valueOf(failure.getMessage()),
-                                Report.Fault.Kind.PERMANENT));
+                        setFault(String.valueOf(failure.getMessage()), Report.Fault.Kind.PERMANENT);
                     } else {
-                        context.reportFault(-1, context.committedTick + 1, "cannot load the model: " + failure);
+                        setFault("cannot load the model: " + failure, Report.Fault.Kind.UNCONFIRMED);
                     }
                 });
     }
 
+    private void setFault(String cause, Report.Fault.Kind kind) {
+        fault = Optional.of(new Report.Fault(-1, coordinator.getCommittedTick() + 1, cause, kind));
+    }
+
     private void importSnapshot(int shard, BlobRef blob, LogPosition position) {
+        Replica replica = store.getReplica(shard);
         if (importingShards.get(shard)
-                || !store.getReplica(shard).fileOperations.isEmpty()
-                || !context.worker.blobs.containsBlob(blob)) {
+                || !replica.hasStableCheckpoint(replica.getCheckpoint())
+                || !blobs.containsBlob(blob)) {
             return;
         }
         importingShards.set(shard);
-        String path = store.createTemporaryPath();
+        TemporaryFile file = store.getDirectory().createTemporaryFile();
         readBlob(
                 blob,
                 input -> {
                     CheckpointFile.Reader reader =
                             CheckpointFile.openReader(input, CheckpointFile.SNAPSHOT_RUN_KEY, shard);
-                    try (DiskFile file = context.worker.disk.createFile(path)) {
-                        CheckpointFile.writeCheckpoint(
-                                DiskStreams.openOutput(file),
-                                reader.header().withRunKey(context.runKey),
-                                reader.state()::transferTo);
-                        return CheckpointFile.sealFile(file);
-                    }
+
+                    CheckpointFile.writeCheckpoint(
+                            file, reader.header().withRunKey(run.runKey()), reader.state()::transferTo);
+                    return CheckpointFile.sealFile(file.getFile());
                 },
                 layout -> {
                     importingShards.clear(shard);
-                    store.installCheckpoint(shard, path, position, layout, false);
+                    store.installCheckpoint(shard, file, position, layout, false);
                 },
                 failure -> {
-                    context.reportStorageError(failure);
-                    context.discardFile(path, null);
-                    context.scope.schedule(SECOND_NANOS, () -> importingShards.clear(shard));
+                    store.getDirectory().recordWriteError(failure);
+                    file.discardFile();
+                    scope.schedule(backoffNanos, () -> importingShards.clear(shard));
                 });
     }
 
@@ -171,10 +200,10 @@ final class RunInputs {
     private <T> void readBlob(
             BlobRef blob, BlobReader<T> reader, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
         // The file may have been damaged since it was stored.
-        context.worker.blobs.invalidateVerification(blob);
-        context.scope.<MappedFile>startOperation(
-                (success, failure) -> context.worker.blobs.mapBlob(blob, success, failure),
-                mapping -> context.scope.submit(
+        blobs.invalidateVerification(blob);
+        scope.<MappedFile>startOperation(
+                (success, failure) -> blobs.mapBlob(blob, success, failure),
+                mapping -> scope.submit(
                         Environment.Lane.DISK,
                         () -> {
                             try (mapping) {

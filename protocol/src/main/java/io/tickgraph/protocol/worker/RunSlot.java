@@ -1,13 +1,16 @@
 package io.tickgraph.protocol.worker;
 
-import static io.tickgraph.protocol.Durations.SECOND_NANOS;
-
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.TaskScope;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.worker.common.OpenResources;
+import io.tickgraph.protocol.worker.common.RunDescription;
+import io.tickgraph.protocol.worker.replica.ReplicaRecovery;
+import io.tickgraph.protocol.worker.replica.RunDirectory;
 import io.tickgraph.storage.RunFiles;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -21,105 +24,153 @@ import org.slf4j.LoggerFactory;
 final class RunSlot {
     private static final Logger LOGGER = LoggerFactory.getLogger(RunSlot.class);
 
-    private final WorkerResources worker;
+    private final WorkerServices services;
     private final long runId;
     private final Runnable onDeleted;
+    private State state = new Closed();
     private Order.@Nullable Descriptor descriptor;
     private String coordinatorAddress = "";
-    private @Nullable RunContext context;
-    private @Nullable WorkerRun run;
     private Order.@Nullable Poll deferredPoll;
-    private boolean isClosing;
-    private boolean isObsolete;
 
-    RunSlot(WorkerResources worker, long runId, Runnable onDeleted) {
-        this.worker = worker;
+    /** A slot passes through these in order. From {@link Closing} it returns to {@link Recovering}, unless it is deleted. */
+    private sealed interface State {}
+
+    private record Closed() implements State {}
+
+    private record Recovering(Generation generation) implements State {}
+
+    private record Open(Generation generation, WorkerRun run) implements State {}
+
+    private record Closing() implements State {}
+
+    private record Deleted() implements State {}
+
+    /** What exists from the start of a recovery until the generation is closed. */
+    record Generation(
+            RunDescription description, TaskScope scope, OpenResources resources, CoordinatorSession session) {}
+
+    RunSlot(WorkerServices services, long runId, Runnable onDeleted) {
+        this.services = services;
         this.runId = runId;
         this.onDeleted = onDeleted;
     }
 
     void handleOrder(String address, Order order) {
-        int currentEpoch = descriptor == null ? 0 : descriptor.run().epoch();
-        if (isObsolete || order.run().epoch() < currentEpoch) {
+        int epochDistance =
+                order.run().epoch() - (descriptor == null ? 0 : descriptor.run().epoch());
+        if (state instanceof Deleted || epochDistance < 0) {
             return;
         }
-        if (order.run().epoch() == currentEpoch && run != null) {
-            run.handleOrder(order);
+        if (epochDistance == 0 && state instanceof Open open) {
+            open.run().handleOrder(order);
         } else if (order instanceof Order.Poll poll) {
             deferredPoll = poll;
-            if (poll.run().epoch() > currentEpoch) {
-                worker.environment.send(
-                        address, new Report.DescriptorRequest(RunContext.createSender(worker.settings, poll.run())));
+            if (epochDistance > 0) {
+                NodeIdentity identity = services.settings().identity();
+                var sender = new Report.Sender(poll.run(), identity.name(), identity.incarnation());
+                services.environment().send(address, new Report.DescriptorRequest(sender));
             }
-        } else if (order instanceof Order.Descriptor newDescriptor
-                && order.run().epoch() > currentEpoch) {
+        } else if (order instanceof Order.Descriptor newDescriptor && epochDistance > 0) {
             startEpoch(address, newDescriptor);
         }
     }
 
     void handlePeerMessage(String address, PeerMessage message) {
-        if (run != null && context != null && message.run().equals(context.generation)) {
+        if (state instanceof Open(Generation generation, WorkerRun run)
+                && message.run().equals(generation.description().generation())) {
             run.handlePeerMessage(address, message);
         }
     }
 
     /** Frees the run's executors and deletes its files. */
-    void delete() {
-        if (!isObsolete) {
-            isObsolete = true;
-            close();
-        }
+    void deleteRun() {
+        closeGeneration(new Deleted());
+    }
+
+    private @Nullable Generation findGeneration() {
+        return switch (state) {
+            case Recovering recovering -> recovering.generation();
+            case Open open -> open.generation();
+            default -> null;
+        };
     }
 
     private void startEpoch(String address, Order.Descriptor newDescriptor) {
         descriptor = newDescriptor;
         coordinatorAddress = address;
-        if (context != null
-                && context.generation.generation() == newDescriptor.discards().size()) {
-            context.sender = RunContext.createSender(worker.settings, newDescriptor.run());
-            context.coordinatorAddress = address;
+        Generation generation = findGeneration();
+        if (generation != null && generation.description().discards().equals(newDescriptor.discards())) {
+            generation.session().startEpoch(newDescriptor.run(), address);
             answerDeferredPoll();
         } else {
-            close();
+            closeGeneration(new Closing());
         }
     }
 
-    private void close() {
-        RunContext closedContext = context;
-        WorkerRun closedRun = run;
-        context = null;
-        run = null;
-        if (closedContext != null) {
-            isClosing = true;
-            closedContext.scope.close(
-                    () -> worker.closeResources(closedRun == null ? List.of() : closedRun.takeResources(), () -> {
-                        isClosing = false;
-                        openOrDelete();
-                    }));
-        } else if (!isClosing) {
-            openOrDelete();
+    private void closeGeneration(State nextState) {
+        Generation generation = findGeneration();
+        boolean wasClosed = state instanceof Closed;
+        if (state instanceof Open open) {
+            open.run().stopExecutors();
+        }
+        state = nextState;
+        if (generation != null) {
+            generation.scope().close(() -> generation.resources().closeAll(this::finishClosing));
+        } else if (wasClosed) {
+            finishClosing();
         }
     }
 
-    private void openOrDelete() {
-        if (isObsolete) {
-            String directory = RunFiles.getDirectory(runId);
-            worker.blobs.requireBlobs(directory, Set.of(), () -> {});
-            worker.closeResources(List.of(() -> worker.disk.deletePath(directory)), onDeleted);
-            return;
+    private void finishClosing() {
+        services.memory().releaseRun(runId);
+        if (state instanceof Deleted) {
+            deleteFiles();
+        } else {
+            openGeneration(Objects.requireNonNull(descriptor));
         }
-        var opened = new RunContext(worker, Objects.requireNonNull(descriptor), coordinatorAddress);
-        context = opened;
-        opened.scope.submit(
+    }
+
+    private void deleteFiles() {
+        String directory = RunFiles.getDirectory(runId);
+        services.blobs().requireBlobs(directory, Set.of(), () -> {});
+        services.environment()
+                .submit(
+                        Environment.Lane.DISK,
+                        () -> {
+                            services.disk().deletePath(directory);
+                            return directory;
+                        },
+                        _ -> onDeleted.run(),
+                        failure -> {
+                            LOGGER.warn("Cannot delete {}: {}", directory, failure.toString());
+                            onDeleted.run();
+                        });
+    }
+
+    private void openGeneration(Order.Descriptor order) {
+        WorkerSettings settings = services.settings();
+        Environment environment = services.environment();
+        var scope = new TaskScope(
+                environment, order.spec().modelJar().isPresent() ? environment.createSeparateLanes() : environment);
+        var generation = new Generation(
+                RunDescription.create(order, settings.clusterId()),
+                scope,
+                new OpenResources(environment),
+                new CoordinatorSession(scope, order.spec(), settings.identity(), order.run(), coordinatorAddress));
+        var directory =
+                new RunDirectory(scope, services.disk(), generation.resources(), services.freeDiskBytes(), runId);
+        state = new Recovering(generation);
+        scope.submit(
                 Environment.Lane.DISK,
-                new ReplicaRecovery(opened)::readDirectory,
+                new ReplicaRecovery(generation.description(), directory)::readDirectory,
                 recovery -> {
-                    run = new WorkerRun(opened, recovery);
+                    state = new Open(generation, new WorkerRun(services, generation, recovery));
                     answerDeferredPoll();
                 },
                 failure -> {
-                    LOGGER.warn("Cannot read {}: {}", opened.directory, failure.toString());
-                    opened.scope.schedule(SECOND_NANOS, this::close);
+                    LOGGER.warn("Cannot read {}: {}", RunFiles.getDirectory(runId), failure.toString());
+                    scope.schedule(
+                            scope.getSettings().worker().failureBackoffNanos(), () -> closeGeneration(new Closing()));
                 });
     }
 

@@ -16,7 +16,10 @@ import io.tickgraph.protocol.generation.GenerationWorker;
 import io.tickgraph.protocol.message.ClusterMessage;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.PeerMessage;
+import io.tickgraph.protocol.transfer.TransferScheduler;
+import io.tickgraph.protocol.worker.execution.MemoryBudget;
 import io.tickgraph.storage.Disk;
+import io.tickgraph.storage.ResidentBlobs;
 import io.tickgraph.storage.RunFiles;
 import java.io.IOException;
 import java.util.List;
@@ -31,11 +34,12 @@ public final class Worker implements Node {
     private final Environment environment;
     private final WorkerSettings settings;
     private final BlobNode blobs;
-    private final WorkerResources resources;
+    private final WorkerServices services;
     private final SequenceWitness witness;
     private final GenerationWorker generation;
     private final Map<Long, RunSlot> runs = new TreeMap<>();
     private long heartbeatIntervalNanos = HEARTBEAT_INTERVAL_NANOS;
+    private long freeDiskBytes;
     private boolean isStarted;
     private volatile boolean hasRuns;
 
@@ -45,8 +49,20 @@ public final class Worker implements Node {
         this.environment = environment;
         this.settings = settings;
         blobs = new BlobNode(environment, disk, settings.identity(), settings.coordinatorAddresses());
-        resources = new WorkerResources(environment, disk, engine, blobs, settings);
-        blobs.setBudget(resources.checkpointBudget);
+        var transfers = new TransferScheduler(settings.checkpointBytesPerSecond(), environment::getNanos);
+        var memory = new MemoryBudget(
+                settings.memoryLimitBytes(), () -> settings.machineMemoryBytes() / transfers.getSharingWorkerCount());
+        services = new WorkerServices(
+                environment,
+                settings,
+                disk,
+                () -> freeDiskBytes,
+                engine,
+                blobs,
+                new ResidentBlobs(disk),
+                memory,
+                transfers);
+        blobs.setTransferScheduler(transfers);
         witness = new SequenceWitness(environment, disk);
         generation = new GenerationWorker(
                 environment, blobs, settings.identity(), settings.coreCount(), GraphGenerator.getUsableHeapBytes());
@@ -62,7 +78,7 @@ public final class Worker implements Node {
 
     @Override
     public void start() {
-        Disk disk = resources.disk;
+        Disk disk = services.disk();
         blobs.start(() -> environment.submit(
                 Environment.Lane.DISK,
                 () -> new StoredState(
@@ -75,7 +91,7 @@ public final class Worker implements Node {
         isStarted = true;
         stored.runIds().forEach(this::getSlot);
         witness.recordSequence(stored.witnessedSequence());
-        resources.freeDiskBytes = stored.freeDiskBytes();
+        freeDiskBytes = stored.freeDiskBytes();
         sendHeartbeats();
         measureFreeDiskLater();
     }
@@ -97,10 +113,10 @@ public final class Worker implements Node {
             witness.recordSequence(reply.sequence());
             heartbeatIntervalNanos = reply.intervalNanos();
 
-            resources.checkpointBudget.setSharingWorkerCount(reply.busyWorkerCount(), environment.getNanos());
+            services.transfers().setSharingWorkerCount(reply.busyWorkerCount());
             reply.obsoleteRunIds().stream()
                     .filter(runs::containsKey)
-                    .forEach(runId -> getSlot(runId).delete());
+                    .forEach(runId -> getSlot(runId).deleteRun());
         }
     }
 
@@ -115,21 +131,22 @@ public final class Worker implements Node {
     }
 
     private RunSlot getSlot(long runId) {
-        return runs.computeIfAbsent(runId, _ -> new RunSlot(resources, runId, () -> runs.remove(runId)));
+        return runs.computeIfAbsent(runId, _ -> new RunSlot(services, runId, () -> runs.remove(runId)));
     }
 
     private void sendHeartbeats() {
         List<WorkerCapacity.RunUsage> usage = runs.keySet().stream()
-                .map(runId -> new WorkerCapacity.RunUsage(runId, resources.getMemoryBytes(runId)))
+                .map(runId ->
+                        new WorkerCapacity.RunUsage(runId, services.memory().getExecutorBytes(runId)))
                 .toList();
         var capacity = new WorkerCapacity(
                 settings.coreCount(),
                 settings.machineMemoryBytes(),
                 settings.memoryLimitBytes(),
                 settings.heapBytes(),
-                resources.freeDiskBytes,
+                freeDiskBytes,
                 settings.checkpointBytesPerSecond(),
-                resources.checkpointBudget.getWrittenBytes(),
+                services.transfers().getWrittenBytes(),
                 usage);
         var heartbeat = new ClusterMessage.WorkerHeartbeat(
                 settings.identity(), capacity, witness.getSequence(), heartbeatIntervalNanos);
@@ -140,12 +157,12 @@ public final class Worker implements Node {
 
     private void measureFreeDiskLater() {
         Consumer<Long> record = freeBytes -> {
-            resources.freeDiskBytes = freeBytes;
+            freeDiskBytes = freeBytes;
             measureFreeDiskLater();
         };
         environment.schedule(
                 SECOND_NANOS,
                 () -> environment.submit(
-                        Environment.Lane.DISK, resources.disk::getFreeBytes, record, _ -> record.accept(0L)));
+                        Environment.Lane.DISK, services.disk()::getFreeBytes, record, _ -> record.accept(0L)));
     }
 }

@@ -1,99 +1,129 @@
 package io.tickgraph.protocol.worker;
 
 import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.protocol.TaskScope;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.Role;
+import io.tickgraph.protocol.transfer.TransferScheduler;
+import io.tickgraph.protocol.worker.common.LocalPlacement;
+import io.tickgraph.protocol.worker.common.PeerMonitor;
+import io.tickgraph.protocol.worker.common.RunDescription;
+import io.tickgraph.protocol.worker.exchange.TickExchange;
+import io.tickgraph.protocol.worker.execution.CheckpointWriter;
+import io.tickgraph.protocol.worker.execution.JobRunner;
+import io.tickgraph.protocol.worker.execution.LoadedShard;
+import io.tickgraph.protocol.worker.execution.ShardLoader;
+import io.tickgraph.protocol.worker.execution.ShardRunner;
+import io.tickgraph.protocol.worker.execution.Topologies;
+import io.tickgraph.protocol.worker.execution.VerificationRounds;
+import io.tickgraph.protocol.worker.replica.Replica;
+import io.tickgraph.protocol.worker.replica.ReplicaRecovery;
+import io.tickgraph.protocol.worker.replica.ReplicaStore;
+import io.tickgraph.protocol.worker.replication.CheckpointDownloader;
+import io.tickgraph.protocol.worker.replication.CheckpointServer;
+import io.tickgraph.protocol.worker.replication.LogFollower;
+import io.tickgraph.protocol.worker.replication.LogSender;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the components that serve one generation of one run on a worker, and dispatches its messages to them. */
-final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
-
-    private final RunContext context;
+final class WorkerRun implements ReplicaStore.Listener {
+    private final TaskScope scope;
+    private final RunDescription run;
+    private final CoordinatorSession session;
+    private final boolean allowsFaultInjection;
     private final ReplicaStore store;
     private final RunInputs inputs;
+    private final ShardLoader loader;
     private final PeerMonitor peers;
     private final TickExchange exchange;
     private final LogSender logSender;
     private final LogFollower logFollower;
+    private final VerificationRounds verificationRounds;
     private final CheckpointServer checkpointServer;
     private final CheckpointDownloader checkpointDownloader;
     private final CheckpointWriter checkpointWriter;
     private final JobRunner jobs;
-    private final VerificationRounds verificationRounds;
-    private final WarmTopologies warmTopologies;
     private final @Nullable ShardRunner[] runners;
 
-    private int placementEpoch;
-
-    WorkerRun(RunContext context, ReplicaRecovery recovery) {
-        this.context = context;
-        runners = new ShardRunner[context.spec.getShardCount()];
-        store = new ReplicaStore(context, recovery, this);
-        inputs = new RunInputs(context, store, this::advanceAll);
-        peers = new PeerMonitor(context.scope);
-        logSender = new LogSender(context, store);
+    WorkerRun(WorkerServices services, RunSlot.Generation generation, ReplicaRecovery recovery) {
+        WorkerSettings settings = services.settings();
+        TransferScheduler transfers = services.transfers();
+        scope = generation.scope();
+        run = generation.description();
+        session = generation.session();
+        allowsFaultInjection = settings.allowsFaultInjection();
+        runners = new ShardRunner[run.spec().getShardCount()];
+        store = new ReplicaStore(scope, session, recovery, this);
+        inputs = new RunInputs(scope, run, session, services.engine(), services.blobs(), store, this::advanceAll);
+        var topologies = new Topologies(
+                scope,
+                run,
+                session,
+                services.blobs(),
+                services.residentBlobs(),
+                services.memory(),
+                generation.resources());
+        loader = new ShardLoader(
+                run, topologies, store.getDirectory(), services.memory(), generation.resources(), inputs::getProgram);
+        peers = new PeerMonitor(scope);
         exchange = new TickExchange(
-                context, peers, this::findExecutor, shard -> getRunner(shard).startNextTask());
+                scope,
+                run,
+                session,
+                peers,
+                settings.minRelayWorkerCount(),
+                shard -> getRunner(shard).findLoaded(),
+                this::advanceRunner);
+        logSender = new LogSender(scope, run, session, store, transfers);
+        logFollower = new LogFollower(scope, run, session, store, peers);
         verificationRounds = new VerificationRounds(
-                context.scope, shard -> getRunner(shard).requestVerification(), logSender::sendPendingRecords);
-        logFollower = new LogFollower(context, store, peers);
-        checkpointServer = new CheckpointServer(context, store);
-        checkpointDownloader = new CheckpointDownloader(context, store, this::findExecutor);
-        checkpointWriter = new CheckpointWriter(context, store, this::getRunner, checkpointServer::isBeingDownloaded);
-        jobs = new JobRunner(context, this::getRunner);
-        warmTopologies = new WarmTopologies(context);
-        context.scope.scheduleRepeatedly(Worker.HEARTBEAT_INTERVAL_NANOS, warmTopologies::updateCopies);
-        context.scope.scheduleRepeatedly(TickExchange.FETCH_INTERVAL_NANOS / 2, exchange::fetchMissingBatches);
-        context.scope.scheduleRepeatedly(LogFollower.RESUBSCRIBE_INTERVAL_NANOS, logFollower::resubscribeSilentShards);
-        context.scope.scheduleRepeatedly(RunInputs.RETRY_INTERVAL_NANOS, inputs::acquireInputs);
+                scope, shard -> getRunner(shard).requestVerification(), logSender::sendPendingRecords);
+        checkpointServer = new CheckpointServer(scope, run, store, transfers);
+        checkpointDownloader = new CheckpointDownloader(scope, run, session, store, transfers, this::getExecutorTick);
+        checkpointWriter = new CheckpointWriter(
+                scope,
+                run,
+                session,
+                store,
+                transfers,
+                this::getRunner,
+                checkpointServer::isBeingDownloaded,
+                settings.minDeltaStateBytes());
+        jobs = new JobRunner(scope, run, session, services.blobs(), store.getDirectory(), transfers, this::getRunner);
     }
 
     /** Handles an order of the current epoch. */
     void handleOrder(Order order) {
+        LocalPlacement previous = session.getPlacement();
         switch (order) {
-            case Order.Descriptor _ -> {}
-            case Order.Placement placement -> handlePlacement(placement);
-            case Order.Release release -> {
-                exchange.handleRelease(release);
-                release.shards().forEach(manifest -> getRunner(manifest.shard()).startNextTask());
-            }
+            case Order.Placement placement when session.acceptPlacement(placement) -> applyPlacement(previous);
+            case Order.PlacementChange change when session.acceptPlacementChange(change) -> applyPlacement(previous);
+            case Order.Release release -> exchange.handleRelease(release);
             case Order.Poll poll -> handlePoll(poll);
             case Order.JobRequest request -> jobs.handleRequest(request);
-            case Order.FlipBit flip -> {
-                if (context.worker.settings.allowsFaultInjection()) {
-                    getRunner(flip.shard())
-                            .runExclusively(
-                                    _ -> executor -> {
-                                        executor.flipStateBit(flip.bitIndex());
-                                        return flip;
-                                    },
-                                    _ -> {},
-                                    () -> {});
-                }
-            }
+            case Order.FlipBit flip
+            when allowsFaultInjection -> getRunner(flip.shard()).flipStateBit(flip.bitIndex());
+            case Order.Descriptor _, Order.Placement _, Order.PlacementChange _, Order.FlipBit _ -> {}
         }
     }
 
     /** Handles a message of the current generation. */
     void handlePeerMessage(String address, PeerMessage message) {
+        if (message instanceof PeerMessage.FetchBatches || message instanceof PeerMessage.Subscribe) {
+            scope.send(address, new PeerMessage.Acknowledgement(run.generation()));
+        }
         switch (message) {
             case PeerMessage.Batches batches -> exchange.handleBatches(address, batches);
             case PeerMessage.Bundle bundle -> exchange.handleBundle(address, bundle);
-            case PeerMessage.FetchBatches fetch -> {
-                context.scope.send(address, new PeerMessage.Acknowledgement(context.generation));
-                exchange.handleFetch(address, fetch);
-            }
-            case PeerMessage.Subscribe subscribe -> {
-                context.scope.send(address, new PeerMessage.Acknowledgement(context.generation));
-                logSender.handleSubscribe(address, subscribe);
-            }
+            case PeerMessage.FetchBatches fetch -> exchange.handleFetch(address, fetch);
+            case PeerMessage.Subscribe subscribe -> logSender.handleSubscribe(address, subscribe);
             case PeerMessage.Acknowledgement _ -> peers.handleAcknowledgement(address);
             case PeerMessage.Records records -> logFollower.handleRecords(records);
             case PeerMessage.RejectCursor rejection -> logFollower.handleRejection(address, rejection);
@@ -103,43 +133,41 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
         }
     }
 
-    /** Returns what must be closed, in order, once the run has no pending task. */
-    List<AutoCloseable> takeResources() {
-        var resources = new ArrayList<AutoCloseable>(store.log.getOpenFiles());
-        resources.addAll(checkpointDownloader.getOpenFiles());
-        resources.addAll(checkpointWriter.getOpenFiles());
-        resources.addAll(warmTopologies.takeResources());
-        for (ShardRunner runner : runners) {
-            if (runner != null) {
-                resources.addAll(runner.slot.takeResources());
-            }
-        }
-        return resources;
+    /** Makes the tasks of a model in a child process end. */
+    void stopExecutors() {
+        Optional.ofNullable(inputs.getProgram()).ifPresent(ShardProgram::stopExecutors);
     }
 
-    private void handlePlacement(Order.Placement order) {
-        LocalPlacement previous = context.placement;
-        int ownIndex = order.workers().indexOf(context.worker.settings.identity());
-        if (ownIndex < 0 || order.version() <= getPlacementVersion()) {
-            return;
+    @Override
+    public void handleAppend(int shard) {
+        logSender.handleAppend(shard);
+        advanceRunner(shard);
+    }
+
+    @Override
+    public void handleRebase(int shard) {
+        logSender.handleRebase(shard);
+        if (store.getReplica(shard).getLastRecordBytes() == 0) {
+            logFollower.subscribeShards(List.of(shard), true);
         }
-        var placement = new LocalPlacement(order, ownIndex);
-        placementEpoch = order.run().epoch();
-        context.placement = placement;
-        for (int shard = 0; shard < context.spec.getShardCount(); shard++) {
+        advanceRunner(shard);
+    }
+
+    private void applyPlacement(LocalPlacement previous) {
+        LocalPlacement placement = session.getPlacement();
+        for (int shard = 0; shard < runners.length; shard++) {
             if (store.getReplica(shard).contradicts(placement.getShard(shard).committed())) {
                 store.dropReplica(shard);
             }
         }
-        context.recordCommit(order.committedTick());
         // Demoted shards release their memory before promoted ones reserve theirs.
         previous.memberShards.stream()
                 .filter(shard -> !placement.needsExecutor(shard))
-                .forEach(shard -> getRunner(shard).startNextTask());
+                .forEach(this::advanceRunner);
         advanceAll();
         int[] promoted = placement.memberShards.stream()
-                .filter(shard -> placement.hasRole(shard, Role.PRIMARY) && !previous.hasRole(shard, Role.PRIMARY))
                 .mapToInt(Integer::intValue)
+                .filter(shard -> placement.hasRole(shard, Role.PRIMARY) && !previous.hasRole(shard, Role.PRIMARY))
                 .toArray();
         exchange.handlePlacement(
                 promoted,
@@ -148,143 +176,95 @@ final class WorkerRun implements ReplicaStore.Listener, ShardRunner.Host {
                         .min()
                         .orElse(0));
         logSender.handlePlacement();
-        checkpointDownloader.handlePlacement();
-        logFollower.subscribeShards(
-                placement.memberShards.stream()
-                        .filter(shard -> !previous.isMember(shard)
-                                || !Objects.equals(previous.findRemoteSource(shard), placement.findRemoteSource(shard)))
-                        .toList(),
-                true);
-    }
-
-    private int getPlacementVersion() {
-        return placementEpoch == context.sender.run().epoch() ? context.placement.version : 0;
+        checkpointDownloader.advanceDownloads();
+        logFollower.handlePlacement(previous);
     }
 
     private void handlePoll(Order.Poll poll) {
-        context.recordCommit(poll.committedTick());
-        context.sealedTick = Math.max(context.sealedTick, poll.sealedTick());
+        session.acceptPoll(poll);
         exchange.dropCommittedTicks();
         var statuses = new ArrayList<Report.ReplicaStatus>();
-        for (int shard = 0; shard < context.spec.getShardCount(); shard++) {
-            Replica replica = store.getReplica(shard);
-            if (context.placement.isMember(shard) || !replica.isEmpty()) {
-                releaseObsoleteData(replica);
-                statuses.add(describeReplica(replica, poll.completedTick()));
+        var faults = new ArrayList<>(inputs.findFault().stream().toList());
+        for (int shard = 0; shard < runners.length; shard++) {
+            if (session.getPlacement().isMember(shard)
+                    || store.getReplica(shard).getLastPosition().tick() >= 0) {
+                releaseObsoleteData(shard);
+                statuses.add(describeReplica(shard, poll.completedTick()));
             }
+            Optional.ofNullable(runners[shard]).map(ShardRunner::findFault).ifPresent(faults::add);
         }
-        String storageError = store.log.getError().isEmpty() ? context.getRecentStorageError() : store.log.getError();
-        context.sendReport(new Report.Status(
-                context.sender,
+        session.sendReport(new Report.Status(
+                session.getSender(),
                 poll.pollId(),
-                getPlacementVersion(),
+                session.getPlacementVersion(),
                 statuses,
-                store.log.getBacklogNanos(),
-                storageError,
+                store.getLog().getBacklogNanos(),
+                store.getLog().getStorageError(),
                 peers.getUnreachableAddresses(),
-                context.findEarliestFault(),
+                faults.stream().min(Comparator.comparing(Report.Fault::kind).thenComparingInt(Report.Fault::tick)),
                 computeLogHeadroomBytes()));
-        advanceRunners();
+        session.getPlacement().memberShards.forEach(this::advanceRunner);
         checkpointWriter.advanceCheckpoints();
     }
 
     /** Unlimited unless a checkpoint is on its way. The margin is for released ticks and other workers on the disk. */
     private long computeLogHeadroomBytes() {
-        for (int shard : context.placement.memberShards) {
-            if (store.getReplica(shard).logBytes > context.computeLogLimitBytes(shard)
-                    && (context.placement.hasRole(shard, Role.PRIMARY) || checkpointDownloader.hasDownload(shard))) {
-                return context.worker.freeDiskBytes - store.log.getSizeBytes();
+        LocalPlacement placement = session.getPlacement();
+        for (int shard : placement.memberShards) {
+            if (store.computeLogFraction(shard) > 1
+                    && (placement.hasRole(shard, Role.PRIMARY) || checkpointDownloader.hasDownload(shard))) {
+                return store.getDirectory().getFreeBytes() - store.getLog().getSizeBytes();
             }
         }
         return Long.MAX_VALUE;
     }
 
-    private void releaseObsoleteData(Replica replica) {
-        int shard = replica.shard;
-        LocalPlacement placement = context.placement;
+    private void releaseObsoleteData(int shard) {
+        LocalPlacement placement = session.getPlacement();
         // A replica that is ahead of the committed tick may hold commits of which a stale coordinator knows nothing.
         if (!placement.isMember(shard)
-                && getPlacementVersion() > 0
+                && session.getPlacementVersion() > 0
                 && placement.getShard(shard).isFullyReplicated()
-                && replica.getLastPosition().tick() <= context.committedTick) {
+                && store.getReplica(shard).getLastPosition().tick() <= session.getCommittedTick()) {
             store.dropReplica(shard);
         }
-        replica.evictRecords(placement.needsExecutor(shard) ? context.committedTick : Integer.MAX_VALUE);
-        LoadedShard executor = findExecutor(shard);
-        if (executor != null) {
-            executor.dropObsoleteResults(context.committedTick, context.sealedTick);
-        }
+        store.evictRecords(shard);
     }
 
-    private Report.ReplicaStatus describeReplica(Replica replica, int completedTick) {
-        ExecutorSlot slot = getRunner(replica.shard).slot;
-        LoadedShard loaded = slot.getLoaded();
+    private Report.ReplicaStatus describeReplica(int shard, int completedTick) {
+        Replica replica = store.getReplica(shard);
+        LoadedShard loaded = getRunner(shard).findLoaded();
+        int unverifiedTick = loaded != null && loaded.hasUnverifiedRecords() ? getExecutorTick(shard) : -1;
         return new Report.ReplicaStatus(
-                replica.shard,
-                store.log.hasUnconfirmedSegment() ? replica.checkpoint : replica.getDurablePosition(completedTick),
-                Math.max(
-                        replica.getLastPosition().tick(),
-                        loaded == null || loaded.unverifiedRecords.isEmpty() ? -1 : loaded.position.tick()),
-                replica.checkpoint.tick(),
-                inputs.hasInputs(replica.shard),
-                Optional.ofNullable(slot.getLoaded()).map(LoadedShard::takeStatus),
-                slot.lacksMemory());
+                shard,
+                store.getDurablePosition(shard, completedTick),
+                Math.max(replica.getLastPosition().tick(), unverifiedTick),
+                replica.getCheckpoint().tick(),
+                inputs.hasInputs(shard),
+                Optional.ofNullable(loaded).map(LoadedShard::takeStatus),
+                getRunner(shard).lacksMemory());
     }
 
     private void advanceAll() {
         inputs.acquireInputs();
-        advanceRunners();
+        session.getPlacement().memberShards.forEach(this::advanceRunner);
     }
 
-    private void advanceRunners() {
-        context.placement.memberShards.forEach(shard -> getRunner(shard).startNextTask());
+    private void advanceRunner(int shard) {
+        getRunner(shard).startNextTask();
+    }
+
+    private int getExecutorTick(int shard) {
+        LoadedShard loaded = getRunner(shard).findLoaded();
+        return loaded == null ? -1 : loaded.getPosition().tick();
     }
 
     private ShardRunner getRunner(int shard) {
         ShardRunner runner = runners[shard];
         if (runner == null) {
-            runner = new ShardRunner(context, store, shard, this);
+            runner = new ShardRunner(scope, session, store, loader, exchange, verificationRounds, shard);
             runners[shard] = runner;
         }
         return runner;
-    }
-
-    private @Nullable LoadedShard findExecutor(int shard) {
-        return getRunner(shard).slot.getLoaded();
-    }
-
-    @Override
-    public void handleAppend(int shard) {
-        logSender.handleAppend(shard);
-        getRunner(shard).startNextTask();
-    }
-
-    @Override
-    public void handleRebase(int shard) {
-        logSender.handleRebase(shard);
-        if (store.getReplica(shard).entries.isEmpty()) {
-            logFollower.subscribeShards(List.of(shard), true);
-        }
-        getRunner(shard).startNextTask();
-    }
-
-    @Override
-    public @Nullable ShardProgram getProgram() {
-        return inputs.getProgram();
-    }
-
-    @Override
-    public ShardRunner.@Nullable ReadyTick findReadyTick(int shard, int previousTick) {
-        return exchange.findReadyTick(shard, previousTick);
-    }
-
-    @Override
-    public VerificationRounds getVerificationRounds() {
-        return verificationRounds;
-    }
-
-    @Override
-    public void handleOutbox(int shard, int tick) {
-        exchange.handleOutbox(shard, tick);
     }
 }

@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.worker;
 
 import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.WorkerCapacity;
 import java.util.List;
 
 /** The configuration of a worker; {@link WorkerCapacity} describes the resources. */

@@ -6,7 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.tickgraph.protocol.CheckpointBudget;
+import io.tickgraph.protocol.transfer.TransferPriority;
+import io.tickgraph.protocol.transfer.TransferScheduler;
 import io.tickgraph.storage.BlobRef;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -109,8 +110,8 @@ class BlobTransferTest {
     @ValueSource(booleans = {false, true})
     void chargesOnlyPacedCopiesToCheckpointBudget(boolean isPaced) {
         var coordinator = cluster.coordinators.getFirst();
-        var budget = new CheckpointBudget(CONTENT.length / 2, coordinator.getNanos());
-        cluster.workers.forEach(worker -> worker.node.setBudget(budget));
+        var budget = new TransferScheduler(CONTENT.length / 2, coordinator::getNanos);
+        cluster.workers.forEach(worker -> worker.node.setTransferScheduler(budget));
         BlobRef blob = coordinator.storeBlob(CONTENT);
         List<Boolean> results = new ArrayList<>();
         long startNanos = coordinator.getNanos();
@@ -128,16 +129,18 @@ class BlobTransferTest {
     @Test
     void delaysEachChunkOfPacedFetch() {
         var reader = cluster.workers.getLast();
-        var budget = new CheckpointBudget(1L << 30, reader.getNanos());
-        reader.node.setBudget(budget);
+        var budget = new TransferScheduler(1L << 30, reader::getNanos);
+        reader.node.setTransferScheduler(budget);
         BlobRef blob = cluster.workers.getFirst().storeBlob(CONTENT);
 
         reader.node.requireBlobs("run", Set.of(blob), () -> {});
-        reader.node.paceFetch(blob, chunkBytes -> SECONDS.toNanos(10) * chunkBytes / CONTENT.length);
-        cluster.runFor(Duration.ofSeconds(9));
+        Duration expected = Duration.ofMillis(400L * CONTENT.length / BlobMessage.Chunk.SIZE_BYTES);
+        reader.node.paceFetch(blob, () -> new TransferPriority.Repair(CONTENT.length, expected.toNanos()));
+        cluster.runFor(expected.multipliedBy(9).dividedBy(10));
 
         assertFalse(reader.node.containsBlob(blob));
-        assertArrayEquals(CONTENT, fetchBlob(reader, blob, Duration.ofSeconds(3)));
+        assertArrayEquals(
+                CONTENT, fetchBlob(reader, blob, expected.multipliedBy(3).dividedBy(10)));
         assertEquals(CONTENT.length, budget.getWrittenBytes());
     }
 

@@ -1,0 +1,24 @@
+package io.tickgraph.protocol.transfer;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+/** How much of the budget a transfer may use. Its traffic delays every tick, so one that can wait gets less. */
+public sealed interface TransferPriority {
+    TransferPriority URGENT = new Urgent();
+
+    /** The whole budget. */
+    record Urgent() implements TransferPriority {}
+
+    /** A third copy, of which {@code sizeBytes} may take {@code durationNanos}; see journal/repair-throttle.md. */
+    record Repair(long sizeBytes, long durationNanos) implements TransferPriority {
+        /** The most by which pacing a file prolongs a repair. */
+        private static final long FILE_DURATION_NANOS = 10 * SECOND_NANOS;
+
+        public static Repair createForFile(long sizeBytes) {
+            return new Repair(sizeBytes, FILE_DURATION_NANOS);
+        }
+    }
+
+    /** A checkpoint that only shortens a log, which is at {@code logFraction} of its limit; see journal/heavy-state.md. */
+    record Refresh(double logFraction) implements TransferPriority {}
+}

@@ -1,0 +1,26 @@
+package io.tickgraph.protocol.worker.common;
+
+import io.tickgraph.protocol.message.Report;
+
+/** A read-only view of what a run's coordinator last said, and the way to answer it. */
+public interface CoordinatorView {
+    LocalPlacement getPlacement();
+
+    int getCommittedTick();
+
+    /** Returns the tick up to which output rows may be dropped. */
+    int getSealedTick();
+
+    /** Returns the mean duration of the ticks of the last commit. */
+    long getTickNanos();
+
+    /** Returns whether copying a replica of {@code shard} would slow a run that commits without it. */
+    boolean canDeferRepair(int shard);
+
+    Report.Sender getSender();
+
+    void sendReport(Report report);
+
+    /** Reports damage that this worker repairs by itself. */
+    void reportCorruption(int shard, int tick, String detail);
+}

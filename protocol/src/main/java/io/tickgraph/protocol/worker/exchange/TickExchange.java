@@ -1,0 +1,257 @@
+package io.tickgraph.protocol.worker.exchange;
+
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.message.Order;
+import io.tickgraph.protocol.message.PeerMessage;
+import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.message.Role;
+import io.tickgraph.protocol.worker.common.CoordinatorView;
+import io.tickgraph.protocol.worker.common.PeerMonitor;
+import io.tickgraph.protocol.worker.common.RunDescription;
+import io.tickgraph.protocol.worker.execution.LoadedShard;
+import io.tickgraph.protocol.worker.execution.TickSource;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The worker's side of the barrier. It matches inboxes against manifests, and once all of the worker's released shards
+ * have executed a tick, sends one frame to each peer and one report.
+ */
+public final class TickExchange implements TickSource {
+    private final Environment environment;
+    private final CoordinatorView coordinator;
+    private final IntFunction<@Nullable LoadedShard> executors;
+    private final IntConsumer onTickReady;
+    private final int shardCount;
+    private final BatchSender sender;
+    private final FrameRelay relay;
+    private final BatchFetcher fetcher;
+    private final TreeMap<Integer, ReleasedTick> releases = new TreeMap<>();
+    private final TreeMap<Integer, Map<Integer, Inbox>> inboxesByTick = new TreeMap<>();
+
+    /** The tick that each shard executes after each of its ticks. */
+    private final Map<Step, ReleasedTick> successors = new HashMap<>();
+
+    /** A report precedes its tick's frames, so it states the time that the previous tick's took. */
+    private long lastEncodeNanos;
+
+    private record Step(int shard, int previousTick) {}
+
+    public TickExchange(
+            Environment environment,
+            RunDescription run,
+            CoordinatorView coordinator,
+            PeerMonitor peers,
+            int minRelayWorkerCount,
+            IntFunction<@Nullable LoadedShard> executors,
+            IntConsumer onTickReady) {
+        this.environment = environment;
+        this.coordinator = coordinator;
+        this.executors = executors;
+        this.onTickReady = onTickReady;
+        shardCount = run.spec().getShardCount();
+        sender = new BatchSender(environment, run, coordinator, this::findPrimary, this::receiveLocalOutboxes);
+        relay = new FrameRelay(environment, run, coordinator, minRelayWorkerCount, this::receiveFrame);
+        fetcher = new BatchFetcher(environment, run, coordinator, peers, this::findMissingBatches);
+    }
+
+    public void handleRelease(Order.Release release) {
+        if (release.tick() <= coordinator.getCommittedTick()) {
+            return;
+        }
+        ReleasedTick released = releases.computeIfAbsent(release.tick(), _ -> {
+            fetcher.resetBackoff();
+            fetcher.recordProgress();
+            return new ReleasedTick(release, environment.getNanos());
+        });
+        for (Order.ShardRelease manifest : release.shards()) {
+            released.manifests.put(manifest.shard(), manifest);
+            released.unreportedShards.set(manifest.shard());
+            successors.put(new Step(manifest.shard(), manifest.previousTick()), released);
+        }
+        finishIfExecuted(released);
+        release.shards().forEach(manifest -> onTickReady.accept(manifest.shard()));
+    }
+
+    public void handleBatches(String address, PeerMessage.Batches batches) {
+        fetcher.recordFrame(address, batches);
+        receiveFrame(batches);
+    }
+
+    public void handleBundle(String address, PeerMessage.Bundle bundle) {
+        relay.handleBundle(address, bundle);
+    }
+
+    public void handleFetch(String address, PeerMessage.FetchBatches fetch) {
+        sender.handleFetch(address, fetch);
+    }
+
+    /** Requests what the {@code promoted} shards need from {@code firstTick} on, and stops waiting for demoted ones. */
+    public void handlePlacement(int[] promoted, int firstTick) {
+        if (promoted.length > 0) {
+            fetcher.fetchForNewPrimaries(promoted, Math.max(firstTick, coordinator.getCommittedTick()));
+        }
+        fetcher.resetBackoff();
+        sender.handlePlacement();
+        relay.handlePlacement();
+        for (int shard : promoted) {
+            // A standby may have replayed a tick whose frames its predecessor never sent.
+            LoadedShard primary = findPrimary(shard);
+            if (primary != null) {
+                handleOutbox(shard, primary.getPosition().tick());
+            }
+        }
+        releases.values().forEach(this::finishIfExecuted);
+    }
+
+    public void dropCommittedTicks() {
+        Map<Integer, ReleasedTick> committed = releases.headMap(coordinator.getCommittedTick(), true);
+        for (ReleasedTick released : committed.values()) {
+            released.manifests.forEach(
+                    (shard, manifest) -> successors.remove(new Step(shard, manifest.previousTick())));
+        }
+        committed.clear();
+        inboxesByTick.headMap(coordinator.getCommittedTick()).clear();
+        relay.dropCommittedTicks();
+    }
+
+    @Override
+    public @Nullable ReadyTick findReadyTick(int shard, int previousTick) {
+        ReleasedTick released = successors.get(new Step(shard, previousTick));
+        if (released == null) {
+            return null;
+        }
+        Inbox inbox = getInboxes(released.tick - 1).apply(shard);
+        BitSet sources = released.getSources(shard);
+        return inbox.containsAll(sources)
+                ? new ReadyTick(released.tick, () -> inbox.assembleInputs(released.globals, sources))
+                : null;
+    }
+
+    @Override
+    public void handleOutbox(int shard, int tick) {
+        Map<Integer, Inbox> consumed = inboxesByTick.get(tick - 1);
+        if (consumed != null) {
+            consumed.remove(shard);
+        }
+        LoadedShard primary = findPrimary(shard);
+        if (tick < coordinator.getCommittedTick() || primary == null) {
+            return;
+        }
+        ReleasedTick released = releases.get(tick);
+        // A large outbox is sent at once, so that its transfer overlaps the execution of other shards.
+        if (released == null
+                || !released.unreportedShards.get(shard)
+                || BatchSender.isLarge(primary.getOutboxes(tick, tick).get(tick))) {
+            var source = new BitSet();
+            source.set(shard);
+            sender.sendOutboxes(tick, source);
+        } else {
+            released.unsentShards.set(shard);
+        }
+        if (released != null) {
+            finishIfExecuted(released);
+        }
+    }
+
+    private void finishIfExecuted(ReleasedTick released) {
+        var reports = new ArrayList<Report.ShardReport>();
+        BitSet unreported = released.unreportedShards;
+        for (int shard = unreported.length() - 1; shard >= 0; shard = unreported.previousSetBit(shard - 1)) {
+            if (coordinator.getPlacement().hasRole(shard, Role.PRIMARY)) {
+                LoadedShard primary = executors.apply(shard);
+                Report.ShardReport report = primary == null ? null : primary.findReport(released.tick);
+                if (report == null) {
+                    return;
+                }
+                reports.add(report);
+            }
+        }
+        long executedNanos = environment.getNanos();
+        var sources = (BitSet) released.unsentShards.clone();
+        released.unsentShards.clear();
+        unreported.clear();
+        // The report goes first, so that its round trip overlaps the transfer of the frames.
+        if (!reports.isEmpty()) {
+            coordinator.sendReport(new Report.TickReport(
+                    coordinator.getSender(),
+                    released.tick,
+                    reports,
+                    released.lastStartNanos - released.releaseNanos,
+                    executedNanos - released.lastStartNanos,
+                    lastEncodeNanos));
+        }
+        // Relays wait for this worker even if all of its outboxes were large and have been sent already.
+        if (!reports.isEmpty() && relay.isEnabled(released.relayVersion)) {
+            released.relayVersion = Order.Release.NO_RELAY;
+            relay.sendFrames(released.tick, sender.routeOutboxes(released.tick, sources));
+        } else if (!sources.isEmpty()) {
+            sender.sendOutboxes(released.tick, sources);
+        }
+        lastEncodeNanos = sources.isEmpty() ? lastEncodeNanos : environment.getNanos() - executedNanos;
+    }
+
+    private void receiveFrame(PeerMessage.Batches batches) {
+        if (batches.sources().length > 0 && batches.tick() >= coordinator.getCommittedTick()) {
+            BatchFrames.decode(batches, getInboxes(batches.tick()));
+            notifyCompleteInboxes(batches.tick(), batches.destinations());
+        }
+    }
+
+    private void receiveLocalOutboxes(int tick, List<BatchFrames.Source> outboxes, int[] destinations) {
+        if (tick >= coordinator.getCommittedTick()) {
+            BatchFrames.transferLocally(outboxes, destinations, getInboxes(tick));
+            notifyCompleteInboxes(tick, destinations);
+        }
+    }
+
+    private void notifyCompleteInboxes(int tick, int[] destinations) {
+        fetcher.recordProgress();
+        ReleasedTick consumer = releases.get(tick + 1);
+        if (consumer == null) {
+            return;
+        }
+        Map<Integer, Inbox> inboxes = inboxesByTick.getOrDefault(tick, Map.of());
+        for (Integer shard : destinations) {
+            Order.ShardRelease manifest = consumer.manifests.get(shard);
+            Inbox inbox = inboxes.get(shard);
+            if (manifest != null && inbox != null && inbox.containsAll(manifest.sources())) {
+                consumer.lastStartNanos = environment.getNanos();
+                onTickReady.accept(shard);
+            }
+        }
+    }
+
+    private List<BatchFetcher.MissingBatches> findMissingBatches() {
+        var missing = new ArrayList<BatchFetcher.MissingBatches>();
+        for (int shard : coordinator.getPlacement().memberShards) {
+            LoadedShard primary = findPrimary(shard);
+            ReleasedTick released = primary == null
+                    ? null
+                    : successors.get(new Step(shard, primary.getPosition().tick()));
+            if (released != null) {
+                Inbox inbox = getInboxes(released.tick - 1).apply(shard);
+                missing.add(new BatchFetcher.MissingBatches(
+                        released.tick - 1, shard, inbox.getMissingSources(released.getSources(shard))));
+            }
+        }
+        return missing;
+    }
+
+    private @Nullable LoadedShard findPrimary(int shard) {
+        return coordinator.getPlacement().hasRole(shard, Role.PRIMARY) ? executors.apply(shard) : null;
+    }
+
+    /** Returns the function that finds or creates a shard's inbox for the batches of {@code tick}. */
+    private IntFunction<Inbox> getInboxes(int tick) {
+        Map<Integer, Inbox> inboxes = inboxesByTick.computeIfAbsent(tick, _ -> new HashMap<>());
+        return shard -> inboxes.computeIfAbsent(shard, _ -> new Inbox(shardCount));
+    }
+}

@@ -1,0 +1,38 @@
+package io.tickgraph.protocol.worker.execution;
+
+import io.tickgraph.engine.CorruptStateException;
+import io.tickgraph.engine.StateCapture;
+import io.tickgraph.storage.CheckpointFile;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * The state of a shard at one position, open for writing until {@code release} runs on the event loop.
+ *
+ * @param verifyInputs throws {@link CorruptStateException} if the graph copy or the header's output rows have changed
+ */
+record Capture(
+        CheckpointFile.Header header,
+        StateCapture state,
+        Runnable verifyInputs,
+        Consumer<Optional<Throwable>> release) {
+    static void checkDigest(long actualDigest, long expectedDigest) {
+        if (actualDigest != expectedDigest) {
+            throw new CorruptStateException(String.format(
+                    Locale.ROOT, "The state in memory has digest %016x, expected %016x", actualDigest, expectedDigest));
+        }
+    }
+
+    /** Writes a checkpoint file, or fails before its end marker if memory is corrupt. Runs in a task. */
+    void writeTo(OutputStream output) throws IOException {
+        CheckpointFile.writeCheckpoint(output, header, this::writeState);
+    }
+
+    void writeState(OutputStream output) throws IOException {
+        verifyInputs.run();
+        checkDigest(state.writeTo(output), header.digest());
+    }
+}

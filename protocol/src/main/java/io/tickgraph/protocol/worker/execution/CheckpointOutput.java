@@ -1,0 +1,48 @@
+package io.tickgraph.protocol.worker.execution;
+
+import io.tickgraph.protocol.TaskScope;
+import io.tickgraph.protocol.transfer.TransferScheduler;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+
+/** Writes a checkpoint or a snapshot no faster than the budget allows. Used by one task. */
+final class CheckpointOutput extends FilterOutputStream {
+    private final TaskScope scope;
+    private final TransferScheduler transfers;
+    private volatile boolean isCancelled;
+
+    CheckpointOutput(TaskScope scope, TransferScheduler transfers, OutputStream target) {
+        super(target);
+        this.scope = scope;
+        this.transfers = transfers;
+    }
+
+    /** Makes the next write fail. Called on the event loop. */
+    void cancelWrite() {
+        isCancelled = true;
+    }
+
+    boolean isCancelled() {
+        return isCancelled;
+    }
+
+    @Override
+    public void write(byte[] source, int offset, int length) throws IOException {
+        awaitBudget(length);
+        out.write(source, offset, length);
+        transfers.recordWrite(length);
+    }
+
+    /** Charges a byte that is captured and compared with the base, but not written, at half price. */
+    void paceComparison(int sizeBytes) throws IOException {
+        awaitBudget(sizeBytes / 2);
+    }
+
+    private void awaitBudget(int sizeBytes) throws IOException {
+        if (scope.isClosed() || isCancelled) {
+            throw new IOException("The run or the executor was closed while a checkpoint was being written");
+        }
+        scope.pauseTask(transfers.reserveBytes(sizeBytes));
+    }
+}

@@ -1,0 +1,230 @@
+package io.tickgraph.protocol.worker.execution;
+
+import io.tickgraph.engine.CorruptStateException;
+import io.tickgraph.engine.ExecutorLostException;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.TaskScope;
+import io.tickgraph.protocol.message.Role;
+import io.tickgraph.protocol.transfer.TransferScheduler;
+import io.tickgraph.protocol.worker.common.CoordinatorView;
+import io.tickgraph.protocol.worker.common.RunDescription;
+import io.tickgraph.protocol.worker.replica.Replica;
+import io.tickgraph.protocol.worker.replica.ReplicaStore;
+import io.tickgraph.protocol.worker.replica.RunDirectory;
+import io.tickgraph.protocol.worker.replica.TemporaryFile;
+import io.tickgraph.storage.CheckpointFile;
+import io.tickgraph.storage.CheckpointLayout;
+import io.tickgraph.storage.DeltaFile;
+import io.tickgraph.storage.LogPosition;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+
+/**
+ * Checkpoints this worker's executors, one at a time and within the byte budget, most overdue first. A checkpoint is
+ * installed only once its tick is committed, since it replaces the log before it. A large state is first tried as a
+ * delta, and captured again for a whole checkpoint if too much of it has changed.
+ */
+public final class CheckpointWriter {
+    private final TaskScope scope;
+    private final RunDescription run;
+    private final CoordinatorView coordinator;
+    private final ReplicaStore store;
+    private final TransferScheduler transfers;
+    private final IntFunction<ShardRunner> runners;
+    private final IntPredicate isBeingDownloaded;
+    private final long minDeltaStateBytes;
+    private final RunDirectory directory;
+    private final CheckpointSchedule schedule;
+    private final Map<Integer, Pending> pendingByShard = new TreeMap<>();
+    private final BitSet shardsWithUnusableBase = new BitSet();
+    private long nextWriteNanos;
+
+    /** The states of a checkpoint before its installation, in order. */
+    private sealed interface Pending {}
+
+    private record Writing(CheckpointOutput output) implements Pending {}
+
+    private record Uncommitted(TemporaryFile file, LogPosition position, Optional<CheckpointLayout.Base> deltaBase)
+            implements Pending {
+        CheckpointLayout sealFile() throws IOException {
+            return deltaBase.isPresent()
+                    ? DeltaFile.sealFile(file.getFile(), position.tick(), deltaBase.get())
+                    : CheckpointFile.sealFile(file.getFile());
+        }
+    }
+
+    private record Sealing() implements Pending {}
+
+    public CheckpointWriter(
+            TaskScope scope,
+            RunDescription run,
+            CoordinatorView coordinator,
+            ReplicaStore store,
+            TransferScheduler transfers,
+            IntFunction<ShardRunner> runners,
+            IntPredicate isBeingDownloaded,
+            long minDeltaStateBytes) {
+        this.scope = scope;
+        this.run = run;
+        this.coordinator = coordinator;
+        this.store = store;
+        this.transfers = transfers;
+        this.runners = runners;
+        this.isBeingDownloaded = isBeingDownloaded;
+        this.minDeltaStateBytes = minDeltaStateBytes;
+        directory = store.getDirectory();
+        schedule = new CheckpointSchedule(scope, run.spec(), store);
+        nextWriteNanos = scope.getNanos();
+    }
+
+    /** Installs the checkpoints that have become committed, and starts the next one if a shard is due. */
+    public void advanceCheckpoints() {
+        boolean canWrite = scope.getNanos() - nextWriteNanos >= 0
+                && coordinator.getCommittedTick() < run.spec().finalTick();
+        for (int shard : List.copyOf(pendingByShard.keySet())) {
+            Pending pending = pendingByShard.get(shard);
+            if (pending instanceof Uncommitted written) {
+                installIfCommitted(shard, written);
+            } else if (pending instanceof Writing(CheckpointOutput output)) {
+                canWrite = false;
+                if (runners.apply(shard).findLoaded() == null) {
+                    // The capture would hold the memory of the discarded executor for as long as the paced write takes.
+                    output.cancelWrite();
+                }
+            }
+        }
+        if (canWrite) {
+            coordinator.getPlacement().memberShards.stream()
+                    .filter(shard -> computeUrgency(shard) >= 1)
+                    .max(Comparator.comparingDouble(this::computeUrgency))
+                    .ifPresent(this::startCheckpoint);
+        }
+    }
+
+    private double computeUrgency(int shard) {
+        ShardRunner runner = runners.apply(shard);
+        LoadedShard loaded = runner.findLoaded();
+        Replica replica = store.getReplica(shard);
+        if (loaded == null
+                || !runner.canCapture()
+                || coordinator.getPlacement().hasRole(shard, Role.AUDITOR)
+                || pendingByShard.containsKey(shard)
+                || !replica.hasStableCheckpoint(replica.getCheckpoint())
+                || loaded.getPosition().tick() <= replica.getCheckpoint().tick()) {
+            return 0;
+        }
+        return shardsWithUnusableBase.get(shard) ? Double.MAX_VALUE : schedule.computeUrgency(shard, loaded);
+    }
+
+    /** A checkpoint yields the CPU to ticks, unless that has let the log outgrow its limit. */
+    private void startCheckpoint(int shard) {
+        TemporaryFile file = directory.createTemporaryFile();
+        var output = new CheckpointOutput(scope, transfers, file);
+        Environment.Lane lane =
+                store.computeLogFraction(shard) > 2 ? Environment.Lane.DISK : Environment.Lane.BACKGROUND;
+        int resetCount = store.getReplica(shard).getResetCount();
+        boolean isDelta = shouldWriteDelta(shard);
+        shardsWithUnusableBase.clear(shard);
+        pendingByShard.put(shard, new Writing(output));
+        schedule.recordCapture(shard);
+        Consumer<Capture> writeCapture = capture -> scope.submit(
+                lane,
+                () -> writeFile(capture, output, isDelta),
+                deltaBase -> {
+                    pendingByShard.put(
+                            shard, new Uncommitted(file, capture.header().position(), deltaBase));
+                    capture.release().accept(Optional.empty());
+                    advanceCheckpoints();
+                },
+                failure -> {
+                    pendingByShard.remove(shard);
+                    capture.release().accept(Optional.of(failure));
+                    file.discardFile();
+                    if (!output.isCancelled() && store.getReplica(shard).getResetCount() == resetCount) {
+                        handleWriteFailure(shard, failure);
+                    }
+                });
+        runners.apply(shard).captureState(run.runKey(), writeCapture, () -> pendingByShard.remove(shard));
+    }
+
+    private void handleWriteFailure(int shard, Throwable failure) {
+        if (failure instanceof DeltaFile.UnusableBaseException) {
+            if (failure.getCause() != null) {
+                coordinator.reportCorruption(
+                        shard,
+                        store.getReplica(shard).getCheckpoint().tick(),
+                        failure.getCause().toString());
+            }
+            shardsWithUnusableBase.set(shard);
+            advanceCheckpoints();
+        } else if (!(failure instanceof CorruptStateException || failure instanceof ExecutorLostException)) {
+            directory.recordWriteError(failure);
+            nextWriteNanos = scope.getNanos() + scope.getSettings().worker().failureBackoffNanos();
+        }
+    }
+
+    private boolean shouldWriteDelta(int shard) {
+        Replica replica = store.getReplica(shard);
+        long stateBytes = run.spec().stateBytes()[shard];
+        // Admission reserves no disk for deltas, which add up to a quarter to each replica.
+        long requiredDiskBytes = 2 * stateBytes
+                + stateBytes / 4 * coordinator.getPlacement().memberShards.size();
+        return stateBytes >= minDeltaStateBytes
+                && directory.getFreeBytes() >= requiredDiskBytes
+                && replica.hasBase(replica.getLayout().base())
+                && !shardsWithUnusableBase.get(shard);
+    }
+
+    /** Returns the base of a delta. Runs in a task. */
+    private Optional<CheckpointLayout.Base> writeFile(Capture capture, CheckpointOutput output, boolean isDelta)
+            throws IOException {
+        if (!isDelta) {
+            capture.writeTo(output);
+            return Optional.empty();
+        }
+        String basePath = directory.getCheckpointPath(capture.header().shard());
+        return Optional.of(DeltaFile.writeDelta(
+                output, capture.header(), capture::writeState, directory.getDisk(), basePath, output::paceComparison));
+    }
+
+    private void installIfCommitted(int shard, Uncommitted written) {
+        Replica replica = store.getReplica(shard);
+        Runnable discard = () -> {
+            pendingByShard.remove(shard);
+            written.file().discardFile();
+        };
+        if (!replica.contains(written.position())) {
+            discard.run();
+        } else if (written.position().tick() <= coordinator.getCommittedTick() && !isBeingDownloaded.test(shard)) {
+            pendingByShard.put(shard, new Sealing());
+            scope.submit(
+                    Environment.Lane.DISK,
+                    written::sealFile,
+                    layout -> {
+                        if (replica.contains(written.position())) {
+                            pendingByShard.remove(shard);
+                            store.installCheckpoint(
+                                    shard,
+                                    written.file(),
+                                    written.position(),
+                                    layout,
+                                    written.deltaBase().isPresent());
+                        } else {
+                            discard.run();
+                        }
+                    },
+                    failure -> {
+                        directory.recordWriteError(failure);
+                        discard.run();
+                    });
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package io.tickgraph.protocol.worker.execution;
+
+import io.tickgraph.engine.BatchSet;
+import io.tickgraph.engine.ShardExecutor;
+import io.tickgraph.engine.TickResult;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.state.Frontier;
+import io.tickgraph.protocol.worker.common.RunDescription;
+import io.tickgraph.storage.CheckpointFile;
+import io.tickgraph.storage.LogPosition;
+import io.tickgraph.storage.LogRecord;
+import java.util.BitSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One tick of one shard, as executed or replayed on this worker. */
+record ExecutedTick(Report.ShardReport report, BatchSet outbox, RetainedRows output, LogRecord record) {
+    /** A work unit is one signal, or the share of a tick's fixed cost that this much topology causes. */
+    private static final int TOPOLOGY_BYTES_PER_WORK_UNIT = 256;
+
+    /** The inputs of a tick; {@code record} is present if they come from the log. */
+    record Request(
+            int shard,
+            LogPosition previous,
+            int tick,
+            Supplier<LogRecord.Inputs> inputs,
+            @Nullable LogRecord record,
+            long earlyNanos) {}
+
+    /** Executes a tick. Runs in a task. */
+    static ExecutedTick execute(Environment clock, RunDescription run, ShardExecutor executor, Request request) {
+        long startNanos = clock.getNanos();
+        int shard = request.shard();
+        LogRecord.Inputs inputs = request.inputs().get();
+        TickResult result = executor.executeTick(request.tick(), inputs.getGlobals(), inputs.getInbox());
+        BatchSet outbox = result.outbox();
+        BatchLimitException.checkSize("sends", outbox.data().length);
+        var output = new RetainedRows(new CheckpointFile.OutputChunk(request.tick(), result.output()));
+        var sent = new Report.Flow(result.signalsSent(), TickHashes.hashBatches(outbox, shard, true));
+        var consumed =
+                new Report.Flow(result.signalsApplied(), TickHashes.hashBatches(inputs.getInbox(), shard, false));
+        LogPosition position = TickHashes.computePosition(
+                request.previous(), request.tick(), inputs.getGlobals(), result, sent, consumed, output.checksum());
+        LogRecord record = request.record();
+        if (record == null) {
+            var header = new LogRecord.Header(shard, run.generation().generation(), request.previous(), position);
+            record = inputs.finishRecord(run.runKey(), header);
+        }
+        var destinations = new BitSet(outbox.getShardCount());
+        for (int destination = 0; destination < outbox.getShardCount(); destination++) {
+            if (outbox.getSizeBytes(destination) > 0) {
+                destinations.set(destination);
+            }
+        }
+        var report = new Report.ShardReport(
+                shard,
+                request.previous().hash(),
+                new Frontier.Shard(position, result.digest(), result.nextWakeTick(), destinations),
+                result.contributions(),
+                sent,
+                consumed,
+                record.bytes().length,
+                outbox.data().length,
+                result.output().length,
+                1 + result.signalsApplied() + run.getTopology(shard).sizeBytes() / TOPOLOGY_BYTES_PER_WORK_UNIT,
+                request.earlyNanos(),
+                clock.getNanos() - startNanos);
+        return new ExecutedTick(report, outbox, output, record);
+    }
+
+    long getBusyNanos() {
+        return report.earlyNanos() + report.lateNanos();
+    }
+
+    LogPosition getPosition() {
+        return report.result().position();
+    }
+}

@@ -1,0 +1,150 @@
+package io.tickgraph.protocol.worker.execution;
+
+import io.tickgraph.protocol.Environment;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Owns the executor of one shard and runs one task at a time on it. Nothing is freed while a task or capture uses it. */
+final class ExecutorSlot {
+    private final Environment environment;
+    private final ShardLoader loader;
+    private final int shard;
+    private final Runnable onIdle;
+    private State state = State.UNLOADED;
+    private @Nullable LoadedShard loaded;
+
+    /** The running task and the open capture. */
+    private int userCount;
+
+    private long nextLoadNanos;
+
+    /** The slot passes through these in order, but alternates between {@link #IDLE} and {@link #BUSY}. */
+    private enum State {
+        UNLOADED,
+        /** Unloaded, because the last reservation or allocation failed. */
+        OUT_OF_MEMORY,
+        LOADING,
+        IDLE,
+        /** A task or its callback is running, so nothing that the callback triggers can start another task. */
+        BUSY,
+        /** The executor is discarded, but still in use. */
+        RELEASING
+    }
+
+    ExecutorSlot(Environment environment, ShardLoader loader, int shard, Runnable onIdle) {
+        this.environment = environment;
+        this.loader = loader;
+        this.shard = shard;
+        this.onIdle = onIdle;
+        nextLoadNanos = environment.getNanos();
+    }
+
+    @Nullable
+    LoadedShard findLoaded() {
+        return state == State.IDLE || state == State.BUSY ? loaded : null;
+    }
+
+    boolean isIdle() {
+        return state == State.IDLE;
+    }
+
+    boolean lacksMemory() {
+        return state == State.OUT_OF_MEMORY;
+    }
+
+    boolean canLoad() {
+        return findLoaded() == null
+                && userCount == 0
+                && environment.getNanos() - nextLoadNanos >= 0
+                && loader.hasInputs(shard);
+    }
+
+    /** Starts loading, if memory permits. Requires {@link #canLoad}. */
+    void loadExecutor(
+            Environment.Lane lane,
+            boolean hasCheckpoint,
+            Consumer<LoadedShard> onSuccess,
+            Consumer<Throwable> onFailure) {
+        state = loader.tryReserveMemory(shard) ? State.LOADING : State.OUT_OF_MEMORY;
+        if (state == State.LOADING) {
+            submitTask(
+                    lane,
+                    loader.createLoadTask(shard, hasCheckpoint),
+                    result -> {
+                        loaded = result;
+                        state = State.BUSY;
+                        onSuccess.accept(result);
+                    },
+                    onFailure);
+        }
+    }
+
+    /** Requires {@link #isIdle}. A callback runs even if the executor is discarded meanwhile; a failure discards it. */
+    <T> void runTask(Environment.Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+        LoadedShard current = Objects.requireNonNull(loaded);
+        state = State.BUSY;
+        submitTask(
+                lane,
+                () -> {
+                    try {
+                        return task.call();
+                    } catch (RuntimeException exception) {
+                        current.verifyTopology();
+                        throw exception;
+                    }
+                },
+                onSuccess,
+                onFailure);
+    }
+
+    void discardExecutor() {
+        if (state == State.OUT_OF_MEMORY) {
+            state = State.UNLOADED;
+        } else if (findLoaded() != null) {
+            state = State.RELEASING;
+            freeIfUnused();
+        }
+    }
+
+    void addUser() {
+        userCount++;
+    }
+
+    void removeUser() {
+        userCount--;
+        freeIfUnused();
+        onIdle.run();
+    }
+
+    private <T> void submitTask(
+            Environment.Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+        addUser();
+        environment.submit(
+                lane,
+                task,
+                result -> {
+                    onSuccess.accept(result);
+                    state = state == State.BUSY ? State.IDLE : state;
+                    removeUser();
+                },
+                failure -> {
+                    state = failure instanceof OutOfMemoryError ? State.OUT_OF_MEMORY : State.RELEASING;
+                    if (failure instanceof OutOfMemoryError || failure instanceof Topologies.UnreadableException) {
+                        nextLoadNanos = environment.getNanos()
+                                + environment.getSettings().worker().failureBackoffNanos();
+                    }
+                    onFailure.accept(failure);
+                    removeUser();
+                });
+    }
+
+    private void freeIfUnused() {
+        if (userCount == 0 && findLoaded() == null) {
+            loader.releaseShard(shard, loaded);
+            loaded = null;
+            state = state == State.RELEASING ? State.UNLOADED : state;
+        }
+    }
+}

@@ -1,0 +1,222 @@
+package io.tickgraph.protocol.worker.execution;
+
+import io.tickgraph.protocol.TaskScope;
+import io.tickgraph.protocol.blob.LocalBlobs;
+import io.tickgraph.protocol.message.Job;
+import io.tickgraph.protocol.message.Order;
+import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.transfer.TransferScheduler;
+import io.tickgraph.protocol.worker.common.CoordinatorView;
+import io.tickgraph.protocol.worker.common.RunDescription;
+import io.tickgraph.protocol.worker.replica.RunDirectory;
+import io.tickgraph.storage.BlobRef;
+import io.tickgraph.storage.CheckpointFile;
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes {@link Job}s. A request that cannot be served yet is ignored, since the coordinator repeats it; a repeated
+ * request gets the remembered result.
+ */
+public final class JobRunner {
+    /** A coordinator runs at most two jobs at a time, one of which may outlast several of the other kind. */
+    private static final int REMEMBERED_JOB_COUNT = 8;
+
+    /** A paced snapshot occupies a disk thread while it waits, so large ones are written one at a time. */
+    private static final long MAX_CONCURRENT_SNAPSHOT_BYTES = 32L << 20;
+
+    private static final long[] NO_VALUES = {};
+
+    private final TaskScope scope;
+    private final RunDescription run;
+    private final CoordinatorView coordinator;
+    private final LocalBlobs blobs;
+    private final RunDirectory directory;
+    private final TransferScheduler transfers;
+    private final IntFunction<ShardRunner> runners;
+
+    /** The value is empty while the request is being served. */
+    private final Map<Key, Optional<Report.JobResult>> results = new HashMap<>();
+
+    private long snapshotBytesInProgress;
+    /** The replay for which an executor was last discarded. */
+    private @Nullable Key replayKey;
+
+    private record Key(Report.Sender sender, long jobId, List<Integer> shards) {}
+
+    public JobRunner(
+            TaskScope scope,
+            RunDescription run,
+            CoordinatorView coordinator,
+            LocalBlobs blobs,
+            RunDirectory directory,
+            TransferScheduler transfers,
+            IntFunction<ShardRunner> runners) {
+        this.scope = scope;
+        this.run = run;
+        this.coordinator = coordinator;
+        this.blobs = blobs;
+        this.directory = directory;
+        this.transfers = transfers;
+        this.runners = runners;
+    }
+
+    public void handleRequest(Order.JobRequest request) {
+        var key = new Key(coordinator.getSender(), request.jobId(), request.shards());
+        Optional<Report.JobResult> known = results.get(key);
+        if (known != null) {
+            known.ifPresent(coordinator::sendReport);
+            return;
+        }
+        var executors = new ArrayList<LoadedShard>();
+        for (int index = 0; index < request.shards().size(); index++) {
+            LoadedShard loaded = runners.apply(request.shards().get(index)).findLoaded();
+            if (loaded == null
+                    || (request.job() instanceof Job.Setup ? loaded.getPosition() : loaded.getVerifiedPosition()).tick()
+                            < request.positionTicks().get(index)) {
+                return;
+            }
+            executors.add(loaded);
+        }
+        results.keySet()
+                .removeIf(
+                        old -> !old.sender().equals(key.sender()) || old.jobId() < key.jobId() - REMEMBERED_JOB_COUNT);
+        results.put(key, Optional.empty());
+        ShardRunner runner = runners.apply(request.shards().getFirst());
+        Consumer<long[]> sendValues = values -> sendResult(key, values, Optional.empty());
+        Runnable forget = () -> results.remove(key);
+        switch (request.job()) {
+            case Job.Setup(long[] globals) ->
+                runner.runExclusively(loaded -> () -> loaded.executor.computeSetup(globals), sendValues, forget);
+            case Job.VerifyState _ ->
+                runner.runExclusively(
+                        loaded -> () -> {
+                            loaded.verifyTopology();
+                            loaded.executor.verifyState();
+                            Capture.checkDigest(loaded.executor.computeFullDigest(), loaded.getDigest());
+                            return NO_VALUES;
+                        },
+                        sendValues,
+                        forget);
+            case Job.Replay _ -> replayShard(key, runner);
+            case Job.StoreSnapshot _ ->
+                storeSnapshot(key, runner, request.positionTicks().getFirst());
+            case Job.StoreOutputs range -> storeOutputs(key, executors, range);
+        }
+    }
+
+    /** The first request discards the executor. A repeated one arrives here once the new executor has caught up. */
+    private void replayShard(Key key, ShardRunner runner) {
+        if (key.equals(replayKey)) {
+            sendResult(key, NO_VALUES, Optional.empty());
+            return;
+        }
+        runner.runExclusively(
+                _ -> () -> key,
+                _ -> {
+                    runner.discardExecutor();
+                    replayKey = key;
+                    results.remove(key);
+                },
+                () -> results.remove(key));
+    }
+
+    private void storeSnapshot(Key key, ShardRunner runner, int positionTick) {
+        if (!runner.canCapture() || snapshotBytesInProgress >= MAX_CONCURRENT_SNAPSHOT_BYTES) {
+            results.remove(key);
+            return;
+        }
+        long stateBytes = run.spec().stateBytes()[key.shards().getFirst()];
+        snapshotBytesInProgress += stateBytes;
+        runner.captureState(
+                CheckpointFile.SNAPSHOT_RUN_KEY,
+                capture -> {
+                    Consumer<Optional<Throwable>> release =
+                            capture.release().andThen(_ -> snapshotBytesInProgress -= stateBytes);
+                    if (capture.header().position().tick() == positionTick) {
+                        storeBlob(
+                                key,
+                                target -> capture.writeTo(new CheckpointOutput(scope, transfers, target)),
+                                release);
+                    } else {
+                        // An earlier coordinator has released later ticks, so only a recomputation can produce this
+                        // snapshot.
+                        release.accept(Optional.empty());
+                        sendResult(key, NO_VALUES, Optional.empty());
+                    }
+                },
+                () -> {
+                    snapshotBytesInProgress -= stateBytes;
+                    results.remove(key);
+                });
+    }
+
+    private void storeOutputs(Key key, List<LoadedShard> executors, Job.StoreOutputs range) {
+        List<List<RetainedRows>> chunks = executors.stream()
+                .map(loaded -> loaded.getUnsealedRows().stream()
+                        .filter(rows -> rows.chunk().tick() >= range.firstTick()
+                                && rows.chunk().tick() <= range.lastTick())
+                        .toList())
+                .toList();
+        if (range.firstTick() <= coordinator.getSealedTick()) {
+            // A delayed request: rows of its range may have been dropped.
+            results.remove(key);
+        } else if (chunks.stream().allMatch(List::isEmpty)) {
+            sendResult(key, NO_VALUES, Optional.empty());
+        } else {
+            storeBlob(
+                    key,
+                    target -> writeOutputs(target, key.shards(), chunks),
+                    failure -> failure.ifPresent(cause ->
+                            key.shards().forEach(shard -> runners.apply(shard).handleWriteFailure(cause))));
+        }
+    }
+
+    private static void writeOutputs(OutputStream target, List<Integer> shards, List<List<RetainedRows>> chunks)
+            throws IOException {
+        var output = new DataOutputStream(new BufferedOutputStream(target));
+        for (int index = 0; index < shards.size(); index++) {
+            for (RetainedRows rows : chunks.get(index)) {
+                rows.verifyChecksum();
+                CheckpointFile.OutputChunk chunk = rows.chunk();
+                output.writeInt(shards.get(index));
+                output.writeInt(chunk.tick());
+                output.writeInt(chunk.rows().length);
+                output.write(chunk.rows());
+            }
+        }
+        output.flush();
+    }
+
+    private void storeBlob(Key key, LocalBlobs.Content content, Consumer<Optional<Throwable>> onEnd) {
+        scope.<BlobRef>startOperation(
+                (success, failure) -> blobs.storeBlob(content, success, failure),
+                blob -> {
+                    onEnd.accept(Optional.empty());
+                    sendResult(key, NO_VALUES, Optional.of(blob));
+                },
+                failure -> {
+                    onEnd.accept(Optional.of(failure));
+                    if (failure instanceof IOException) {
+                        directory.recordWriteError(failure);
+                    }
+                    scope.schedule(scope.getSettings().worker().failureBackoffNanos(), () -> results.remove(key));
+                });
+    }
+
+    private void sendResult(Key key, long[] values, Optional<BlobRef> blob) {
+        var result = new Report.JobResult(key.sender(), key.jobId(), key.shards(), values, blob);
+        results.put(key, Optional.of(result));
+        coordinator.sendReport(result);
+    }
+}

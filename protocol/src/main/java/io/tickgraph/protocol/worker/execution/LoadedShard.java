@@ -1,0 +1,206 @@
+package io.tickgraph.protocol.worker.execution;
+
+import io.tickgraph.engine.BatchSet;
+import io.tickgraph.engine.CorruptStateException;
+import io.tickgraph.engine.IsolatedExecutor;
+import io.tickgraph.engine.ShardExecutor;
+import io.tickgraph.engine.StateCapture;
+import io.tickgraph.protocol.message.Report;
+import io.tickgraph.storage.CheckpointFile;
+import io.tickgraph.storage.LogPosition;
+import io.tickgraph.storage.LogRecord;
+import io.tickgraph.storage.ResidentBlobs;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An executor, and the results that peers, the coordinator or a checkpoint may still ask of it. */
+public final class LoadedShard implements AutoCloseable {
+    final ShardExecutor executor;
+
+    /** Closed at once if the executor has a copy of its own. */
+    private final ResidentBlobs.Copy topology;
+
+    private final int loadedTick;
+
+    /** The outboxes from the committed tick on, and always the last one. */
+    private final TreeMap<Integer, BatchSet> outboxes = new TreeMap<>();
+
+    private final TreeMap<Integer, Report.ShardReport> uncommittedReports = new TreeMap<>();
+    private final ArrayDeque<RetainedRows> unsealedRows = new ArrayDeque<>();
+
+    /** The records of executed ticks, which enter the log once the state that they depended on has been verified. */
+    private final List<LogRecord> unverifiedRecords = new ArrayList<>();
+
+    private LogPosition position;
+    private LogPosition verifiedPosition;
+    private long digest;
+
+    /** The duration of the next tick's early work, or -1 before that work. */
+    private long earlyNanos = -1;
+
+    private long busyNanosSinceCheckpoint;
+    private long busyNanos;
+    private long workUnits;
+    private volatile @Nullable StateCapture capture;
+
+    LoadedShard(ShardExecutor executor, ResidentBlobs.Copy topology, CheckpointFile.Header header) {
+        this.executor = executor;
+        this.topology = topology;
+        if (executor instanceof IsolatedExecutor) {
+            topology.close();
+        }
+        position = header.position();
+        verifiedPosition = position;
+        loadedTick = position.tick();
+        digest = header.digest();
+        outboxes.put(position.tick(), header.outbox());
+        header.outputs().forEach(chunk -> unsealedRows.add(new RetainedRows(chunk)));
+    }
+
+    public LogPosition getPosition() {
+        return position;
+    }
+
+    public SortedMap<Integer, BatchSet> getOutboxes(int firstTick, int lastTick) {
+        return outboxes.subMap(firstTick, true, lastTick, true);
+    }
+
+    public Report.@Nullable ShardReport findReport(int tick) {
+        return uncommittedReports.get(tick);
+    }
+
+    public boolean hasUnverifiedRecords() {
+        return !unverifiedRecords.isEmpty();
+    }
+
+    public Report.ExecutorStatus takeStatus() {
+        var status = new Report.ExecutorStatus(loadedTick, position.tick(), busyNanos, workUnits);
+        busyNanos = 0;
+        workUnits = 0;
+        return status;
+    }
+
+    LogPosition getVerifiedPosition() {
+        return verifiedPosition;
+    }
+
+    long getDigest() {
+        return digest;
+    }
+
+    List<RetainedRows> getUnsealedRows() {
+        return List.copyOf(unsealedRows);
+    }
+
+    long getBusyNanosSinceCheckpoint() {
+        return busyNanosSinceCheckpoint;
+    }
+
+    boolean needsPreparation() {
+        return earlyNanos < 0 && position.tick() >= 0;
+    }
+
+    long getEarlyNanos() {
+        return Math.max(0, earlyNanos);
+    }
+
+    void recordPreparation(long durationNanos) {
+        earlyNanos = durationNanos;
+    }
+
+    /** A replayed tick is verified by its record. */
+    void addTick(ExecutedTick executed, boolean isReplayed) {
+        Report.ShardReport report = executed.report();
+        position = executed.getPosition();
+        if (isReplayed) {
+            verifiedPosition = position;
+        } else {
+            unverifiedRecords.add(executed.record());
+        }
+        digest = report.result().digest();
+        outboxes.put(position.tick(), executed.outbox());
+        uncommittedReports.put(position.tick(), report);
+        if (report.outputBytes() > 0) {
+            unsealedRows.add(executed.output());
+        }
+        earlyNanos = -1;
+        workUnits += report.workUnits();
+        busyNanos += executed.getBusyNanos();
+        busyNanosSinceCheckpoint += executed.getBusyNanos();
+    }
+
+    List<LogRecord> takeVerifiedRecords() {
+        List<LogRecord> records = List.copyOf(unverifiedRecords);
+        unverifiedRecords.clear();
+        verifiedPosition = position;
+        return records;
+    }
+
+    void dropObsoleteResults(int committedTick, int sealedTick) {
+        while (outboxes.firstKey() < Math.min(committedTick, position.tick())) {
+            outboxes.pollFirstEntry();
+        }
+        while (!uncommittedReports.isEmpty() && uncommittedReports.firstKey() <= committedTick) {
+            uncommittedReports.pollFirstEntry();
+        }
+        while (!unsealedRows.isEmpty() && unsealedRows.getFirst().chunk().tick() <= sealedTick) {
+            unsealedRows.removeFirst();
+        }
+    }
+
+    /** Returns the task that captures the present state, for a snapshot if {@code runKey} is that of snapshots. */
+    Callable<Capture> createCaptureTask(int shard, long runKey, Consumer<Optional<Throwable>> release) {
+        boolean isSnapshot = runKey == CheckpointFile.SNAPSHOT_RUN_KEY;
+        if (!isSnapshot) {
+            busyNanosSinceCheckpoint = 0;
+        }
+        List<RetainedRows> rows = getUnsealedRows();
+        var header = new CheckpointFile.Header(
+                runKey,
+                shard,
+                position,
+                digest,
+                outboxes.lastEntry().getValue(),
+                rows.stream().map(RetainedRows::chunk).toList());
+        Runnable verifyInputs = () -> {
+            verifyTopology();
+            rows.forEach(RetainedRows::verifyChecksum);
+        };
+        return () -> {
+            StateCapture opened = executor.captureState(isSnapshot);
+            capture = opened;
+            return new Capture(header, opened, verifyInputs, release);
+        };
+    }
+
+    void closeCapture() {
+        StateCapture open = capture;
+        capture = null;
+        if (open != null) {
+            open.close();
+        }
+    }
+
+    /** Reads the executor's whole copy of the graph file. Runs in a task. */
+    void verifyTopology() {
+        if (!(executor instanceof IsolatedExecutor isolated ? isolated.verifyGraphCopy() : topology.verifyContent())) {
+            throw new CorruptStateException("The copy of the graph file has changed in memory");
+        }
+    }
+
+    @Override
+    public void close() {
+        closeCapture();
+        executor.close();
+        if (!(executor instanceof IsolatedExecutor)) {
+            topology.close();
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package io.tickgraph.protocol.worker.execution;
+
+import io.tickgraph.engine.ShardExecutor;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.worker.common.RunDescription;
+import io.tickgraph.protocol.worker.replica.PinnedRecords;
+import io.tickgraph.storage.LogRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+
+/** One task that executes consecutive log records again, and compares each result with the recorded position. */
+final class Replay {
+    private final RunDescription run;
+    private final PinnedRecords records;
+    private final List<ExecutedTick> reproducedTicks = new ArrayList<>();
+
+    Replay(RunDescription run, PinnedRecords records) {
+        this.run = run;
+        this.records = records;
+    }
+
+    /** Returns false at the first record that is not reproduced. Runs in a task, for about {@code sliceNanos}. */
+    boolean replayRecords(Environment clock, ShardExecutor executor, long sliceNanos) throws Exception {
+        long startNanos = clock.getNanos();
+        for (Callable<LogRecord> reader : records.readers()) {
+            LogRecord record = reader.call();
+            LogRecord.Header header = record.decodeHeader();
+            var request = new ExecutedTick.Request(
+                    header.shard(), header.previous(), header.position().tick(), record::decodeInputs, record, 0);
+            ExecutedTick executed = ExecutedTick.execute(clock, run, executor, request);
+            if (!executed.getPosition().equals(header.position())) {
+                return false;
+            }
+            reproducedTicks.add(executed);
+            // Two records per slice let a standby gain on a primary with which it takes turns.
+            if (reproducedTicks.size() >= 2 && clock.getNanos() - startNanos > sliceNanos) {
+                break;
+            }
+        }
+        return true;
+    }
+
+    List<ExecutedTick> getReproducedTicks() {
+        return reproducedTicks;
+    }
+
+    int getFailedTick() {
+        return records.positions().get(reproducedTicks.size()).tick();
+    }
+}

@@ -1,0 +1,122 @@
+package io.tickgraph.protocol.worker.execution;
+
+import io.tickgraph.engine.CorruptStateException;
+import io.tickgraph.engine.ExecutorLostException;
+import io.tickgraph.engine.ModelException;
+import io.tickgraph.engine.guard.HeapExhaustionError;
+import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.protocol.worker.common.CoordinatorView;
+import io.tickgraph.protocol.worker.replica.ReplicaStore;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** Decides what the failures of one shard's executors mean: another attempt, a damaged replica, or a fault of the run. */
+final class ShardFaults {
+    private final CoordinatorView coordinator;
+    private final ReplicaStore store;
+    private final Topologies topologies;
+    private final int shard;
+
+    /** Stops the shard for the rest of the generation. */
+    private Report.@Nullable Fault fault;
+
+    private @Nullable Mismatch mismatch;
+
+    /** The last released tick that this worker has executed, as opposed to replayed. */
+    private int lastExecutedTick = -1;
+
+    /** A record that a replay did not reproduce, in the history that the replica had after {@code resetCount} resets. */
+    private record Mismatch(int tick, int resetCount) {}
+
+    ShardFaults(CoordinatorView coordinator, ReplicaStore store, Topologies topologies, int shard) {
+        this.coordinator = coordinator;
+        this.store = store;
+        this.topologies = topologies;
+        this.shard = shard;
+    }
+
+    Report.@Nullable Fault findFault() {
+        return fault;
+    }
+
+    /** Forgets a mismatch if its record turned out not to be the committed one. */
+    void withdrawObsoleteMismatch() {
+        if (mismatch != null && mismatch.resetCount() != store.getReplica(shard).getResetCount()) {
+            coordinator.reportCorruption(
+                    shard, mismatch.tick(), "A replica whose log could not be reproduced was replaced");
+            mismatch = null;
+            fault = null;
+        }
+    }
+
+    void recordTick(int tick, boolean isReplayed) {
+        lastExecutedTick = isReplayed ? lastExecutedTick : tick;
+        if (mismatch != null && mismatch.tick() <= tick) {
+            mismatch = null;
+        }
+    }
+
+    /** Allows one more replay from the files, because the error may be this executor's and not the record's. */
+    void handleMismatch(int tick, String cause) {
+        if (mismatch != null && mismatch.tick() == tick) {
+            setFault(
+                    tick,
+                    cause + "; the model is not deterministic, or a worker's memory is faulty",
+                    Report.Fault.Kind.UNCONFIRMED);
+        } else {
+            coordinator.reportCorruption(shard, tick, cause + "; it is replayed again");
+        }
+        mismatch = new Mismatch(tick, store.getReplica(shard).getResetCount());
+    }
+
+    void handleReplayFailure(int tick, Throwable failure) {
+        if (failure instanceof ModelException && !isPermanent(failure)) {
+            handleMismatch(tick, "a replay failed where the recorded execution did not: " + failure.getMessage());
+        } else {
+            handleFailure(tick, failure);
+        }
+    }
+
+    /** The executor has been discarded. Unless this sets a fault, the next one replays from the checkpoint. */
+    void handleFailure(int tick, Throwable failure) {
+        String message = String.valueOf(failure.getMessage());
+        Report.Fault.Kind kind = isPermanent(failure) ? Report.Fault.Kind.PERMANENT : Report.Fault.Kind.UNCONFIRMED;
+        switch (failure) {
+            case OutOfMemoryError _ -> {}
+            case ExecutorLostException lost when !lost.isRecurrent() -> {}
+            case ExecutorLostException _, BatchLimitException _ -> setFault(tick, message, Report.Fault.Kind.PERMANENT);
+            case CorruptStateException _
+            when lastExecutedTick > coordinator.getCommittedTick() ->
+                setFault(tick, message, Report.Fault.Kind.CORRUPTION);
+            case CorruptStateException _ -> coordinator.reportCorruption(shard, tick, message);
+            case Topologies.UnreadableException unreadable -> topologies.repairFile(shard, unreadable);
+            case IOException _ -> store.dropDamagedReplica(shard, failure);
+            case ModelException _ -> setFault(tick, message, kind);
+            default -> setFault(tick, failure.toString(), kind);
+        }
+    }
+
+    /** A user's model that exhausts the heap would do so on every worker. A lack of native memory pauses the run. */
+    static Throwable attributeHeapExhaustion(RunSpec spec, Throwable failure) {
+        boolean isHeapExhausted = failure instanceof OutOfMemoryError
+                && String.valueOf(failure.getMessage()).matches("(Java heap space|Requested array size).*");
+        return isHeapExhausted && spec.modelJar().isPresent()
+                ? new ModelException("The tick exhausted the worker's heap: " + failure, failure)
+                : failure;
+    }
+
+    private void setFault(int tick, String cause, Report.Fault.Kind kind) {
+        mismatch = null;
+        if (fault == null) {
+            fault = new Report.Fault(shard, tick, cause, kind);
+            LoggerFactory.getLogger(ShardFaults.class)
+                    .warn("runId={}: {}", coordinator.getSender().run().runId(), fault);
+        }
+    }
+
+    private static boolean isPermanent(Throwable failure) {
+        return failure.getCause() instanceof HeapExhaustionError;
+    }
+}

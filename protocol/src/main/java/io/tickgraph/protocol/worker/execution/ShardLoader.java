@@ -1,0 +1,119 @@
+package io.tickgraph.protocol.worker.execution;
+
+import io.tickgraph.engine.BatchSet;
+import io.tickgraph.engine.ShardExecutor;
+import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.protocol.worker.common.OpenResources;
+import io.tickgraph.protocol.worker.common.RunDescription;
+import io.tickgraph.protocol.worker.replica.RunDirectory;
+import io.tickgraph.storage.CheckpointFile;
+import io.tickgraph.storage.LogPosition;
+import io.tickgraph.storage.ResidentBlobs;
+import io.tickgraph.storage.StoredCheckpoint;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the executors of one run from their checkpoints, within the worker's memory, and frees them. */
+public final class ShardLoader {
+    final RunDescription run;
+    final Topologies topologies;
+    private final RunDirectory directory;
+    private final MemoryBudget memory;
+    private final OpenResources resources;
+    private final Supplier<@Nullable ShardProgram> program;
+
+    /** {@code program} yields null until the model is loaded. */
+    public ShardLoader(
+            RunDescription run,
+            Topologies topologies,
+            RunDirectory directory,
+            MemoryBudget memory,
+            OpenResources resources,
+            Supplier<@Nullable ShardProgram> program) {
+        this.run = run;
+        this.topologies = topologies;
+        this.directory = directory;
+        this.memory = memory;
+        this.resources = resources;
+        this.program = program;
+    }
+
+    boolean hasInputs(int shard) {
+        return program.get() != null && topologies.isStored(shard);
+    }
+
+    boolean tryReserveMemory(int shard) {
+        long sizeBytes = run.spec().memoryBytes()[shard];
+        boolean fits = sizeBytes <= memory.getFreeExecutorBytes();
+        memory.addExecutorBytes(run.getId(), fits ? sizeBytes : 0);
+        return fits;
+    }
+
+    /** Releases the reserved memory, and closes the executor if its loading succeeded. */
+    void releaseShard(int shard, @Nullable LoadedShard loaded) {
+        memory.addExecutorBytes(run.getId(), -run.spec().memoryBytes()[shard]);
+        if (loaded != null) {
+            resources.closeResource(loaded);
+        }
+    }
+
+    /** Returns the task that creates an executor from the shard's checkpoint file, or in the initial state. */
+    Callable<LoadedShard> createLoadTask(int shard, boolean hasCheckpoint) {
+        ShardProgram model = Objects.requireNonNull(program.get());
+        return () -> {
+            ResidentBlobs.Copy topology = topologies.loadCopy(shard);
+            try {
+                return resources.addResource(
+                        hasCheckpoint
+                                ? restoreWithRetry(model, shard, topology)
+                                : createInitial(model, shard, topology));
+            } catch (IOException | RuntimeException | Error failure) {
+                topology.close();
+                throw failure;
+            }
+        };
+    }
+
+    private LoadedShard createInitial(ShardProgram model, int shard, ResidentBlobs.Copy topology) {
+        BatchSet outbox = BatchSet.createEmpty(run.spec().getShardCount());
+        var header = new CheckpointFile.Header(run.runKey(), shard, LogPosition.INITIAL, 0, outbox, List.of());
+        return new LoadedShard(model.createExecutor(shard, topology.getSegment()), topology, header);
+    }
+
+    /** The first failure may have been a transient read error. */
+    private LoadedShard restoreWithRetry(ShardProgram model, int shard, ResidentBlobs.Copy topology)
+            throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return restoreExecutor(model, shard, topology);
+            } catch (IOException exception) {
+                try (StoredCheckpoint checkpoint = directory.openCheckpoint(shard)) {
+                    checkpoint.verifyBlocks(run.runKey(), shard);
+                }
+                if (attempt == 2) {
+                    // No IOException, which would replace the replica by an equal copy without end.
+                    throw new IllegalStateException(
+                            "Cannot restore a checkpoint with valid checksums; check that all workers run one release: "
+                                    + exception.getMessage(),
+                            exception);
+                }
+            }
+        }
+    }
+
+    private LoadedShard restoreExecutor(ShardProgram model, int shard, ResidentBlobs.Copy topology) throws IOException {
+        ShardExecutor executor = model.createExecutor(shard, topology.getSegment());
+        try (StoredCheckpoint checkpoint = directory.openCheckpoint(shard)) {
+            CheckpointFile.Reader reader = checkpoint.openReader(run.runKey(), shard);
+            executor.restoreState(reader.state());
+            return new LoadedShard(executor, topology, reader.header());
+        } catch (IOException | RuntimeException | Error failure) {
+            executor.close();
+            throw failure;
+        }
+    }
+}

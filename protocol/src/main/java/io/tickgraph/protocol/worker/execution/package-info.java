@@ -1,0 +1,2 @@
+/** Executors: loading, replay, ticks, verification, captures and jobs. */
+package io.tickgraph.protocol.worker.execution;

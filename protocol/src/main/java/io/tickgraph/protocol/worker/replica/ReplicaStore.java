@@ -1,0 +1,191 @@
+package io.tickgraph.protocol.worker.replica;
+
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.protocol.worker.common.CoordinatorView;
+import io.tickgraph.storage.CheckpointLayout;
+import io.tickgraph.storage.LogPosition;
+import io.tickgraph.storage.LogRecord;
+import io.tickgraph.storage.StoredCheckpoint;
+import java.io.IOException;
+import java.util.List;
+
+/** Changes the replicas of one run, and keeps their indexes consistent with their files. */
+public final class ReplicaStore {
+    private final Environment environment;
+    private final RunSpec spec;
+    private final CoordinatorView coordinator;
+    private final RunDirectory directory;
+    private final Listener listener;
+    private final Replica[] replicas;
+    private final LogStore log;
+
+    /** Observes the replicas. */
+    public interface Listener {
+        void handleAppend(int shard);
+
+        /** The replica has a new checkpoint, or was dropped. */
+        void handleRebase(int shard);
+    }
+
+    public ReplicaStore(
+            Environment environment, CoordinatorView coordinator, ReplicaRecovery recovery, Listener listener) {
+        this.environment = environment;
+        this.coordinator = coordinator;
+        this.listener = listener;
+        spec = recovery.run.spec();
+        directory = recovery.directory;
+        replicas = recovery.replicas;
+        log = new LogStore(
+                environment, directory, recovery.run.runKey(), recovery.segments, recovery.firstFreeSegmentNumber);
+        recovery.unconfirmedSegmentPath.ifPresent(log::confirmSegment);
+        recovery.damageByShard.forEach((shard, detail) -> coordinator.reportCorruption(shard, -1, detail));
+    }
+
+    public Replica getReplica(int shard) {
+        return replicas[shard];
+    }
+
+    public RunDirectory getDirectory() {
+        return directory;
+    }
+
+    public LogStore getLog() {
+        return log;
+    }
+
+    /** Returns the last position up to {@code maxTick} that would survive a power loss. */
+    public LogPosition getDurablePosition(int shard, int maxTick) {
+        return log.hasUnconfirmedSegment() ? replicas[shard].checkpoint : replicas[shard].getDurablePosition(maxTick);
+    }
+
+    /** Returns the log size at which {@code shard} is due for a checkpoint, which is lower on a nearly full disk. */
+    public long computeLogLimitBytes(int shard) {
+        int replicaCount = Math.max(1, coordinator.getPlacement().memberShards.size());
+        return Math.min(spec.getLogLimitBytes(shard), 1 + directory.getFreeBytes() / (2L * replicaCount));
+    }
+
+    public double computeLogFraction(int shard) {
+        return (double) replicas[shard].logBytes / (double) computeLogLimitBytes(shard);
+    }
+
+    /** Appends {@code record} if it extends the shard's chain, so two executors cannot fork a log. */
+    public boolean appendRecord(LogRecord record, LogRecord.Header header) {
+        Replica replica = replicas[header.shard()];
+        if (!replica.getLastPosition().equals(header.previous())) {
+            return false;
+        }
+        replica.addEntry(log.appendRecord(record, header));
+        listener.handleAppend(replica.shard);
+        return true;
+    }
+
+    /** Pins the records after {@code tick}, up to {@code maxCount} or the one that reaches {@code maxBytes}. */
+    public PinnedRecords pinRecords(int shard, int tick, int maxCount, long maxBytes) {
+        return log.pinRecords(replicas[shard].getEntriesAfter(tick, maxCount, maxBytes));
+    }
+
+    /** Frees the memory of the durable records that no executor is about to replay. */
+    public void evictRecords(int shard) {
+        replicas[shard].evictRecords(
+                coordinator.getPlacement().needsExecutor(shard) ? coordinator.getCommittedTick() : Integer.MAX_VALUE);
+    }
+
+    /**
+     * Makes a synced file the shard's checkpoint, unless the present one is as recent, and truncates the log. The tick of
+     * {@code position} must be committed.
+     *
+     * @param isDelta whether the file lacks the base of {@code layout}
+     */
+    public void installCheckpoint(
+            int shard, TemporaryFile file, LogPosition position, CheckpointLayout layout, boolean isDelta) {
+        Replica replica = replicas[shard];
+        int resetCount = replica.resetCount;
+        enqueueFileOperation(replica, () -> {
+            if (replica.resetCount != resetCount
+                    || position.tick() <= replica.checkpoint.tick()
+                    || (isDelta && !replica.hasBase(layout.base()))) {
+                file.discardFile();
+                finishFileOperation(replica);
+                return;
+            }
+            environment.submit(
+                    Environment.Lane.DISK,
+                    () -> renameCheckpoint(file, directory.getCheckpointPath(shard), isDelta),
+                    _ -> {
+                        if (replica.resetCount == resetCount) {
+                            rebaseReplica(replica, position, layout, replica.contains(position));
+                        }
+                        finishFileOperation(replica);
+                    },
+                    failure -> {
+                        // Either file may now be the checkpoint, and both are correct with the whole log.
+                        // A reader that finds the new one drops the replica.
+                        replica.isLayoutUncertain = true;
+                        directory.recordWriteError(failure);
+                        file.discardFile();
+                        finishFileOperation(replica);
+                    });
+        });
+    }
+
+    public void dropDamagedReplica(int shard, Throwable cause) {
+        coordinator.reportCorruption(shard, replicas[shard].checkpoint.tick(), cause.toString());
+        dropReplica(shard);
+    }
+
+    public void dropReplica(int shard) {
+        Replica replica = replicas[shard];
+        enqueueFileOperation(
+                replica,
+                () -> environment.submit(
+                        Environment.Lane.DISK,
+                        () -> deleteCheckpoint(directory.getCheckpointPath(shard)),
+                        _ -> finishFileOperation(replica),
+                        _ -> finishFileOperation(replica)));
+        rebaseReplica(replica, LogPosition.INITIAL, CheckpointLayout.EMPTY, false);
+    }
+
+    private String renameCheckpoint(TemporaryFile file, String path, boolean isDelta) throws IOException {
+        file.renameDurably(isDelta ? StoredCheckpoint.getDeltaPath(path) : path);
+        if (!isDelta) {
+            StoredCheckpoint.deleteDeltaFile(directory.getDisk(), directory.getPath(), path);
+        }
+        return path;
+    }
+
+    private String deleteCheckpoint(String path) throws IOException {
+        directory.getDisk().deletePath(path);
+        directory.getDisk().deletePath(StoredCheckpoint.getDeltaPath(path));
+        return path;
+    }
+
+    private void rebaseReplica(Replica replica, LogPosition checkpoint, CheckpointLayout layout, boolean keepsHistory) {
+        List<LogEntry> removed = replica.entries.subList(
+                0, keepsHistory ? replica.countEntriesThrough(checkpoint.tick()) : replica.entries.size());
+        for (LogEntry entry : removed) {
+            replica.logBytes -= entry.sizeBytes;
+            log.removeEntry(entry);
+        }
+        removed.clear();
+        replica.resetCount += keepsHistory ? 0 : 1;
+        replica.checkpoint = checkpoint;
+        replica.layout = layout;
+        replica.isLayoutUncertain = false;
+        listener.handleRebase(replica.shard);
+    }
+
+    private static void enqueueFileOperation(Replica replica, Runnable operation) {
+        replica.fileOperations.add(operation);
+        if (replica.fileOperations.size() == 1) {
+            operation.run();
+        }
+    }
+
+    private static void finishFileOperation(Replica replica) {
+        replica.fileOperations.removeFirst();
+        if (!replica.fileOperations.isEmpty()) {
+            replica.fileOperations.getFirst().run();
+        }
+    }
+}

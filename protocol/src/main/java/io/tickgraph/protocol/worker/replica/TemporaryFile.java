@@ -1,0 +1,57 @@
+package io.tickgraph.protocol.worker.replica;
+
+import io.tickgraph.storage.DiskFile;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A checkpoint that is being written by one task at a time. It is either installed or discarded. */
+public final class TemporaryFile extends OutputStream {
+    /** Data is synced in steps of this size, so that the log's fsync never queues behind a whole checkpoint. */
+    private static final long SYNC_INTERVAL_BYTES = 8L << 20;
+
+    private final RunDirectory directory;
+    private final String path;
+    private @Nullable DiskFile file;
+    private long unsyncedBytes;
+
+    TemporaryFile(RunDirectory directory, String path) {
+        this.directory = directory;
+        this.path = path;
+    }
+
+    /** Creates the file at the first call. */
+    public DiskFile getFile() throws IOException {
+        if (file == null) {
+            file = directory.retainFile(directory.getDisk().createFile(path));
+        }
+        return file;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+        write(new byte[] {(byte) value});
+    }
+
+    @Override
+    public void write(byte[] source, int offset, int length) throws IOException {
+        getFile().appendBytes(ByteBuffer.wrap(source, offset, length));
+        unsyncedBytes += length;
+        if (unsyncedBytes >= SYNC_INTERVAL_BYTES) {
+            getFile().syncContent();
+            unsyncedBytes = 0;
+        }
+    }
+
+    /** Called on the event loop. */
+    public void discardFile() {
+        directory.discardFile(path, file);
+    }
+
+    void renameDurably(String targetPath) throws IOException {
+        directory.closeFile(file);
+        directory.getDisk().renamePath(path, targetPath);
+        directory.syncDirectory();
+    }
+}

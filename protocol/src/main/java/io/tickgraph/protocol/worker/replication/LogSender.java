@@ -1,0 +1,298 @@
+package io.tickgraph.protocol.worker.replication;
+
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.WorkerTiming;
+import io.tickgraph.protocol.message.PeerMessage;
+import io.tickgraph.protocol.transfer.TransferPriority;
+import io.tickgraph.protocol.transfer.TransferScheduler;
+import io.tickgraph.protocol.worker.common.CoordinatorView;
+import io.tickgraph.protocol.worker.common.LocalPlacement;
+import io.tickgraph.protocol.worker.common.RunDescription;
+import io.tickgraph.protocol.worker.replica.PinnedRecords;
+import io.tickgraph.protocol.worker.replica.Replica;
+import io.tickgraph.protocol.worker.replica.ReplicaStore;
+import io.tickgraph.storage.LogPosition;
+import io.tickgraph.storage.LogRecord;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+
+/** Streams this worker's logs to the followers that subscribe to them, and offers them its checkpoints. */
+public final class LogSender {
+    /** A larger record fills packets of its own, and does not wait for the end of a verification round. */
+    private static final int MAX_DELAYED_RECORD_BYTES = 256 << 10;
+
+    private static final long MAX_QUEUED_BYTES = 8L << 20;
+    private static final long MAX_MESSAGE_BYTES = 2L << 20;
+    private static final long MAX_THROTTLED_MESSAGE_BYTES = 128L << 10;
+    private static final long MIN_SEND_DELAY_NANOS = 2 * MILLISECOND_NANOS;
+
+    /** A throttled follower receives this many records in the time of one tick, so it always converges. */
+    private static final int CATCH_UP_RECORDS_PER_TICK = 8;
+
+    private final Environment environment;
+    private final RunDescription run;
+    private final CoordinatorView coordinator;
+    private final ReplicaStore store;
+    private final TransferScheduler transfers;
+    private final WorkerTiming timing;
+    private final Map<String, LinkedHashMap<Integer, Subscription>> subscriptionsByAddress = new TreeMap<>();
+    private OptionalLong sendDeadlineNanos = OptionalLong.empty();
+
+    private static final class Subscription {
+        /** The last position sent. */
+        LogPosition position;
+
+        long sendNanos;
+
+        /** The tick of the last checkpoint that the follower had or was offered. */
+        int checkpointTick;
+
+        boolean isReading;
+
+        Subscription(LogPosition position, int checkpointTick, long nowNanos) {
+            this.position = position;
+            this.checkpointTick = checkpointTick;
+            sendNanos = nowNanos;
+        }
+    }
+
+    public LogSender(
+            Environment environment,
+            RunDescription run,
+            CoordinatorView coordinator,
+            ReplicaStore store,
+            TransferScheduler transfers) {
+        this.environment = environment;
+        this.run = run;
+        this.coordinator = coordinator;
+        this.store = store;
+        this.transfers = transfers;
+        timing = environment.getSettings().worker();
+    }
+
+    public void handleSubscribe(String address, PeerMessage.Subscribe subscribe) {
+        subscribe.cursors().forEach(cursor -> handleCursor(address, cursor));
+        sendRecords(address);
+    }
+
+    public void handlePlacement() {
+        LocalPlacement placement = coordinator.getPlacement();
+        subscriptionsByAddress.forEach((address, subscriptions) -> subscriptions
+                .keySet()
+                .removeIf(shard -> !placement.isSource(shard) || !placement.hasMemberAt(shard, address)));
+        subscriptionsByAddress.values().removeIf(Map::isEmpty);
+    }
+
+    /**
+     * Offers a new checkpoint to the followers in turn, since one recent copy keeps a takeover short. All get it if the
+     * shard is heavy or their logs would grow long.
+     */
+    public void handleRebase(int shard) {
+        int tick = store.getReplica(shard).getCheckpoint().tick();
+        var followers = new ArrayList<Map.Entry<String, Subscription>>();
+        subscriptionsByAddress.forEach((address, subscriptions) -> {
+            Subscription subscription = subscriptions.get(shard);
+            if (subscription != null && tick >= 0) {
+                followers.add(Map.entry(address, subscription));
+            }
+        });
+        followers.sort(Comparator.comparingInt(follower -> follower.getValue().checkpointTick));
+        for (int index = 0; index < followers.size(); index++) {
+            Subscription subscription = followers.get(index).getValue();
+            boolean isMostRecent = index > 0 && index == followers.size() - 1;
+            if (!isMostRecent || !canSkipCheckpoint(shard, subscription.checkpointTick, subscription.position)) {
+                subscription.checkpointTick = tick;
+                offerCheckpoint(followers.get(index).getKey(), shard);
+            }
+        }
+    }
+
+    public void handleAppend(int shard) {
+        if (coordinator.getPlacement().isSource(shard)) {
+            Replica replica = store.getReplica(shard);
+            boolean isUrgent = replica.getLastRecordBytes() > MAX_DELAYED_RECORD_BYTES
+                    || replica.getLastPosition().tick() == run.spec().finalTick();
+            scheduleSend(isUrgent ? MIN_SEND_DELAY_NANOS : timing.verificationIntervalNanos());
+        }
+    }
+
+    public void sendPendingRecords() {
+        sendToAllFollowers(MIN_SEND_DELAY_NANOS);
+    }
+
+    private void handleCursor(String address, PeerMessage.Cursor cursor) {
+        int shard = cursor.shard();
+        Replica replica = store.getReplica(shard);
+        int checkpointTick = replica.getCheckpoint().tick();
+        Map<Integer, Subscription> subscriptions =
+                subscriptionsByAddress.computeIfAbsent(address, _ -> new LinkedHashMap<>());
+        Subscription existing = subscriptions.get(shard);
+        // Any stall repeats all subscriptions, and must not start the downloads that were skipped.
+        boolean isSkipped = existing != null
+                && existing.checkpointTick < checkpointTick
+                && canSkipCheckpoint(shard, cursor.checkpointTick(), cursor.position());
+        if (checkpointTick > cursor.checkpointTick() && !isSkipped) {
+            offerCheckpoint(address, shard);
+        }
+        if (replica.contradicts(cursor.position()) && cursor.position().tick() <= coordinator.getCommittedTick()) {
+            environment.send(address, new PeerMessage.RejectCursor(run.generation(), shard, cursor.position()));
+        }
+        long nowNanos = environment.getNanos();
+        if (existing == null
+                || cursor.isRestart()
+                || (!existing.isReading
+                        && nowNanos - existing.sendNanos > timing.getPeerTimeoutNanos()
+                        && environment.getQueuedBytes(address) < MAX_MESSAGE_BYTES)) {
+            subscriptions.put(
+                    shard,
+                    new Subscription(
+                            cursor.position(), isSkipped ? cursor.checkpointTick() : checkpointTick, nowNanos));
+        }
+    }
+
+    private boolean canSkipCheckpoint(int shard, int followerCheckpointTick, LogPosition followerPosition) {
+        Replica replica = store.getReplica(shard);
+        long logBytes = (long) (replica.getCheckpoint().tick() - followerCheckpointTick) * replica.getLastRecordBytes();
+        return !run.spec().isHeavy(shard)
+                && replica.getLastRecordBytes() > 0
+                && replica.contains(followerPosition)
+                && 3 * logBytes < store.computeLogLimitBytes(shard);
+    }
+
+    private void offerCheckpoint(String address, int shard) {
+        Replica replica = store.getReplica(shard);
+        environment.send(
+                address,
+                new PeerMessage.CheckpointOffer(run.generation(), shard, replica.getCheckpoint(), replica.getLayout()));
+    }
+
+    private void scheduleSend(long delayNanos) {
+        var deadline = OptionalLong.of(environment.getNanos() + delayNanos);
+        if (sendDeadlineNanos.isEmpty() || deadline.getAsLong() - sendDeadlineNanos.getAsLong() < 0) {
+            sendDeadlineNanos = deadline;
+            environment.schedule(delayNanos, () -> {
+                if (sendDeadlineNanos.equals(deadline)) {
+                    // Backs off while a paused follower's queue stays full.
+                    sendToAllFollowers(Math.min(2 * delayNanos, timing.resendIntervalNanos()));
+                }
+            });
+        }
+    }
+
+    private void sendToAllFollowers(long retryDelayNanos) {
+        sendDeadlineNanos = OptionalLong.empty();
+        for (String address : subscriptionsByAddress.keySet()) {
+            sendRecords(address);
+            if (environment.getQueuedBytes(address) >= MAX_QUEUED_BYTES) {
+                scheduleSend(retryDelayNanos);
+            }
+        }
+    }
+
+    private void sendRecords(String address) {
+        LinkedHashMap<Integer, Subscription> subscriptions = subscriptionsByAddress.get(address);
+        if (subscriptions == null) {
+            return;
+        }
+        var records = new ArrayList<LogRecord>();
+        long freeBytes = MAX_QUEUED_BYTES - environment.getQueuedBytes(address);
+        long messageBytes = 0;
+        // The subscriptions rotate, so that a full queue starves none of them.
+        for (int remaining = subscriptions.size(); remaining > 0 && freeBytes > 0; remaining--) {
+            Map.Entry<Integer, Subscription> next = subscriptions.firstEntry();
+            subscriptions.putLast(next.getKey(), next.getValue());
+            long sizeBytes = collectRecords(address, next.getKey(), next.getValue(), records);
+            freeBytes -= sizeBytes;
+            messageBytes += sizeBytes;
+            if (!records.isEmpty() && (messageBytes >= MAX_MESSAGE_BYTES || remaining == 1 || freeBytes <= 0)) {
+                environment.send(address, new PeerMessage.Records(run.generation(), List.copyOf(records)));
+                records.clear();
+                messageBytes = 0;
+            }
+            if (freeBytes <= 0) {
+                scheduleSend(MIN_SEND_DELAY_NANOS);
+            }
+        }
+    }
+
+    /** Adds the follower's next records to {@code records}, or starts reading them. Returns their size. */
+    private long collectRecords(String address, int shard, Subscription subscription, List<LogRecord> records) {
+        Replica replica = store.getReplica(shard);
+        if (subscription.isReading
+                || subscription.position.equals(replica.getLastPosition())
+                || !replica.contains(subscription.position)) {
+            return 0;
+        }
+        long sizeBytes = 0;
+        for (LogRecord record : replica.getResidentRecords(subscription.position.tick(), MAX_MESSAGE_BYTES)) {
+            records.add(record);
+            sizeBytes += record.bytes().length;
+        }
+        if (sizeBytes == 0) {
+            return sendFromDisk(address, shard, subscription);
+        }
+        subscription.position = records.getLast().decodeHeader().position();
+        subscription.sendNanos = environment.getNanos();
+        if (!subscription.position.equals(replica.getLastPosition())) {
+            scheduleSend(MIN_SEND_DELAY_NANOS);
+        }
+        return sizeBytes;
+    }
+
+    /** Only a follower that lacks committed records needs the disk, so this is a repair. */
+    private long sendFromDisk(String address, int shard, Subscription subscription) {
+        Replica replica = store.getReplica(shard);
+        var priority = new TransferPriority.Repair(
+                (long) CATCH_UP_RECORDS_PER_TICK * replica.getLastRecordBytes(), coordinator.getTickNanos());
+        boolean isThrottled = coordinator.canDeferRepair(shard) && transfers.isThrottled(priority);
+        PinnedRecords pinned = store.pinRecords(
+                shard,
+                subscription.position.tick(),
+                Integer.MAX_VALUE,
+                isThrottled ? MAX_THROTTLED_MESSAGE_BYTES : MAX_MESSAGE_BYTES);
+        subscription.position = pinned.positions().getLast();
+        subscription.isReading = true;
+        Runnable finishReading = () -> {
+            pinned.release().run();
+            subscription.isReading = false;
+            subscription.sendNanos = environment.getNanos();
+        };
+        Runnable transfer = () -> environment.submit(
+                Environment.Lane.DISK,
+                () -> {
+                    var records = new ArrayList<LogRecord>();
+                    for (Callable<LogRecord> reader : pinned.readers()) {
+                        records.add(reader.call());
+                    }
+                    return records;
+                },
+                records -> {
+                    finishReading.run();
+                    environment.send(address, new PeerMessage.Records(run.generation(), records));
+                    sendRecords(address);
+                },
+                failure -> {
+                    finishReading.run();
+                    if (failure instanceof IOException
+                            && pinned.positions().getFirst().tick()
+                                    > replica.getCheckpoint().tick()) {
+                        store.dropDamagedReplica(shard, failure);
+                    }
+                });
+        if (isThrottled) {
+            transfers.scheduleChunk(environment, priority, pinned.sizeBytes(), transfer);
+        } else {
+            transfer.run();
+        }
+        return pinned.sizeBytes();
+    }
+}
