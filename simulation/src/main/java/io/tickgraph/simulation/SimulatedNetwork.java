@@ -3,7 +3,7 @@ package io.tickgraph.simulation;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 
 import io.tickgraph.protocol.Message;
-import io.tickgraph.protocol.Messages;
+import io.tickgraph.protocol.codec.Messages;
 import io.tickgraph.protocol.message.PeerMessage;
 import java.util.Arrays;
 import java.util.HashMap;

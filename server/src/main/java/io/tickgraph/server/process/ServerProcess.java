@@ -2,8 +2,8 @@ package io.tickgraph.server.process;
 
 import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.shard.ShardedEngine;
-import io.tickgraph.protocol.Messages;
 import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.codec.Messages;
 import io.tickgraph.protocol.coordinator.Coordinator;
 import io.tickgraph.protocol.coordinator.CoordinatorSettings;
 import io.tickgraph.protocol.state.ClusterStateMachine;

@@ -4,8 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tickgraph.engine.shard.ShardedEngine;
-import io.tickgraph.protocol.Messages;
 import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.codec.Messages;
 import io.tickgraph.protocol.coordinator.Coordinator;
 import io.tickgraph.protocol.coordinator.CoordinatorSettings;
 import io.tickgraph.protocol.worker.Worker;

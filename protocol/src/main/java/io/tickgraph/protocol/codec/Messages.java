@@ -1,5 +1,6 @@
-package io.tickgraph.protocol;
+package io.tickgraph.protocol.codec;
 
+import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.blob.BlobMessage;
 import io.tickgraph.protocol.generation.GenerationMessage;
 import io.tickgraph.protocol.message.ClusterMessage;
