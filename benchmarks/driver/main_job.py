@@ -29,6 +29,7 @@ FIRST_WORKER_PORT = 7500
 START_TIMEOUT_SECONDS = 600
 # Every machine must see the run's final state before the client deletes the run, which ends the trial.
 FINAL_STATE_SECONDS = 3
+SILENCE_SECONDS = 8
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -61,6 +62,18 @@ def wait_until(condition: Callable[[], object]) -> None:
         time.sleep(1)
 
 
+def wait_for_deletion(reader: ClusterReader) -> None:
+    """Coordinators stop once they see the deletion, so their continued silence also ends the trial."""
+    answer_time = time.monotonic()
+    while time.monotonic() - answer_time < SILENCE_SECONDS:
+        runs = next(reader.ask_each_coordinator("runs"), None)
+        if runs == []:
+            return
+        if runs:
+            answer_time = time.monotonic()
+        time.sleep(1)
+
+
 def serve_trial(arguments: argparse.Namespace, launcher: Path, config: Path, output_directory: Path, seed: int) -> None:
     cluster = read_cluster(config / "cluster.json")
     command = [str(launcher), arguments.role, f"--config={config}", f"--machine={arguments.host}"]
@@ -86,7 +99,7 @@ def serve_trial(arguments: argparse.Namespace, launcher: Path, config: Path, out
         wait_until(lambda: any(reader.ask_each_coordinator(f"runs/{RUN_ID}")))
         with (output_directory / "faults.txt").open("a") as file, contextlib.redirect_stdout(file):
             FaultLoad(cluster, seed, processes, set(arguments.faults)).apply_to_run(RUN_ID)
-        wait_until(lambda: not any(reader.ask_each_coordinator(f"runs/{RUN_ID}")))
+        wait_for_deletion(reader)
     finally:
         processes.kill_processes(erases_disk=True)
 
