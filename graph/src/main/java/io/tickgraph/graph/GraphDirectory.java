@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.stream.IntStream;
 
-/** The files of a graph directory: a manifest and one file per shard. */
+/** The files of a graph directory: a manifest, one file per shard and, for text ids, the id files. */
 public final class GraphDirectory {
     static final String MANIFEST_FILE_NAME = "graph.json";
 
@@ -19,6 +19,10 @@ public final class GraphDirectory {
 
     public static Path getShardPath(Path directory, int shard) {
         return directory.resolve(getShardFileName(shard));
+    }
+
+    public static Path getIdFilePath(Path directory, int index) {
+        return directory.resolve(getIdFileName(index));
     }
 
     /** Reads and validates the manifest; throws {@link InvalidInputException} if that fails. */
@@ -41,6 +45,10 @@ public final class GraphDirectory {
 
     static String getShardFileName(int shard) {
         return String.format(Locale.ROOT, "shard-%04d.bin", shard);
+    }
+
+    static String getIdFileName(int index) {
+        return String.format(Locale.ROOT, "ids-%04d.bin", index);
     }
 
     /** Returns false for a directory that has only the manifest of a graph on a cluster. */

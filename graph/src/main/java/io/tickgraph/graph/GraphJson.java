@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tickgraph.api.InvalidInputException;
 
 /** Strict JSON mapping of this module's records, with snake_case keys. */
@@ -37,6 +38,10 @@ public final class GraphJson {
                     : exception.getOriginalMessage();
             throw new InvalidInputException("Invalid " + description + line + ": " + cause, exception);
         }
+    }
+
+    static ObjectNode toTree(Record value) {
+        return MAPPER.valueToTree(value);
     }
 
     public static String formatIndented(Object value) {

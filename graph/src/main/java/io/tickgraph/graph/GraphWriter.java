@@ -15,8 +15,9 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
 public final class GraphWriter {
     private static final String LOCK_FILE_NAME = ".lock";
     private static final String TEMPORARY_SUFFIX = ".tmp";
-    private static final Pattern GRAPH_FILE_NAME = Pattern.compile("(graph\\.json|shard-\\d{4}\\.bin)(\\.tmp)?");
+    private static final Pattern GRAPH_FILE_NAME = Pattern.compile("(graph\\.json|(shard|ids)-\\d{4}\\.bin)(\\.tmp)?");
 
     /** Produces shard files, usually with a {@link ShardWriter}. Called concurrently for different shards. */
     @FunctionalInterface
@@ -34,9 +35,27 @@ public final class GraphWriter {
         ShardStatistics writeShard(int shard, OutputStream output) throws IOException;
     }
 
+    /** Produces id files. Called concurrently for different indexes. */
+    @FunctionalInterface
+    public interface IdFileSource {
+        TextIdManifest.FileEntry writeIdFile(int index, OutputStream output) throws IOException;
+    }
+
+    /** The text ids of a graph to write; {@code fileCount} is 0 for integer ids. */
+    public record TextIds(int fileCount, Map<String, Long> reassignedNumbers, IdFileSource source) {
+        static final TextIds NONE = new TextIds(0, Map.of(), (index, _) -> {
+            throw new IndexOutOfBoundsException(index);
+        });
+    }
+
     @FunctionalInterface
     private interface Stager {
-        GraphManifest stageShards() throws IOException;
+        GraphManifest stageFiles() throws IOException;
+    }
+
+    @FunctionalInterface
+    private interface ContentWriter<T> {
+        T writeContent(OutputStream output) throws IOException;
     }
 
     private GraphWriter() {}
@@ -66,18 +85,34 @@ public final class GraphWriter {
     public static GraphManifest writeGraph(
             Path directory, GraphSchema schema, int shardCount, int threadCount, ShardSource source)
             throws IOException {
-        return replaceGraph(
-                directory,
-                shardCount,
-                () -> GraphManifest.assembleFromShards(
-                        schema,
-                        ShardTasks.mapShards(shardCount, threadCount, shard -> stageShard(directory, shard, source))));
+        return writeGraph(directory, schema, shardCount, threadCount, source, TextIds.NONE);
+    }
+
+    /** Writes all shards and id files on {@code threadCount} threads, then the manifest. */
+    public static GraphManifest writeGraph(
+            Path directory, GraphSchema schema, int shardCount, int threadCount, ShardSource source, TextIds textIds)
+            throws IOException {
+        return replaceGraph(directory, () -> {
+            List<ShardStatistics> shards = ShardTasks.mapShards(
+                    shardCount,
+                    threadCount,
+                    shard -> stageFile(
+                            GraphDirectory.getShardPath(directory, shard), output -> source.writeShard(shard, output)));
+            List<TextIdManifest.FileEntry> idFiles = ShardTasks.mapShards(
+                    textIds.fileCount(),
+                    threadCount,
+                    index -> stageFile(
+                            GraphDirectory.getIdFilePath(directory, index),
+                            output -> textIds.source().writeIdFile(index, output)));
+            return GraphManifest.assembleFromFiles(
+                    schema, shards, new TextIdManifest(idFiles, textIds.reassignedNumbers()));
+        });
     }
 
     /** Writes a graph without its shard files, unless {@code directory} already has {@code manifest}. */
     public static void writeManifest(Path directory, GraphManifest manifest) throws IOException {
         if (!findManifest(directory).equals(Optional.of(manifest))) {
-            replaceGraph(directory, 0, () -> manifest);
+            replaceGraph(directory, () -> manifest);
         }
     }
 
@@ -89,15 +124,15 @@ public final class GraphWriter {
         }
     }
 
-    private static GraphManifest replaceGraph(Path directory, int shardFileCount, Stager stager) throws IOException {
+    private static GraphManifest replaceGraph(Path directory, Stager stager) throws IOException {
         checkOutputDirectory(directory);
         Files.createDirectories(directory);
         try (FileChannel lockFile = FileChannel.open(directory.resolve(LOCK_FILE_NAME), CREATE, WRITE)) {
             checkInput(lockFile.tryLock() != null, "Another process is writing a graph to %s", directory);
             deleteGraphFiles(directory, name -> name.endsWith(TEMPORARY_SUFFIX));
             try {
-                GraphManifest manifest = stager.stageShards();
-                publishFiles(directory, manifest, shardFileCount);
+                GraphManifest manifest = stager.stageFiles();
+                publishFiles(directory, manifest);
                 return manifest;
             } finally {
                 deleteGraphFiles(directory, name -> name.endsWith(TEMPORARY_SUFFIX));
@@ -105,31 +140,34 @@ public final class GraphWriter {
         }
     }
 
-    private static ShardStatistics stageShard(Path directory, int shard, ShardSource source) throws IOException {
-        Path path = directory.resolve(GraphDirectory.getShardFileName(shard) + TEMPORARY_SUFFIX);
-        try (FileChannel channel = FileChannel.open(path, CREATE_NEW, WRITE)) {
-            ShardStatistics statistics = source.writeShard(shard, Channels.newOutputStream(channel));
+    private static <T> T stageFile(Path path, ContentWriter<T> writer) throws IOException {
+        try (FileChannel channel =
+                FileChannel.open(path.resolveSibling(path.getFileName() + TEMPORARY_SUFFIX), CREATE_NEW, WRITE)) {
+            T entry = writer.writeContent(Channels.newOutputStream(channel));
             channel.force(true);
-            return statistics;
+            return entry;
         }
     }
 
     /** Renames the manifest last. After a crash between the renames, readers detect the mismatch by SHA-256. */
-    private static void publishFiles(Path directory, GraphManifest manifest, int shardFileCount) throws IOException {
+    private static void publishFiles(Path directory, GraphManifest manifest) throws IOException {
         byte[] json = manifest.toJson().getBytes(StandardCharsets.UTF_8);
         checkInput(
                 json.length <= GraphDirectory.MAX_MANIFEST_BYTES,
                 "The graph manifest has %d bytes, but the limit is %d. Omit text attributes with many distinct values.",
                 json.length,
                 GraphDirectory.MAX_MANIFEST_BYTES);
+        var publishedNames = new LinkedHashSet<String>();
+        for (String name : listFileNames(directory)) {
+            if (GRAPH_FILE_NAME.matcher(name).matches() && name.endsWith(TEMPORARY_SUFFIX)) {
+                publishedNames.add(name.substring(0, name.length() - TEMPORARY_SUFFIX.length()));
+            }
+        }
         Files.write(
                 directory.resolve(GraphDirectory.MANIFEST_FILE_NAME + TEMPORARY_SUFFIX), json, CREATE_NEW, WRITE, SYNC);
-        var publishedNames = new HashSet<String>();
-        for (int shard = 0; shard <= shardFileCount; shard++) {
-            String name =
-                    shard < shardFileCount ? GraphDirectory.getShardFileName(shard) : GraphDirectory.MANIFEST_FILE_NAME;
+        publishedNames.add(GraphDirectory.MANIFEST_FILE_NAME);
+        for (String name : publishedNames) {
             Files.move(directory.resolve(name + TEMPORARY_SUFFIX), directory.resolve(name), ATOMIC_MOVE);
-            publishedNames.add(name);
         }
         deleteGraphFiles(directory, name -> !publishedNames.contains(name));
         try (FileChannel channel = FileChannel.open(directory)) {

@@ -39,8 +39,13 @@ public final class ShardMerger {
     /** Returns the manifest of the copy, which has the same content hash. */
     public static GraphManifest writeMergedGraph(Graph graph, Path directory) throws IOException {
         var merger = new ShardMerger(graph);
-        GraphManifest merged =
-                GraphWriter.writeGraph(directory, merger.schema, 1, 1, (_, output) -> merger.writeShard(output));
+        TextIdManifest idManifest = graph.getManifest().textIds();
+        var textIds = new GraphWriter.TextIds(
+                idManifest.files().size(),
+                idManifest.reassignedNumbers(),
+                (index, output) -> graph.getIdDictionary().getFile(index).copyTo(output));
+        GraphManifest merged = GraphWriter.writeGraph(
+                directory, merger.schema, 1, 1, (_, output) -> merger.writeShard(output), textIds);
         if (!merged.contentHash().equals(graph.getManifest().contentHash())) {
             throw new IllegalStateException("The merged graph has contentHash=" + merged.contentHash() + ", expected "
                     + graph.getManifest().contentHash());

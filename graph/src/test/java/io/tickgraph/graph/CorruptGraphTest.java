@@ -77,7 +77,7 @@ class CorruptGraphTest {
 
     @Test
     void namesTheCauseOfAnInvalidManifest() {
-        assertRejected("format_version 2", () -> GraphManifest.parseJson("{\"format_version\": 2, \"new_key\": 1}"));
+        assertRejected("format_version 3", () -> GraphManifest.parseJson("{\"format_version\": 3, \"new_key\": 1}"));
         assertRejected("line 2", () -> GraphManifest.parseJson("{\n,"));
         assertRejected("graph manifest", () -> GraphManifest.parseJson(""));
         assertRejected("graph manifest", () -> GraphManifest.parseJson("[".repeat(100_000)));

@@ -2,13 +2,16 @@ package io.tickgraph.cli.graph;
 
 import static io.tickgraph.graph.InputChecks.checkInput;
 
+import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.graph.importer.GraphImporter;
+import io.tickgraph.graph.importer.IdType;
 import io.tickgraph.graph.importer.ImportFormat;
 import io.tickgraph.graph.importer.ImportOptions;
 import io.tickgraph.graph.importer.ImportReport;
 import io.tickgraph.graph.importer.SimilarLabels;
 import io.tickgraph.graph.table.Delimiter;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,11 +86,32 @@ public final class ImportCommand implements Callable<Integer> {
             description = "Separator in EDGES: comma, semicolon, tab, pipe or whitespace. Default: detected.")
     private @Nullable String delimiter;
 
+    @Option(
+            names = "--encoding",
+            paramLabel = "NAME",
+            description = "Encoding of all text input, such as windows-1252 or UTF-16. Default: UTF-8.")
+    private String encoding = "UTF-8";
+
+    @Option(
+            names = "--header",
+            negatable = true,
+            description = "Whether each edge file has a header. Default: detected.")
+    private @Nullable Boolean hasHeader;
+
     @Option(names = "--skip-lines", paramLabel = "N", description = "Lines to ignore at the start of each edge file.")
     private int skippedLineCount;
 
-    @Option(names = "--decimal-comma", description = "Weights and attributes are written as in 0,5.")
+    @Option(names = "--decimal-comma", description = "Weights and attributes are written as in 0,5 and 1.200,5.")
     private boolean usesDecimalComma;
+
+    @Option(names = "--decimal-point", description = "A number such as 1.200 has a decimal point.")
+    private boolean usesDecimalPoint;
+
+    @Option(
+            names = "--ids",
+            paramLabel = "integer|text",
+            description = "integer: 007 and 7 are one id. text: every id is kept as written. Default: inferred.")
+    private @Nullable IdType idType;
 
     @Option(
             names = "--people",
@@ -154,8 +178,21 @@ public final class ImportCommand implements Callable<Integer> {
         return 0;
     }
 
+    private Charset parseEncoding() {
+        try {
+            return Charset.forName(encoding);
+        } catch (IllegalArgumentException exception) {
+            throw new InvalidInputException(
+                    "--encoding " + encoding
+                            + " is unknown. Examples: UTF-8, UTF-16, windows-1252, ISO-8859-1, Shift_JIS.",
+                    exception);
+        }
+    }
+
     private ImportOptions buildOptions() {
         checkInput(!(directed && undirected), "--directed and --undirected are mutually exclusive.");
+        checkInput(
+                !(usesDecimalComma && usesDecimalPoint), "--decimal-comma and --decimal-point are mutually exclusive.");
         var options = new ImportOptions(edgePaths, outputDirectory);
         options.format = format == null ? null : ImportFormat.parseFormat(format);
         options.directed = (directed || undirected) ? Boolean.valueOf(directed) : null;
@@ -166,7 +203,10 @@ public final class ImportCommand implements Callable<Integer> {
         options.layerColumn = layerColumn;
         options.delimiter = delimiter == null ? null : Delimiter.parseDelimiter(delimiter);
         options.skippedLineCount = skippedLineCount;
-        options.usesDecimalComma = usesDecimalComma;
+        options.usesDecimalComma = (usesDecimalComma || usesDecimalPoint) ? Boolean.valueOf(usesDecimalComma) : null;
+        options.encoding = parseEncoding();
+        options.hasHeader = hasHeader;
+        options.idType = idType;
         options.peoplePaths = peoplePaths;
         options.idColumn = idColumn;
         options.attributeColumns = attributeColumns;

@@ -59,6 +59,7 @@ public final class InfoCommand implements Runnable {
         properties.put("cut_fraction", manifest.cutFraction());
         properties.put("max_degree", manifest.maxDegree());
         properties.put("directed", manifest.schema().directed());
+        properties.put("id_type", manifest.hasTextIds() ? "text" : "integer");
         properties.put("min_shard_vertex_count", shardSizes.getMin());
         properties.put("max_shard_vertex_count", shardSizes.getMax());
         properties.put("size_bytes", manifest.computeSizeBytes());

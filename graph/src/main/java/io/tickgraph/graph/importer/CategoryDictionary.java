@@ -29,10 +29,7 @@ final class CategoryDictionary {
         if (code != null) {
             return code;
         }
-        if (label.indexOf('\uFFFD') >= 0) {
-            throw row.createError(
-                    attributeName + " " + Row.quoteText(label) + " is not valid UTF-8. Save the file as UTF-8.");
-        }
+        row.checkDecoded(attributeName, label);
         if (label.length() > MAX_LABEL_LENGTH || codes.size() >= MAX_CATEGORY_COUNT) {
             throw row.createError("%s exceeds the limit of %s distinct labels of at most %s characters. %s"
                     .formatted(Row.quoteText(attributeName), MAX_CATEGORY_COUNT, MAX_LABEL_LENGTH, omissionAdvice));

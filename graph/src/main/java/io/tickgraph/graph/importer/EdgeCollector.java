@@ -3,7 +3,7 @@ package io.tickgraph.graph.importer;
 import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.GraphSchema;
 import io.tickgraph.graph.spill.RecordStore;
-import io.tickgraph.graph.table.Numbers;
+import io.tickgraph.graph.table.ColumnType;
 import io.tickgraph.graph.table.Row;
 
 /** Collects the edges that a format reader produces. An edge's values are its weight and its layer, if present. */
@@ -13,6 +13,7 @@ final class EdgeCollector {
     private final boolean hasWeights;
     private final boolean hasLayers;
     private final RecordStore store;
+    private final NumberParser weightParser;
     private final CategoryDictionary layers =
             new CategoryDictionary(GraphSchema.LAYER, "Set --layer-column to another column or to none.");
 
@@ -20,6 +21,7 @@ final class EdgeCollector {
     EdgeCollector(ImportContext context, boolean directed, boolean hasWeights, boolean hasLayers) {
         this.context = context;
         this.directed = directed;
+        weightParser = new NumberParser(context.options());
         this.hasWeights = hasWeights && !ImportOptions.NO_COLUMN.equals(context.options().weightColumn);
         this.hasLayers = hasLayers && !ImportOptions.NO_COLUMN.equals(context.options().layerColumn);
         store = new RecordStore(context.spillDirectory(), 1 + (this.hasWeights ? 1 : 0) + (this.hasLayers ? 1 : 0));
@@ -35,30 +37,30 @@ final class EdgeCollector {
 
     /** Returns a buffer for one thread, which must be flushed. */
     RecordSink createSink() {
-        return new RecordSink(context.vertexIndex(), store);
+        return new RecordSink(context, store);
     }
 
     /** Parses the weight in {@code column}; returns 1 if {@code column} is -1 or weights are omitted. */
-    double parseWeight(Row row, int column) {
+    double parseWeight(Row row, int column, ColumnType type) {
         if (!hasWeights || column < 0) {
             return 1;
         }
         String field = row.getField(column);
-        double weight = Numbers.parseNumber(context.options().normalizeNumber(field));
+        double weight = weightParser.parseNumber(row, column, type);
         if (!Double.isFinite(weight) || weight < 0) {
             throw row.createFieldError(
                     column,
                     "the weight",
                     "is not a finite number of at least 0. "
                             + (field.contains(",")
-                                    ? "For a decimal comma, set --decimal-comma. Thousands separators are not supported."
+                                    ? "For a decimal comma, set --decimal-comma. Remove commas that separate thousands."
                                     : "To import without weights, set --weight-column none."));
         }
         return weight;
     }
 
     /** Adds the edge of {@code row}. {@code weight} and {@code layer} are ignored if the graph has none. */
-    void addEdge(RecordSink sink, Row row, long sourceId, long targetId, double weight, String layer) {
+    void addEdge(RecordSink sink, Row row, VertexId sourceId, VertexId targetId, double weight, String layer) {
         sink.startEdge(sourceId, targetId);
         if (hasWeights) {
             double scaledWeight = Math.abs(weight * context.options().weightScale); // Replaces -0.0 with 0.0.
@@ -73,6 +75,7 @@ final class EdgeCollector {
     }
 
     AttributeRecords finishRecords() {
+        weightParser.checkSeparators("the weight");
         var records = new AttributeRecords(store);
         if (hasWeights) {
             records.addNumericAttribute(Attribute.ofFloat(GraphSchema.WEIGHT));

@@ -4,7 +4,7 @@ import static io.tickgraph.graph.InputChecks.checkInput;
 
 import io.tickgraph.graph.table.Row;
 import io.tickgraph.graph.table.Table;
-import io.tickgraph.graph.table.TextTable;
+import io.tickgraph.graph.table.TextLayout;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -14,8 +14,11 @@ import java.util.stream.IntStream;
 
 /** The column indexes of an edge list. {@code weight} and {@code layer} are -1 if absent. */
 record EdgeColumns(int source, int target, int weight, int layer) {
-    /** Resolves the columns from the options, the header and the conventions of {@code format}, in that order. */
-    static EdgeColumns resolveColumns(Table table, ImportFormat format, ImportContext context) {
+    private static final String PANDAS_INDEX_NAME = "__index_level_0__";
+
+    /** Resolves the columns from the options, the header and the conventions of the format, in that order. */
+    static EdgeColumns resolveColumns(
+            Table table, ImportFormat format, KonectHeader konectHeader, ImportContext context) {
         ImportOptions options = context.options();
         checkInput(
                 table.getColumnCount() >= 2,
@@ -26,15 +29,18 @@ record EdgeColumns(int source, int target, int weight, int layer) {
         int target = ColumnRole.TARGET.findColumn(table, options.targetColumn);
         int weight = ColumnRole.WEIGHT.findColumn(table, options.weightColumn);
         int layer = ColumnRole.LAYER.findColumn(table, options.layerColumn);
-        if (format == ImportFormat.GRAPHALYTICS
-                && options.weightColumn == null
-                && layer < 0
-                && table.getColumnCount() == 3) {
+        boolean hasWeightInColumn3 = konectHeader == KonectHeader.ABSENT
+                ? format == ImportFormat.GRAPHALYTICS && table.getStoredColumnCount() == 3
+                : table.getStoredColumnCount() >= 3;
+        if (hasWeightInColumn3 && options.weightColumn == null && layer != 2) {
             weight = 2;
         }
         Deque<Integer> unused =
                 new ArrayDeque<>(new EdgeColumns(source, target, weight, layer).findUnusedColumns(table));
         int unresolvedCount = (source < 0 ? 1 : 0) + (target < 0 ? 1 : 0);
+        if (unused.size() > unresolvedCount) {
+            unused.removeIf(column -> column >= table.getStoredColumnCount() || hasRowNumbers(table, column));
+        }
         boolean startsWithIds = format == ImportFormat.SNAP || format == ImportFormat.GRAPHALYTICS;
         checkInput(
                 unresolvedCount == 0
@@ -52,14 +58,18 @@ record EdgeColumns(int source, int target, int weight, int layer) {
         return columns;
     }
 
+    private static boolean hasRowNumbers(Table table, int column) {
+        return table.getColumnName(column).equals(PANDAS_INDEX_NAME)
+                || (column == 0
+                        && table.findLayout().filter(TextLayout::hasRowNumbers).isPresent());
+    }
+
     private void validateColumns(Table table) {
         checkInput(
                 streamUsedColumns().distinct().count() == streamUsedColumns().count(),
                 "%s: --source-column, --target-column, --weight-column and --layer-column must be different columns. %s",
                 table.getFile(),
                 ColumnRole.describeColumns(table));
-        ImportContext.checkIdType(table, source);
-        ImportContext.checkIdType(table, target);
     }
 
     private void addNotes(Table table, Set<String> notes) {
@@ -76,17 +86,15 @@ record EdgeColumns(int source, int target, int weight, int layer) {
     }
 
     private static String describeFirstRow(Table table) {
-        return table instanceof TextTable text
-                ? table.getFile() + ", line "
-                        + (text.getLayout().firstDataLine()
-                                - (table.getColumnNames().isEmpty() ? 0 : 1))
-                : table.getFile().toString();
+        return table.getFile()
+                + table.findLayout()
+                        .map(layout -> ", line " + (layout.firstDataLine() - (table.hasHeader() ? 1 : 0)))
+                        .orElse("");
     }
 
     private static String describeColumn(Table table, int column) {
-        return table.getColumnNames().isEmpty()
-                ? Integer.toString(column + 1)
-                : Row.quoteText(table.getColumnNames().get(column));
+        String name = table.getColumnName(column);
+        return name.isEmpty() ? Integer.toString(column + 1) : Row.quoteText(name);
     }
 
     private IntStream streamUsedColumns() {

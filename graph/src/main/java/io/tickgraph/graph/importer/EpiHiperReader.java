@@ -5,10 +5,12 @@ import static io.tickgraph.graph.InputChecks.checkInput;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tickgraph.graph.table.ColumnType;
 import io.tickgraph.graph.table.LineReader;
 import io.tickgraph.graph.table.Row;
 import io.tickgraph.graph.table.Table;
 import io.tickgraph.graph.table.TableScanner;
+import io.tickgraph.graph.table.TextFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,8 +30,9 @@ final class EpiHiperReader {
     private final Table table;
     private final JsonNode metadata;
     private final Map<String, String> activityNames = new HashMap<>();
-    private final int sourceColumn;
-    private final int targetColumn;
+    private final IdParser idParser;
+    private final IdColumn sourceColumn;
+    private final IdColumn targetColumn;
     private final int sourceActivityColumn;
     private final int targetActivityColumn;
     private final int durationColumn;
@@ -41,7 +44,7 @@ final class EpiHiperReader {
 
     private EpiHiperReader(Path file, ImportContext context) throws IOException {
         ImportOptions options = context.options();
-        metadata = readMetadata(file);
+        metadata = readMetadata(options.toTextFile(file));
         timeResolution = metadata.path("timeResolution").asDouble();
         if (!(timeResolution > 0)) {
             throw Row.createError(file, 1, "the JSON line of an EpiHiper network needs a positive timeResolution.");
@@ -56,10 +59,18 @@ final class EpiHiperReader {
             }
         }
         activityNames.put("", features.path(0).path("default").asText());
-        table = context.openTable(
-                file, options.delimiter, 1, names -> ColumnRole.SOURCE.occursIn(names, options.sourceColumn));
-        sourceColumn = ColumnRole.SOURCE.findColumn(table, Objects.requireNonNullElse(options.sourceColumn, SOURCE_ID));
-        targetColumn = ColumnRole.TARGET.findColumn(table, Objects.requireNonNullElse(options.targetColumn, TARGET_ID));
+        table = new TableOpener(context)
+                .openEdgeTable(
+                        file, ImportFormat.EPIHIPER, names -> ColumnRole.SOURCE.occursIn(names, options.sourceColumn));
+        idParser = context.idParser();
+        sourceColumn = IdColumn.of(
+                table,
+                ColumnRole.SOURCE.findColumn(table, Objects.requireNonNullElse(options.sourceColumn, SOURCE_ID)),
+                SOURCE_ID);
+        targetColumn = IdColumn.of(
+                table,
+                ColumnRole.TARGET.findColumn(table, Objects.requireNonNullElse(options.targetColumn, TARGET_ID)),
+                TARGET_ID);
         sourceActivityColumn = requireColumn("sourceActivity");
         targetActivityColumn = requireColumn("targetActivity");
         durationColumn = requireColumn("duration");
@@ -112,10 +123,11 @@ final class EpiHiperReader {
         }
     }
 
-    private static JsonNode readMetadata(Path file) throws IOException {
+    private static JsonNode readMetadata(TextFile input) throws IOException {
+        Path file = input.path();
         JsonNode metadata;
         try {
-            metadata = new ObjectMapper().readTree(LineReader.readFirstLine(file));
+            metadata = new ObjectMapper().readTree(LineReader.readFirstLine(input));
         } catch (JsonProcessingException exception) {
             throw Row.createError(
                     file, 1, "expected the JSON line of an EpiHiper network: " + exception.getOriginalMessage());
@@ -135,9 +147,9 @@ final class EpiHiperReader {
     }
 
     private void readRow(Row row, EdgeCollector collector, RecordSink sink, LongAdder inactiveCount) {
-        double weight = collector.parseWeight(row, weightColumn);
+        double weight = collector.parseWeight(row, weightColumn, ColumnType.UNTYPED);
         if (usesDuration) {
-            weight *= collector.parseWeight(row, durationColumn) / timeResolution;
+            weight *= collector.parseWeight(row, durationColumn, table.getColumnType(durationColumn)) / timeResolution;
         }
         if (activeColumn >= 0 && !isActive(row)) {
             inactiveCount.increment();
@@ -146,8 +158,8 @@ final class EpiHiperReader {
         collector.addEdge(
                 sink,
                 row,
-                row.parseId(sourceColumn, SOURCE_ID),
-                row.parseId(targetColumn, TARGET_ID),
+                idParser.parseId(row, sourceColumn),
+                idParser.parseId(row, targetColumn),
                 weight,
                 readLayer(row));
     }

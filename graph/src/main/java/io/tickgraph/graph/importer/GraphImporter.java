@@ -7,16 +7,17 @@ import io.tickgraph.graph.GraphWriter;
 import io.tickgraph.graph.InputChecks;
 import io.tickgraph.graph.partition.Partitioner;
 import io.tickgraph.graph.spill.SpillDirectory;
+import io.tickgraph.graph.table.InputFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
- * Converts a user's files into a graph directory. The heap holds data per vertex; edges and attribute values stay in
+ * Converts a user's files into a graph directory. The heap holds data per vertex; edges, attribute values and text ids stay in
  * temporary files. The result depends on neither the order of the rows nor the number of threads.
  */
 public final class GraphImporter {
@@ -42,9 +43,8 @@ public final class GraphImporter {
                 "--weight-scale is %s, expected a positive number.",
                 options.weightScale);
         GraphWriter.checkOutputDirectory(options.outputDirectory);
-        try (var spillDirectory = new SpillDirectory(findTemporaryDirectory(options))) {
-            return runStages(
-                    new ImportContext(options, spillDirectory, new VertexIndex(), new LinkedHashSet<>()), progress);
+        try {
+            return runPasses(options, progress);
         } catch (UncheckedIOException exception) {
             throw exception.getCause();
         } catch (OutOfMemoryError error) {
@@ -72,9 +72,35 @@ public final class GraphImporter {
         return directory;
     }
 
-    private static ImportReport runStages(ImportContext context, Consumer<String> progress) throws IOException {
-        var parser = new InputParser(context);
-        progress.accept("Reading " + parser.getFormat().getOptionValue() + " input");
+    /** Starts again whenever the ids require another {@link IdScheme}. */
+    private static ImportReport runPasses(ImportOptions options, Consumer<String> progress) throws IOException {
+        List<Path> edgeFiles = InputFiles.findParts(options.edgePaths);
+        ImportFormat format = ImportFormat.resolveFormat(options.toTextFile(edgeFiles.getFirst()), options.format);
+        IdType idType = format.hasFixedLayout() ? IdType.INTEGER : options.idType;
+        IdScheme scheme = IdScheme.createInitialScheme(options);
+        while (true) {
+            progress.accept(
+                    "Reading " + format.getOptionValue() + " input" + (scheme.isText() ? " with text ids" : ""));
+            try (var spillDirectory = new SpillDirectory(findTemporaryDirectory(options))) {
+                return runStages(
+                        new ImportContext(options, spillDirectory, scheme, idType), edgeFiles, format, progress);
+            } catch (IdScheme.ChangeException exception) {
+                scheme = exception.requiredScheme;
+            }
+        }
+    }
+
+    private static ImportReport runStages(
+            ImportContext context, List<Path> edgeFiles, ImportFormat format, Consumer<String> progress)
+            throws IOException {
+        IdScheme scheme = context.idParser().getScheme();
+        if (scheme.isText()) {
+            context.notes().add("All ids are text, because " + scheme.reason() + ".");
+        } else if (scheme.kind() == IdScheme.Kind.SPELLED_INTEGER) {
+            context.notes()
+                    .add("The ids are integers, so outputs write 007 as 7. To keep the spelling, set --ids text.");
+        }
+        var parser = new InputParser(context, edgeFiles, format);
         ParsedGraph graph = parser.parseGraph();
         long edgeCount = graph.edges().countRecords();
         int shardCount = Objects.requireNonNullElse(
@@ -89,8 +115,11 @@ public final class GraphImporter {
 
         progress.accept("Writing " + context.options().outputDirectory);
         GraphManifest manifest = new ShardAssembler(graph, shardByVertex, shardCount, context.spillDirectory())
-                .writeGraph(context.options().outputDirectory);
-        return ImportReport.createReport(parser.getFormat(), manifest, graph, shardByVertex, context.notes());
+                .writeGraph(
+                        context.options().outputDirectory,
+                        context.idSpellings().getTexts(),
+                        scheme.reassignedNumbers());
+        return ImportReport.createReport(format, manifest, graph, shardByVertex, context.notes());
     }
 
     /** Returns the smallest power of two that gives shards of the target size, up to the default maximum. */

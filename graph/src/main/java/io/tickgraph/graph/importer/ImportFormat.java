@@ -6,6 +6,7 @@ import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.graph.table.InputFiles;
 import io.tickgraph.graph.table.LineReader;
 import io.tickgraph.graph.table.Row;
+import io.tickgraph.graph.table.TextFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -29,6 +30,11 @@ public enum ImportFormat {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
+    /** Returns whether the format defines the ids as 1..n, and has no columns to select. */
+    boolean hasFixedLayout() {
+        return this == METIS || this == MATRIX_MARKET;
+    }
+
     public static ImportFormat parseFormat(String text) {
         return Arrays.stream(values())
                 .filter(format -> format.getOptionValue().equalsIgnoreCase(text))
@@ -40,10 +46,12 @@ public enum ImportFormat {
                         + ". The format csv also reads tab-separated and space-separated text."));
     }
 
-    /** Returns the format that the content of {@code file} declares, else {@code requested}, else one by file name. */
-    static ImportFormat resolveFormat(Path file, @Nullable ImportFormat requested) throws IOException {
-        String firstLine =
-                InputFiles.isParquet(file) ? "" : LineReader.readFirstLine(file).toLowerCase(Locale.ROOT);
+    /** Returns the format that the content of {@code input} declares, else {@code requested}, else one by file name. */
+    static ImportFormat resolveFormat(TextFile input, @Nullable ImportFormat requested) throws IOException {
+        Path file = input.path();
+        String firstLine = InputFiles.isParquet(file)
+                ? ""
+                : LineReader.readFirstLine(input).toLowerCase(Locale.ROOT);
         ImportFormat declared = null;
         if (InputFiles.isParquet(file)) {
             declared = PARQUET;

@@ -1,6 +1,9 @@
 package io.tickgraph.graph.importer;
 
 import io.tickgraph.graph.table.Delimiter;
+import io.tickgraph.graph.table.TextFile;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +22,16 @@ public final class ImportOptions {
     public @Nullable ImportFormat format;
     public @Nullable Boolean directed;
     public @Nullable Delimiter delimiter;
+    public Charset encoding = StandardCharsets.UTF_8;
     public int skippedLineCount;
+    public @Nullable Boolean hasHeader;
+    public @Nullable IdType idType;
     public @Nullable String sourceColumn;
     public @Nullable String targetColumn;
     public @Nullable String weightColumn;
     public @Nullable String layerColumn;
     public double weightScale = 1;
-    public boolean usesDecimalComma;
+    public @Nullable Boolean usesDecimalComma;
     public SimilarLabels similarLabels = SimilarLabels.REFUSE;
     public @Nullable String idColumn;
 
@@ -47,9 +53,8 @@ public final class ImportOptions {
         this.outputDirectory = outputDirectory;
     }
 
-    /** Returns {@code text} with a decimal point. Under {@link #usesDecimalComma}, a point makes it non-numeric. */
-    String normalizeNumber(String text) {
-        return usesDecimalComma ? text.replace('.', '_').replace(',', '.') : text;
+    TextFile toTextFile(Path path) {
+        return new TextFile(path, encoding);
     }
 
     /** Returns the direction that the user chose, or {@code formatDefault}. */

@@ -19,12 +19,12 @@ final class InputParser {
     private final ImportFormat format;
     private final @Nullable PeopleReader peopleReader;
 
-    /** Finds the files and checks the options against the format, without reading any rows. */
-    InputParser(ImportContext context) throws IOException {
+    /** Reads the headers of the people table and checks the options against the format. */
+    InputParser(ImportContext context, List<Path> edgeFiles, ImportFormat format) throws IOException {
         this.context = context;
+        this.edgeFiles = edgeFiles;
+        this.format = format;
         options = context.options();
-        edgeFiles = InputFiles.findParts(options.edgePaths);
-        format = ImportFormat.resolveFormat(edgeFiles.getFirst(), options.format);
         List<Path> peopleFiles = InputFiles.findParts(options.peoplePaths);
         if (peopleFiles.isEmpty() && format == ImportFormat.GRAPHALYTICS) {
             peopleFiles = GraphalyticsFiles.findVertexFile(edgeFiles.getFirst()).stream()
@@ -35,10 +35,6 @@ final class InputParser {
         }
         peopleReader = peopleFiles.isEmpty() ? null : new PeopleReader(peopleFiles, format, context);
         checkOptions();
-    }
-
-    ImportFormat getFormat() {
-        return format;
     }
 
     /** Rejects options that would have no effect. */
@@ -54,8 +50,7 @@ final class InputParser {
                             && options.categoricalColumns.isEmpty(),
                     "--id-column, --attributes, --categorical and --missing-value describe the people table. Set --people.");
         }
-        boolean hasFixedLayout = format == ImportFormat.METIS || format == ImportFormat.MATRIX_MARKET;
-        if (hasFixedLayout) {
+        if (format.hasFixedLayout()) {
             checkInput(
                     edgeFiles.size() == 1,
                     "The format %s takes one file, but %d are given.",
@@ -65,11 +60,13 @@ final class InputParser {
                     options.sourceColumn == null
                             && options.targetColumn == null
                             && options.delimiter == null
+                            && options.hasHeader == null
+                            && options.idType != IdType.TEXT
                             && options.skippedLineCount == 0,
-                    "--source-column, --target-column, --delimiter and --skip-lines do not apply to the format %s.",
+                    "--source-column, --target-column, --delimiter, --header, --ids text and --skip-lines do not apply to the format %s.",
                     format.getOptionValue());
         }
-        if (hasFixedLayout || format == ImportFormat.SOCIOPATTERNS) {
+        if (format.hasFixedLayout() || format == ImportFormat.SOCIOPATTERNS) {
             checkInput(
                     Stream.of(options.weightColumn, options.layerColumn)
                             .allMatch(column -> column == null || column.equals(ImportOptions.NO_COLUMN)),
@@ -94,8 +91,12 @@ final class InputParser {
         checkInput(context.vertexIndex().getVertexCount() > 0, "%s has a header but no edges.", edgeFiles.getFirst());
         AttributeRecords peopleFromEdges = socioPatternsReader.collectPeople();
         VertexIndex.Numbering numbering = context.vertexIndex().finishNumbering();
+        context.idSpellings().checkCollisions(numbering.ids());
         AttributeRecords people = peopleReader == null ? peopleFromEdges : peopleReader.finishRecords(numbering);
         ParsedGraph graph = ParsedGraph.renumberRecords(numbering, people, edges.finishRecords(), edges.isDirected());
+        if (peopleReader != null) {
+            peopleReader.checkSharesIdsWithEdges(graph.degrees());
+        }
         if (!edges.isDirected()) {
             checkUndirected(graph);
         }
@@ -112,7 +113,8 @@ final class InputParser {
                     file);
             checkInput(
                     format != ImportFormat.GRAPHALYTICS
-                            || !graph.hasDescendingEdge()
+                            || (!graph.hasDescendingEdge()
+                                    && !context.idParser().getScheme().isText())
                             || GraphalyticsFiles.readDirected(file).isPresent(),
                     "%s has no .properties file beside it that states the direction. Set --directed or --undirected.",
                     file);

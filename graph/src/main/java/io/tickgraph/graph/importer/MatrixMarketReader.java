@@ -2,10 +2,11 @@ package io.tickgraph.graph.importer;
 
 import static io.tickgraph.graph.InputChecks.checkInput;
 
-import io.tickgraph.graph.table.Delimiter;
+import io.tickgraph.graph.table.ColumnType;
 import io.tickgraph.graph.table.LineReader;
 import io.tickgraph.graph.table.Row;
 import io.tickgraph.graph.table.TableScanner;
+import io.tickgraph.graph.table.TextFile;
 import io.tickgraph.graph.table.TextTable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,7 +23,8 @@ final class MatrixMarketReader {
     private MatrixMarketReader() {}
 
     static EdgeCollector readEdges(Path file, ImportContext context) throws IOException {
-        Matcher banner = readBanner(file);
+        TextFile input = context.options().toTextFile(file);
+        Matcher banner = readBanner(input);
         boolean hasWeights = !banner.group(1).equals("pattern");
         boolean isSymmetric = banner.group(2).equals("symmetric");
         boolean directed = context.options().isDirected(!isSymmetric);
@@ -30,7 +32,7 @@ final class MatrixMarketReader {
                 !(isSymmetric && directed),
                 "%s is a symmetric matrix, which stores one entry for both directions. Omit --directed.",
                 file);
-        Row sizeRow = readSizeRow(file);
+        Row sizeRow = readSizeRow(input);
         long vertexCount = sizeRow.parseId(0, "the row count");
         long entryCount = sizeRow.parseId(2, "the entry count");
         if (sizeRow.parseId(1, "the column count") != vertexCount) {
@@ -39,16 +41,16 @@ final class MatrixMarketReader {
         }
         context.addNumberedVertices(sizeRow, vertexCount);
 
-        var table = new TextTable(file, Delimiter.WHITESPACE, sizeRow.position(), hasWeights ? 3 : 2);
+        var table = TextTable.ofNumbers(input, sizeRow.position(), hasWeights ? 3 : 2);
         var collector = new EdgeCollector(context, directed, hasWeights, false);
         TableScanner.scanRows(List.of(table), _ -> {
             RecordSink sink = collector.createSink();
             return sink.createHandler(row -> collector.addEdge(
                     sink,
                     row,
-                    row.parseIndex(0, "the row index", vertexCount),
-                    row.parseIndex(1, "the column index", vertexCount),
-                    collector.parseWeight(row, 2),
+                    VertexId.ofInteger(row.parseIndex(0, "the row index", vertexCount)),
+                    VertexId.ofInteger(row.parseIndex(1, "the column index", vertexCount)),
+                    collector.parseWeight(row, 2, ColumnType.UNTYPED),
                     ""));
         });
         if (collector.countEdges() != entryCount) {
@@ -58,12 +60,12 @@ final class MatrixMarketReader {
         return collector;
     }
 
-    private static Matcher readBanner(Path file) throws IOException {
+    private static Matcher readBanner(TextFile file) throws IOException {
         String firstLine = LineReader.readFirstLine(file);
         Matcher banner = BANNER.matcher(firstLine.toLowerCase(Locale.ROOT));
         if (!banner.matches()) {
             throw Row.createError(
-                    file,
+                    file.path(),
                     1,
                     "expected \"%%MatrixMarket matrix coordinate\", then real, integer or pattern, then general or symmetric, found "
                             + Row.quoteText(firstLine) + ".");
@@ -71,7 +73,7 @@ final class MatrixMarketReader {
         return banner;
     }
 
-    private static Row readSizeRow(Path file) throws IOException {
+    private static Row readSizeRow(TextFile file) throws IOException {
         try (var reader = new LineReader(file)) {
             return reader.readHeaderRow("rows columns entries", 3, 3);
         }

@@ -3,6 +3,7 @@ package io.tickgraph.graph.importer;
 import static io.tickgraph.graph.InputChecks.checkInput;
 
 import io.tickgraph.api.Hashing;
+import io.tickgraph.graph.table.ColumnType;
 import io.tickgraph.graph.table.LineReader;
 import io.tickgraph.graph.table.Row;
 import java.io.IOException;
@@ -43,7 +44,7 @@ final class MetisReader {
 
     static EdgeCollector readEdges(Path file, ImportContext context) throws IOException {
         checkInput(!context.options().isDirected(false), "%s: a METIS graph is undirected. Omit --directed.", file);
-        try (var lines = new LineReader(file)) {
+        try (var lines = new LineReader(context.options().toTextFile(file))) {
             var reader = new MetisReader(lines.readHeaderRow("vertices edges [fmt [ncon]]", 2, 4), context);
             reader.readVertices(lines);
             context.addNumberedVertices(reader.header, reader.vertexCount);
@@ -90,12 +91,12 @@ final class MetisReader {
                 throw row.createError("vertex " + id
                         + " lists itself, but a METIS graph has no self-loops. A blank line counts as a vertex.");
             }
-            double weight = collector.parseWeight(row, column + 1);
+            double weight = collector.parseWeight(row, column + 1, ColumnType.UNTYPED);
             long hash = Hashing.mix64(Hashing.mix64(Hashing.mix64(Math.min(id, neighborId)) + Math.max(id, neighborId))
                     + Double.doubleToLongBits(weight));
             symmetryChecksum += id < neighborId ? hash : -hash;
             if (id < neighborId) {
-                collector.addEdge(sink, row, id, neighborId, weight, "");
+                collector.addEdge(sink, row, VertexId.ofInteger(id), VertexId.ofInteger(neighborId), weight, "");
             }
         }
     }

@@ -4,8 +4,9 @@ import static io.tickgraph.graph.InputChecks.checkInput;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.graph.spill.RecordStore;
+import io.tickgraph.graph.table.ColumnType;
 import io.tickgraph.graph.table.InputFiles;
-import io.tickgraph.graph.table.LineReader;
+import io.tickgraph.graph.table.PartitionedTable;
 import io.tickgraph.graph.table.Row;
 import io.tickgraph.graph.table.Table;
 import io.tickgraph.graph.table.TableScanner;
@@ -35,6 +36,9 @@ final class PeopleReader {
     /** The normalized column names of the first part. All column indexes refer to this list. */
     private final List<String> columnNames;
 
+    /** For each part, the index in it of each column of the first part. */
+    private final List<int[]> columnsByPart;
+
     private final int idColumn;
 
     /** Ascending by name, so that the graph does not depend on the order of the columns. */
@@ -42,6 +46,7 @@ final class PeopleReader {
 
     private final List<PersonColumn> attributes;
     private final RecordStore store;
+    private int unlistedCount;
 
     /** Reads the headers and checks the options against them. */
     PeopleReader(List<Path> files, ImportFormat format, ImportContext context) throws IOException {
@@ -52,6 +57,7 @@ final class PeopleReader {
         columnNames = readColumnNames(
                 first, format == ImportFormat.SOCIOPATTERNS ? SocioPatternsReader.METADATA_COLUMNS : List.of());
         idColumn = findIdColumn(first, options);
+        columnsByPart = tables.stream().map(this::mapColumns).toList();
         List<Integer> selected = resolveColumns(options.attributeColumns, "--attributes");
         List<Integer> categorical = resolveColumns(options.categoricalColumns, "--categorical");
         int partitionColumn = findPartitionColumn();
@@ -62,13 +68,14 @@ final class PeopleReader {
         attributeColumns = IntStream.range(0, columnNames.size())
                 .filter(column -> column != idColumn)
                 .filter(column -> column == partitionColumn
-                        || (selected.isEmpty() ? !isRowNumberColumn(column) : selected.contains(column)))
+                        || (selected.isEmpty() ? isImportedByDefault(column) : selected.contains(column)))
                 .boxed()
                 .sorted(Comparator.comparing(columnNames::get))
                 .mapToInt(Integer::intValue)
                 .toArray();
         attributes = Arrays.stream(attributeColumns)
-                .mapToObj(column -> new PersonColumn(columnNames.get(column), categorical.contains(column), options))
+                .mapToObj(column -> new PersonColumn(
+                        columnNames.get(column), categorical.contains(column) || hasStringType(column), options))
                 .toList();
         store = new RecordStore(context.spillDirectory(), 1 + attributes.size());
     }
@@ -76,13 +83,7 @@ final class PeopleReader {
     private static List<Table> openTables(List<Path> files, ImportContext context) throws IOException {
         List<Table> tables = new ArrayList<>();
         for (Path file : files) {
-            boolean hasJsonLine = !InputFiles.isParquet(file)
-                    && LineReader.readFirstLine(file).startsWith("{");
-            Table table = context.openTable(
-                    file,
-                    null,
-                    hasJsonLine ? 1 : 0,
-                    names -> ColumnRole.ID.occursIn(names, context.options().idColumn));
+            Table table = new TableOpener(context).openPeopleTable(file);
             if (table.getColumnCount() > 0) {
                 tables.add(table);
             }
@@ -94,30 +95,51 @@ final class PeopleReader {
     private static int findIdColumn(Table table, ImportOptions options) {
         int namedIdColumn = ColumnRole.ID.findColumn(table, options.idColumn);
         checkInput(
-                namedIdColumn >= 0 || table.getColumnNames().isEmpty() || table.getColumnCount() == 1,
+                namedIdColumn >= 0 || !table.hasHeader() || table.getStoredColumnCount() == 1,
                 "%s: cannot tell which column holds the id. Set --id-column. %s",
                 table.getFile(),
                 ColumnRole.describeColumns(table));
         return Math.max(0, namedIdColumn);
     }
 
-    /** R and pandas write row numbers in a first column without a name. */
-    private boolean isRowNumberColumn(int column) {
-        return column == 0 && tables.getFirst().getColumnNames().indexOf("") == 0;
+    /**
+     * Excludes the unnamed first column, in which R and pandas write row numbers, and a directory such as {@code run=3}
+     * that merely encloses all given paths.
+     */
+    private boolean isImportedByDefault(int column) {
+        Table first = tables.getFirst();
+        String name = first.getColumnName(column);
+        if (column < first.getStoredColumnCount()) {
+            return column > 0 || !first.hasHeader() || !name.isEmpty();
+        }
+        String value =
+                PartitionedTable.parsePartitions(options.peoplePaths.getFirst()).get(name);
+        return value == null
+                || options.peoplePaths.stream()
+                        .anyMatch(path -> !value.equals(
+                                PartitionedTable.parsePartitions(path).get(name)));
+    }
+
+    private boolean hasStringType(int column) {
+        return IntStream.range(0, tables.size())
+                .anyMatch(part -> tables.get(part).getColumnType(columnsByPart.get(part)[column]) == ColumnType.STRING);
     }
 
     private static List<String> readColumnNames(Table table, List<String> defaultNames) {
-        List<String> header = table.getColumnNames().isEmpty() ? defaultNames : table.getColumnNames();
         Set<String> names = new LinkedHashSet<>();
         for (int column = 0; column < table.getColumnCount(); column++) {
-            String name = column < header.size() && !header.get(column).isEmpty()
-                    ? header.get(column)
-                    : "column_" + (column + 1);
+            String name = table.getColumnName(column);
+            if (name.isEmpty()) {
+                name = !table.hasHeader() && column < defaultNames.size()
+                        ? defaultNames.get(column)
+                        : "column_" + (column + 1);
+            }
             checkInput(
                     name.indexOf('\uFFFD') < 0,
-                    "%s: the column name %s is not valid UTF-8. Save the file as UTF-8.",
+                    "%s: the column name %s %s",
                     table.getFile(),
-                    Row.quoteText(name));
+                    Row.quoteText(name),
+                    Row.UNDECODABLE_CAUSE);
             checkInput(
                     names.add(Normalizer.normalize(name.toLowerCase(Locale.ROOT), Normalizer.Form.NFC)),
                     "%s: several columns are named %s.",
@@ -154,28 +176,37 @@ final class PeopleReader {
                 table.getFile(),
                 tables.getFirst().getFile(),
                 ColumnRole.describeColumns(table));
-        int[] columns = columnNames.stream().mapToInt(names::indexOf).toArray();
-        ImportContext.checkIdType(table, columns[idColumn]);
-        return columns;
+        return columnNames.stream().mapToInt(names::indexOf).toArray();
+    }
+
+    private IdColumn getIdColumn(int part) {
+        return IdColumn.of(tables.get(part), columnsByPart.get(part)[idColumn], "the id");
     }
 
     void readPeople() throws IOException {
-        List<int[]> columnsByPart = tables.stream().map(this::mapColumns).toList();
-        TableScanner.scanRows(tables, part -> row -> {
-            int[] columns = columnsByPart.get(part);
-            row.parseId(columns[idColumn], "the id");
-            for (int attribute = 0; attribute < attributeColumns.length; attribute++) {
-                attributes.get(attribute).inspectField(row, columns[attributeColumns[attribute]]);
-            }
+        TableScanner.scanRows(tables, part -> {
+            IdColumn ids = getIdColumn(part);
+            return row -> {
+                context.idParser().parseId(row, ids);
+                for (int attribute = 0; attribute < attributeColumns.length; attribute++) {
+                    int column = columnsByPart.get(part)[attributeColumns[attribute]];
+                    attributes
+                            .get(attribute)
+                            .inspectField(row, column, tables.get(part).getColumnType(column));
+                }
+            };
         });
         attributes.forEach(PersonColumn::inferType);
         TableScanner.scanRows(tables, part -> {
-            int[] columns = columnsByPart.get(part);
-            var sink = new RecordSink(context.vertexIndex(), store);
+            IdColumn ids = getIdColumn(part);
+            var sink = new RecordSink(context, store);
             return sink.createHandler(row -> {
-                sink.startPerson(row.parseId(columns[idColumn], "the id"));
+                sink.startPerson(context.idParser().parseId(row, ids));
                 for (int attribute = 0; attribute < attributeColumns.length; attribute++) {
-                    sink.addValue(attributes.get(attribute).encodeField(row, columns[attributeColumns[attribute]]));
+                    int column = columnsByPart.get(part)[attributeColumns[attribute]];
+                    sink.addValue(attributes
+                            .get(attribute)
+                            .encodeField(row, column, tables.get(part).getColumnType(column)));
                 }
             });
         });
@@ -212,13 +243,22 @@ final class PeopleReader {
         return records;
     }
 
+    /** Rejects a table that lists no endpoint of any edge. Call it after {@link #finishRecords}. */
+    void checkSharesIdsWithEdges(int[] degrees) {
+        checkInput(
+                unlistedCount == 0
+                        || Arrays.stream(degrees).filter(degree -> degree > 0).count() > unlistedCount,
+                "%s has none of the ids in the edges. Check --id-column, and that both files write the ids alike.",
+                tables.getFirst().getFile());
+    }
+
     /** Scans the table again, because records do not store line numbers. */
     private InvalidInputException createDuplicateError(long id) throws IOException {
         var rows = new TreeSet<>(Comparator.comparing(Row::positionPrefix).thenComparingLong(Row::position));
         TableScanner.scanRows(tables, part -> {
-            int column = mapColumns(tables.get(part))[idColumn];
+            IdColumn ids = getIdColumn(part);
             return row -> {
-                if (row.parseId(column, "the id") == id) {
+                if (context.idParser().parseId(row, ids).number() == id) {
                     synchronized (rows) {
                         rows.add(row);
                         if (rows.size() > 2) {
@@ -229,7 +269,7 @@ final class PeopleReader {
             };
         });
         return rows.last()
-                .createError("duplicate id " + id + ", first listed in "
+                .createError("duplicate id " + context.idSpellings().describeId(id) + ", first listed in "
                         + rows.first().positionPrefix() + rows.first().position() + ".");
     }
 
@@ -238,7 +278,16 @@ final class PeopleReader {
                 .formatted(
                         InputFiles.getFileName(tables.getFirst().getFile()),
                         indexes.cardinality(),
-                        indexes.stream().mapToLong(numbering::getId).min().orElseThrow());
+                        context.idSpellings()
+                                .describeId(indexes.stream()
+                                        .mapToLong(numbering::getId)
+                                        .min()
+                                        .orElseThrow()));
+        checkInput(
+                !context.idParser().separatesSpellings(),
+                "%s If spellings such as 007 and 7 are one person, set --ids integer; otherwise set --ids text.",
+                description);
+        unlistedCount = indexes.cardinality();
         for (PersonColumn attribute : attributes) {
             checkInput(
                     attribute.acceptsMissingValue(),

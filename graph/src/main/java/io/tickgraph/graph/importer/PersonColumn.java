@@ -2,19 +2,17 @@ package io.tickgraph.graph.importer;
 
 import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.AttributeType;
+import io.tickgraph.graph.table.ColumnType;
 import io.tickgraph.graph.table.Numbers;
 import io.tickgraph.graph.table.Row;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
 /** One attribute of the people table. A first pass over the rows infers its type, and a second encodes its values. */
 final class PersonColumn {
-    private static final Set<String> MISSING_MARKERS =
-            Set.of("", "NA", "N/A", "n/a", "#N/A", "NaN", "nan", "NULL", "null");
     private static final Pattern LOCALIZED_NUMBER =
             Pattern.compile("[+-]?\\d[\\d.]*+[,\\u00a0\\u202f][\\d.,\\u00a0\\u202f]++|[+-]?\\d++\\.\\d++");
     private static final double MAX_EXACT_INTEGER = 0x1p53;
@@ -38,18 +36,20 @@ final class PersonColumn {
     private final ImportOptions options;
     private final Map<Kind, Example> examples = new ConcurrentHashMap<>();
     private final CategoryDictionary dictionary;
+    private final NumberParser numberParser;
     private AttributeType type = AttributeType.CATEGORICAL;
 
     PersonColumn(String name, boolean isDeclaredCategorical, ImportOptions options) {
         this.name = name;
         this.isDeclaredCategorical = isDeclaredCategorical;
         this.options = options;
+        numberParser = new NumberParser(options);
         dictionary = new CategoryDictionary(name, "List the columns to import with --attributes.");
     }
 
     /** Records the kind of one value. Thread-safe. */
-    void inspectField(Row row, int column) {
-        Kind kind = classifyField(row.getField(column));
+    void inspectField(Row row, int column, ColumnType columnType) {
+        Kind kind = classifyField(row, column, columnType);
         Example known = examples.get(kind);
         if (known == null || row.position() < known.row().position()) {
             examples.merge(
@@ -59,16 +59,17 @@ final class PersonColumn {
         }
     }
 
-    private Kind classifyField(String field) {
+    private Kind classifyField(Row row, int column, ColumnType columnType) {
+        String field = row.getField(column);
         if (Numbers.isDigits(field)) {
             boolean exceedsLong =
                     field.length() > 19 || (field.length() == 19 && field.compareTo(Long.toString(Long.MAX_VALUE)) > 0);
             return exceedsLong || (field.length() > 1 && field.charAt(0) == '0') ? Kind.CODE : Kind.INTEGER;
         }
-        if (MISSING_MARKERS.contains(field)) {
+        if (Numbers.isMissing(field)) {
             return Kind.MISSING;
         }
-        double number = Numbers.parseNumber(options.normalizeNumber(field));
+        double number = numberParser.parseNumber(row, column, columnType);
         if (!Double.isFinite(number)) {
             return LOCALIZED_NUMBER.matcher(field).matches() ? Kind.LOCALIZED : Kind.TEXT;
         }
@@ -103,6 +104,7 @@ final class PersonColumn {
                         Kind.MISSING,
                         "is a missing value. Set --missing-value to the number that replaces it. " + advice);
             }
+            numberParser.checkSeparators(name);
             type = hasFloats ? AttributeType.FLOAT : AttributeType.INTEGER;
         }
     }
@@ -115,7 +117,7 @@ final class PersonColumn {
     }
 
     /** Returns the raw value of a field; a category has its provisional code. Thread-safe. */
-    long encodeField(Row row, int column) {
+    long encodeField(Row row, int column, ColumnType columnType) {
         String field = row.getField(column);
         if (type == AttributeType.CATEGORICAL) {
             return dictionary.encodeField(row, field);
@@ -123,10 +125,10 @@ final class PersonColumn {
         if (type == AttributeType.INTEGER && (Numbers.isDigits(field) || isSignedInteger(field))) {
             return Long.parseLong(field);
         }
-        if (MISSING_MARKERS.contains(field)) {
+        if (Numbers.isMissing(field)) {
             return encodeMissingValue();
         }
-        double number = Numbers.parseNumber(options.normalizeNumber(field));
+        double number = numberParser.parseNumber(row, column, columnType);
         return type == AttributeType.INTEGER ? (long) number : Double.doubleToLongBits(number);
     }
 

@@ -17,27 +17,34 @@ final class RecordSink {
     static final int SEGMENT_WORD_COUNT = 1 << 18;
 
     private final VertexIndex vertexIndex;
+    private final IdSpellings.Buffer spellings;
     private final RecordStore store;
     private final LongArrayList ids = new LongArrayList();
     private final LongArrayList words = new LongArrayList();
 
-    RecordSink(VertexIndex vertexIndex, RecordStore store) {
-        this.vertexIndex = vertexIndex;
+    RecordSink(ImportContext context, RecordStore store) {
+        vertexIndex = context.vertexIndex();
+        spellings = context.idSpellings().createBuffer();
         this.store = store;
     }
 
     /** Starts the record of an edge. A sink takes either edges or people. */
-    void startEdge(long sourceId, long targetId) {
+    void startEdge(VertexId sourceId, VertexId targetId) {
         startPerson(sourceId);
-        ids.add(targetId);
+        addId(targetId);
     }
 
-    void startPerson(long id) {
-        if (words.size() >= SEGMENT_WORD_COUNT) {
+    void startPerson(VertexId id) {
+        if (words.size() >= SEGMENT_WORD_COUNT || spellings.isFull()) {
             flushRecords();
         }
-        ids.add(id);
+        addId(id);
         words.add(0);
+    }
+
+    private void addId(VertexId id) {
+        ids.add(id.number());
+        spellings.addId(id);
     }
 
     /** Appends a raw attribute value to the current record. */
@@ -75,6 +82,7 @@ final class RecordSink {
                             : indexes[record]);
         }
         try {
+            spellings.flushIds(ids, indexes);
             store.addSegment(words);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);

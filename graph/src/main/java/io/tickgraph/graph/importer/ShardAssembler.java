@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Distributes the records of a parsed graph to their shards and writes the graph directory. */
@@ -22,6 +23,7 @@ final class ShardAssembler {
     private static final int HEAP_BYTES_PER_EDGE = 32;
 
     private static final int HEAP_BYTES_PER_WORD = 20;
+    private static final int HEAP_BYTES_PER_ID_BYTE = 3;
 
     private final ParsedGraph graph;
     private final int shardCount;
@@ -49,24 +51,33 @@ final class ShardAssembler {
         edges = new BucketFiles(spillDirectory, shardCount);
     }
 
-    /** Consumes the records of the parsed graph. Writes as many shards at once as the heap holds. */
-    GraphManifest writeGraph(Path outputDirectory) throws IOException {
+    /** Consumes the records of the parsed graph. Writes as many files at once as the heap holds. */
+    GraphManifest writeGraph(Path outputDirectory, IdTextStore idTexts, Map<String, Long> reassignedNumbers)
+            throws IOException {
         graph.people().removeSegments(this::distributePeople);
         graph.edges().removeSegments(this::distributeEdges);
         long largestShardBytes = IntStream.range(0, shardCount)
                 .mapToLong(this::estimateHeapBytes)
                 .max()
                 .orElseThrow();
+        int idFileCount = idTexts.computeFileCount();
+        long idFileBytes = idTexts.computeSizeBytes() / Math.max(1, idFileCount) * HEAP_BYTES_PER_ID_BYTE;
         long availableBytes =
                 Runtime.getRuntime().maxMemory() - (long) addresses.length * GraphImporter.HEAP_BYTES_PER_VERTEX;
-        int threadCount =
-                Math.clamp(availableBytes * 3 / 4 / Math.max(1, largestShardBytes), 1, Parallel.getThreadCount());
+        int threadCount = Math.clamp(
+                availableBytes * 3 / 4 / Math.max(1, Math.max(largestShardBytes, idFileBytes)),
+                1,
+                Parallel.getThreadCount());
         return GraphWriter.writeGraph(
                 outputDirectory,
                 graph.schema(),
                 shardCount,
                 threadCount,
-                (shard, output) -> loadShard(shard).writeTo(output));
+                (shard, output) -> loadShard(shard).writeTo(output),
+                new GraphWriter.TextIds(
+                        idFileCount,
+                        reassignedNumbers,
+                        (index, output) -> idTexts.writeFile(index, idFileCount, output)));
     }
 
     private long estimateHeapBytes(int shard) {

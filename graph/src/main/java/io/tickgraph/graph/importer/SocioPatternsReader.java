@@ -22,13 +22,13 @@ final class SocioPatternsReader {
 
     private static final int SECONDS_PER_ROW = 20;
 
-    private record Pair(long lowerId, long higherId) {}
+    private record Pair(VertexId lowerId, VertexId higherId) {}
 
     private record Contact(Row row, long rowCount) {}
 
     private final ImportContext context;
     private final Map<Pair, Contact> contacts = new ConcurrentHashMap<>();
-    private final Map<Long, Integer> classCodes = new ConcurrentHashMap<>();
+    private final Map<VertexId, Integer> classCodes = new ConcurrentHashMap<>();
     private final CategoryDictionary classes = new CategoryDictionary("class", "Remove the class columns.");
 
     SocioPatternsReader(ImportContext context) {
@@ -43,9 +43,13 @@ final class SocioPatternsReader {
                 files.getFirst());
         List<Table> tables = new ArrayList<>();
         for (Path file : files) {
-            Table table = context.openEdgeTable(file, names -> ColumnRole.SOURCE.occursIn(names, options.sourceColumn));
+            Table table = new TableOpener(context)
+                    .openEdgeTable(
+                            file,
+                            ImportFormat.SOCIOPATTERNS,
+                            names -> ColumnRole.SOURCE.occursIn(names, options.sourceColumn));
             checkInput(
-                    table.getColumnCount() >= 3,
+                    table.getStoredColumnCount() >= 3,
                     "%s: expected the SocioPatterns columns \"time i j\". %s",
                     file,
                     ColumnRole.describeColumns(table));
@@ -78,9 +82,9 @@ final class SocioPatternsReader {
         var people = new AttributeRecords(new RecordStore(context.spillDirectory(), classCodes.isEmpty() ? 1 : 2));
         if (!classCodes.isEmpty()) {
             checkInput(
-                    classCodes.size() == context.vertexIndex().getVertexCount(),
+                    classCodes.size() >= context.vertexIndex().getVertexCount(),
                     "Only some SocioPatterns files have class columns. Give the classes with --people.");
-            var sink = new RecordSink(context.vertexIndex(), people.getStore());
+            var sink = new RecordSink(context, people.getStore());
             classCodes.forEach((id, code) -> {
                 sink.startPerson(id);
                 sink.addValue(code);
@@ -100,16 +104,20 @@ final class SocioPatternsReader {
                 table.getFile());
         boolean startsWithTime = sourceColumn == 1 && targetColumn == 2;
         boolean readsClasses = startsWithTime
-                && table.getColumnCount() == 5
+                && table.getStoredColumnCount() == 5
                 && context.options().peoplePaths.isEmpty();
+        IdColumn sourceIds = IdColumn.of(table, sourceColumn, "the id");
+        IdColumn targetIds = IdColumn.of(table, targetColumn, "the id");
         return row -> {
             if (startsWithTime && !Numbers.isNumber(row.getField(0))) {
                 throw row.createFieldError(0, "the time", "is not a number.");
             }
-            long sourceId = row.parseId(sourceColumn, "the id");
-            long targetId = row.parseId(targetColumn, "the id");
+            VertexId sourceId = context.idParser().parseId(row, sourceIds);
+            VertexId targetId = context.idParser().parseId(row, targetIds);
             contacts.merge(
-                    new Pair(Math.min(sourceId, targetId), Math.max(sourceId, targetId)),
+                    sourceId.number() <= targetId.number()
+                            ? new Pair(sourceId, targetId)
+                            : new Pair(targetId, sourceId),
                     new Contact(row, 1),
                     (contact, _) -> new Contact(contact.row(), contact.rowCount() + 1));
             if (readsClasses) {
@@ -124,13 +132,14 @@ final class SocioPatternsReader {
         return column < 0 ? defaultColumn : column;
     }
 
-    private void recordClass(Row row, long id, int column) {
+    private void recordClass(Row row, VertexId id, int column) {
         int code = classes.encodeField(row, row.getField(column));
         if (classCodes.computeIfAbsent(id, _ -> code) != code) {
             throw row.createFieldError(
                     column,
                     "the class",
-                    "differs from the class of person " + id + " in another row. Give the classes with --people.");
+                    "differs from the class of person " + Row.quoteText(row.getField(column - 2))
+                            + " in another row. Give the classes with --people.");
         }
     }
 }

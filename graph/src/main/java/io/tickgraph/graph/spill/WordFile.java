@@ -40,7 +40,7 @@ public final class WordFile {
         wordCount += count;
     }
 
-    synchronized long[] readWords() throws IOException {
+    public synchronized long[] readWords() throws IOException {
         long[] words = new long[Math.toIntExact(wordCount)];
         if (wordCount == 0) {
             return words;

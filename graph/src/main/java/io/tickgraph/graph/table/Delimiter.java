@@ -5,6 +5,7 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import io.tickgraph.api.InvalidInputException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Pattern;
 
@@ -27,6 +28,10 @@ public enum Delimiter {
 
     char getCharacter() {
         return character;
+    }
+
+    String getOptionValue() {
+        return name().toLowerCase(Locale.ROOT);
     }
 
     /** Returns the delimiter that {@code text} names or consists of. */

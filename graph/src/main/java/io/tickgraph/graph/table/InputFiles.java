@@ -23,7 +23,7 @@ public final class InputFiles {
     private InputFiles() {}
 
     /**
-     * Expands each path: a file, a directory of parts, a glob pattern for the file name, or the common prefix of
+     * Expands each path: a file, a directory of parts or of partitions {@code NAME=VALUE}, a glob pattern for the file name, or the common prefix of
      * {@code NAME.0}, {@code NAME.1} and so on.
      */
     public static List<Path> findParts(List<Path> paths) throws IOException {
@@ -38,7 +38,8 @@ public final class InputFiles {
             for (Path match : matches) {
                 if (!Files.isRegularFile(match) || !Files.isReadable(match)) {
                     throw new InvalidInputException(
-                            match + " is not a readable regular file. Pipes and nested directories are not supported.");
+                            match
+                                    + " is not a readable regular file. Pipes are not supported, nor are nested directories other than partitions named NAME=VALUE.");
                 }
                 if (!realPaths.add(match.toRealPath())) {
                     throw new InvalidInputException(match + " is given more than once.");
@@ -51,8 +52,18 @@ public final class InputFiles {
 
     private static List<Path> expandPath(Path path) throws IOException {
         if (Files.isDirectory(path)) {
+            if (Files.isDirectory(path.resolve("_delta_log"))) {
+                throw new InvalidInputException(
+                        path
+                                + " is a Delta Lake table, whose files include deleted and replaced rows. Export it as plain Parquet.");
+            }
+            List<Path> parts = new ArrayList<>();
             // Spark and Hadoop write _SUCCESS and .crc files beside the parts.
-            return listFiles(path, name -> !name.startsWith(".") && !name.startsWith("_"));
+            for (Path entry :
+                    listFiles(path, name -> !name.startsWith(".") && (!name.startsWith("_") || name.contains("=")))) {
+                parts.addAll(PartitionedTable.isPartitionDirectory(entry) ? expandPath(entry) : List.of(entry));
+            }
+            return parts;
         }
         if (Files.exists(path)) {
             return List.of(path);

@@ -14,13 +14,13 @@ public final class LineReader implements Closeable {
     private @Nullable TextChunk chunk;
     private int recordIndex;
 
-    public LineReader(Path file) throws IOException {
-        this.file = file;
+    public LineReader(TextFile file) throws IOException {
+        this.file = file.path();
         reader = new TextChunkReader(file, Delimiter.WHITESPACE);
     }
 
     /** Returns the first line of {@code file} that is not blank, or an empty string. */
-    public static String readFirstLine(Path file) throws IOException {
+    public static String readFirstLine(TextFile file) throws IOException {
         try (var reader = new TextChunkReader(file, Delimiter.WHITESPACE)) {
             TextChunk chunk = reader.readChunk();
             return chunk == null

@@ -1,10 +1,13 @@
 package io.tickgraph.graph.table;
 
 import java.math.BigDecimal;
+import java.util.Set;
 
 /** Strict parsers for numeric fields. The message of each exception continues a sentence about the field. */
 public final class Numbers {
     private static final int MAX_LENGTH = 64;
+    private static final int MAX_DIGIT_COUNT = 19;
+    private static final String RANGE_MESSAGE = "is not an integer in 0..2^63-1.";
 
     /** A double that is printed with 15 significant digits is exact below this value. */
     private static final long FLOATING_POINT_ID_LIMIT = 1_000_000_000_000_000L;
@@ -12,31 +15,55 @@ public final class Numbers {
     /** Spreadsheets round integers from this value upward to a form such as 1.23457E+11. */
     private static final long SPREADSHEET_ID_LIMIT = 100_000_000_000L;
 
+    private static final Set<String> MISSING_MARKERS =
+            Set.of("", "NA", "N/A", "n/a", "#N/A", "NaN", "nan", "NULL", "null");
+
     private Numbers() {}
 
     /** Parses an integer in 0..2^63-1. Accepts {@code 12.0} and {@code 1e+05} where no digit can have been lost. */
-    static long parseId(String text) {
-        long id;
-        try {
-            if (isDigits(text)) {
-                return Long.parseLong(text);
-            }
-            id = isNumber(text) ? new BigDecimal(text).longValueExact() : -1;
-        } catch (NumberFormatException | ArithmeticException exception) {
-            id = -1;
+    public static long parseId(String text) {
+        long id = -1;
+        if (isDigits(text) && text.length() <= MAX_DIGIT_COUNT) {
+            id = Long.parseUnsignedLong(text);
+        } else if (isNumber(text)) {
+            id = parseExactInteger(text);
         }
         if (id < 0) {
-            throw new NumberFormatException("is not an integer in 0..2^63-1.");
+            throw new NumberFormatException(RANGE_MESSAGE);
         }
-        if (id >= FLOATING_POINT_ID_LIMIT || (id >= SPREADSHEET_ID_LIMIT && text.contains("E+"))) {
+        return id;
+    }
+
+    /** Parses a number that must be a 64-bit integer, unless its notation is ambiguous or may have rounded it. */
+    public static long parseExactInteger(String text) {
+        long value;
+        try {
+            value = new BigDecimal(text).longValueExact();
+        } catch (NumberFormatException | ArithmeticException exception) {
+            throw new NumberFormatException(RANGE_MESSAGE);
+        }
+        double magnitude = Math.abs((double) value);
+        if (!isDigits(text)
+                && (magnitude >= FLOATING_POINT_ID_LIMIT
+                        || (magnitude >= SPREADSHEET_ID_LIMIT && text.contains("E+")))) {
             throw new NumberFormatException(
                     "is a floating-point number that may have lost digits. Export the ids as integers or as text.");
         }
-        if (id > 0 && id < 1000 && text.endsWith(".000")) {
+        if (value != 0 && magnitude < 1000 && text.endsWith(".000")) {
             throw new NumberFormatException(
-                    "could be " + id + " or " + id * 1000 + ". Export the ids without separators.");
+                    "could be " + value + " or " + value * 1000 + ". Export the ids without separators.");
         }
-        return id;
+        return value;
+    }
+
+    /** Returns whether {@code text} is written like 12.0 or 1e+05. A hash can look like 1e05, but not like these. */
+    public static boolean hasFloatingPointNotation(String text) {
+        return (text.indexOf('.') >= 0 || text.lastIndexOf('+') > 0) && isNumber(text);
+    }
+
+    /** Returns whether {@code text} is empty or a common marker of a missing value. */
+    public static boolean isMissing(String text) {
+        return MISSING_MARKERS.contains(text);
     }
 
     /** Parses decimal or exponent notation. Returns NaN for any other text, including "NaN", "0x1p3" and "5d". */

@@ -2,6 +2,7 @@ package io.tickgraph.graph.table;
 
 import io.tickgraph.api.InvalidInputException;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -24,10 +25,16 @@ public final class ParquetTable implements Table {
     private final Path file;
     private final List<String> columnNames = new ArrayList<>();
     private final List<String> selectExpressions = new ArrayList<>();
-    private final BitSet singlePrecisionColumns = new BitSet();
+    private final List<ColumnType> columnTypes = new ArrayList<>();
+
+    /** Columns of bytes. Some writers store text without marking it as such. */
+    private final BitSet binaryColumns = new BitSet();
+
+    private final Charset binaryEncoding;
     private final long rowCount;
 
-    public ParquetTable(Path file) {
+    public ParquetTable(Path file, Charset binaryEncoding) {
+        this.binaryEncoding = binaryEncoding;
         this.file = file;
         try (Connection connection = openConnection();
                 PreparedStatement describe = prepareQuery(connection, "SELECT * FROM %s LIMIT 0");
@@ -35,9 +42,10 @@ public final class ParquetTable implements Table {
             var metadata = empty.getMetaData();
             for (int position = 1; position <= metadata.getColumnCount(); position++) {
                 columnNames.add(metadata.getColumnName(position).strip());
-                selectExpressions.add("CAST(#" + position + " AS VARCHAR)");
-                singlePrecisionColumns.set(
-                        position - 1, metadata.getColumnTypeName(position).equals("FLOAT"));
+                String typeName = metadata.getColumnTypeName(position);
+                binaryColumns.set(position - 1, typeName.equals("BLOB"));
+                selectExpressions.add(typeName.equals("BLOB") ? "#" + position : "CAST(#" + position + " AS VARCHAR)");
+                columnTypes.add(convertType(typeName));
             }
             try (PreparedStatement count = prepareQuery(connection, "SELECT count(*) FROM %s");
                     ResultSet result = count.executeQuery()) {
@@ -49,9 +57,17 @@ public final class ParquetTable implements Table {
         }
     }
 
-    /** Returns whether {@code column} holds 32-bit floating-point values, which round integers above 2^24. */
-    public boolean isSinglePrecision(int column) {
-        return singlePrecisionColumns.get(column);
+    private static ColumnType convertType(String typeName) {
+        return switch (typeName) {
+            case "VARCHAR", "BLOB" -> ColumnType.STRING;
+            case "FLOAT" -> ColumnType.FLOAT32;
+            default -> typeName.startsWith("DECIMAL") ? ColumnType.DECIMAL : ColumnType.OTHER;
+        };
+    }
+
+    @Override
+    public ColumnType getColumnType(int column) {
+        return columnTypes.get(column);
     }
 
     @Override
@@ -104,8 +120,7 @@ public final class ParquetTable implements Table {
             while (result.next()) {
                 String[] fields = new String[columnNames.size()];
                 for (int column = 0; column < fields.length; column++) {
-                    fields[column] = Objects.requireNonNullElse(result.getString(column + 1), "")
-                            .strip();
+                    fields[column] = readField(result, column).strip();
                 }
                 consumer.accept(new Row(positionPrefix, ++rowNumber, fields));
             }
@@ -116,6 +131,14 @@ public final class ParquetTable implements Table {
             throw new InvalidInputException(positionPrefix + rowNumber + ": the rows do not match the file's row count "
                     + rowCount + ". The file is corrupt, or has a column with the reserved name file_row_number.");
         }
+    }
+
+    private String readField(ResultSet result, int column) throws SQLException {
+        if (binaryColumns.get(column)) {
+            byte[] bytes = result.getBytes(column + 1);
+            return bytes == null ? "" : new String(bytes, binaryEncoding);
+        }
+        return Objects.requireNonNullElse(result.getString(column + 1), "");
     }
 
     /** Prepares {@code query} with this file in place of its {@code %s}. */

@@ -2,6 +2,7 @@ package io.tickgraph.graph.table;
 
 import io.tickgraph.api.InvalidInputException;
 import java.nio.file.Path;
+import java.util.Arrays;
 
 /**
  * The fields of one row, without surrounding whitespace, and its position for error messages.
@@ -10,6 +11,9 @@ import java.nio.file.Path;
  * @param position the line or row number, counted from 1
  */
 public record Row(String positionPrefix, long position, String[] fields) {
+    public static final String UNDECODABLE_CAUSE =
+            "cannot be decoded. Save the file as UTF-8, or set --encoding, for example to windows-1252.";
+
     private static final int MAX_QUOTED_LENGTH = 60;
 
     /** Returns the field at {@code column}, or an empty string if the row has fewer fields. */
@@ -57,6 +61,21 @@ public record Row(String positionPrefix, long position, String[] fields) {
     public static String quoteText(String text) {
         String truncated = text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
         return '"' + truncated.replaceAll("\\p{Cc}", "?") + '"';
+    }
+
+    /** Rejects {@code text}, a field of this row, if it has bytes that the file's encoding does not define. */
+    public void checkDecoded(String description, String text) {
+        if (text.indexOf('\uFFFD') >= 0) {
+            throw createError(description + " " + quoteText(text) + " " + UNDECODABLE_CAUSE);
+        }
+    }
+
+    long countNumbers() {
+        return Arrays.stream(fields).filter(Numbers::isNumber).count();
+    }
+
+    boolean mayHaveNumericIds() {
+        return Numbers.isNumber(getField(0)) || countNumbers() > 1;
     }
 
     /** Returns the number of fields up to and including the last one that is not empty. */

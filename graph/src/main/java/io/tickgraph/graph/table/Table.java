@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +12,33 @@ import org.jspecify.annotations.Nullable;
 public interface Table {
     Path getFile();
 
-    /** Returns the names in the header, or an empty list if the file has no header. */
+    /** Returns the column names, or an empty list if no column has a name. An unnamed column has an empty name. */
     List<String> getColumnNames();
 
-    int getColumnCount();
+    default boolean hasHeader() {
+        return !getColumnNames().isEmpty();
+    }
+
+    default int getColumnCount() {
+        return getColumnNames().size();
+    }
+
+    /** Returns the number of columns in the file itself. Partition columns follow them. */
+    default int getStoredColumnCount() {
+        return getColumnCount();
+    }
+
+    /** Returns the name of {@code column}, or an empty string if it has none. */
+    default String getColumnName(int column) {
+        return column < getColumnNames().size() ? getColumnNames().get(column) : "";
+    }
+
+    ColumnType getColumnType(int column);
+
+    /** Returns the layout of a delimited text file. */
+    default Optional<TextLayout> findLayout() {
+        return Optional.empty();
+    }
 
     BatchReader openReader() throws IOException;
 

@@ -2,18 +2,17 @@ package io.tickgraph.graph.table;
 
 import io.tickgraph.api.InvalidInputException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the record boundaries of a plain or gzipped UTF-8 file, so that other threads can parse its chunks. */
+/** Finds the record boundaries of a text file, so that other threads can parse its chunks. */
 final class TextChunkReader implements Closeable {
     private static final int CHUNK_BYTES = 1 << 20;
     private static final int MAX_RECORD_BYTES = 1 << 27;
@@ -26,23 +25,30 @@ final class TextChunkReader implements Closeable {
     private long lineNumber = 1;
 
     /** With {@link Delimiter#WHITESPACE}, every line is a record; otherwise a quoted field may contain line breaks. */
-    TextChunkReader(Path file, Delimiter delimiter) throws IOException {
-        this.file = file;
+    TextChunkReader(TextFile file, Delimiter delimiter) {
+        this.file = file.path();
         this.delimiter = delimiter;
-        boolean isCompressed = InputFiles.isGzip(file);
-        InputStream stream = Files.newInputStream(file);
         try {
-            // The JDK's GZIPInputStream treats a corrupt header of a later member as the end of the file.
-            input = isCompressed
-                    ? GzipCompressorInputStream.builder()
-                            .setInputStream(new BufferedInputStream(stream, 1 << 16))
-                            .setDecompressConcatenated(true)
-                            .get()
-                    : stream;
+            input = file.openUtf8Stream();
         } catch (IOException exception) {
-            stream.close();
             throw createReadError(exception);
         }
+    }
+
+    /** Returns a reader whose batches apply {@code parser} to one chunk each. Closing it closes this reader. */
+    Table.BatchReader toBatchReader(BiConsumer<TextChunk, Consumer<Row>> parser) {
+        return new Table.BatchReader() {
+            @Override
+            public Table.@Nullable Batch readBatch() throws IOException {
+                TextChunk chunk = readChunk();
+                return chunk == null ? null : consumer -> parser.accept(chunk, consumer);
+            }
+
+            @Override
+            public void close() throws IOException {
+                input.close();
+            }
+        };
     }
 
     /** Returns the next chunk, which has at least one record, or null at the end of the file. */
@@ -105,7 +111,9 @@ final class TextChunkReader implements Closeable {
         for (int offset = 0; offset < Math.min(length, 8); offset++) {
             if (bytes[offset] == 0) {
                 throw Row.createError(
-                        file, 1, "the file is binary or UTF-16. Expected UTF-8 text, gzipped UTF-8 text or Parquet.");
+                        file,
+                        1,
+                        "the file is binary or UTF-16. Expected text, gzipped text or Parquet. For UTF-16, set --encoding UTF-16.");
             }
         }
         int markLength = BYTE_ORDER_MARK.length;

@@ -1,16 +1,9 @@
 package io.tickgraph.graph.table;
 
-import de.siegmar.fastcsv.reader.CsvParseException;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The structure of a delimited text file, inferred from its first lines.
@@ -29,144 +22,114 @@ public record TextLayout(
         List<String> comments,
         int titleLineCount,
         List<Row> sampleRows) {
-    private static final int SAMPLE_LINE_COUNT = 200;
+    private static final Pattern QUOTED_ROW_NUMBER = Pattern.compile("\"\\d+\"");
 
-    private record Line(long number, String text) {}
-
-    /**
-     * Infers the layout of {@code file} below its first {@code skippedLineCount} lines.
-     *
-     * @param isKnownHeader tests whether fields are the column names that the caller expects
-     */
-    static TextLayout detectLayout(
-            Path file,
-            @Nullable Delimiter declaredDelimiter,
-            long skippedLineCount,
-            Predicate<List<String>> isKnownHeader)
-            throws IOException {
-        List<String> comments = new ArrayList<>();
-        List<Line> lines = readSample(file, skippedLineCount, comments);
-        Delimiter delimiter = declaredDelimiter != null ? declaredDelimiter : detectDelimiter(lines);
-        List<Row> rows = lines.stream()
-                .map(line -> new Row(Row.formatLinePrefix(file), line.number(), splitSample(line.text(), delimiter)))
-                .filter(row -> row.countUsedFields() > 0)
+    static TextLayout detectLayout(TextSample sample, LayoutHints hints) {
+        Delimiter declaredDelimiter = hints.delimiter();
+        Delimiter delimiter =
+                declaredDelimiter != null ? declaredDelimiter : DelimiterDetector.detectDelimiter(sample, hints);
+        List<String> comments = sample.comments().stream()
+                .map(line -> line.text().strip().substring(1).strip())
                 .toList();
+        List<Row> rows = sample.splitRows(delimiter);
         if (rows.isEmpty()) {
-            return new TextLayout(delimiter, List.of(), 0, skippedLineCount + 1, comments, 0, rows);
-        }
-        int headerIndex = findHeader(rows, isKnownHeader);
-        if (headerIndex >= 0) {
-            Row header = rows.get(headerIndex);
-            List<String> names = List.of(header.fields()).subList(0, header.countUsedFields());
-            return new TextLayout(
-                    delimiter,
-                    names,
-                    names.size(),
-                    header.position() + 1,
-                    comments,
-                    headerIndex,
-                    rows.subList(headerIndex + 1, rows.size()));
+            return new TextLayout(delimiter, List.of(), 0, hints.skippedLineCount() + 1, comments, 0, rows);
         }
         Row firstRow = rows.getFirst();
         int columnCount = Math.min(
                 firstRow.fields().length,
                 rows.stream().mapToInt(Row::countUsedFields).max().orElseThrow());
-        List<String> names = findCommentHeader(comments, delimiter, columnCount, isKnownHeader);
-        return new TextLayout(delimiter, names, columnCount, firstRow.position(), comments, 0, rows);
-    }
-
-    private static List<Line> readSample(Path file, long skippedLineCount, List<String> comments) throws IOException {
-        List<Line> lines = new ArrayList<>();
-        try (var reader = new TextChunkReader(file, Delimiter.WHITESPACE)) {
-            for (TextChunk chunk = reader.readChunk(); chunk != null; chunk = reader.readChunk()) {
-                for (int index = 0; index < chunk.getRecordCount(); index++) {
-                    String text = chunk.getText(index);
-                    if (chunk.getLineNumber(index) <= skippedLineCount || text.isBlank()) {
-                        continue;
-                    }
-                    if (!chunk.isComment(index)) {
-                        lines.add(new Line(chunk.getLineNumber(index), text));
-                    } else if (lines.isEmpty() && comments.size() < SAMPLE_LINE_COUNT) {
-                        comments.add(text.strip().substring(1).strip());
-                    }
-                    if (lines.size() == SAMPLE_LINE_COUNT) {
-                        return lines;
-                    }
-                }
+        List<String> commentHeader = findCommentHeader(comments, delimiter, columnCount, hints);
+        boolean startsWithTextData = !commentHeader.isEmpty()
+                && rows.stream()
+                        .noneMatch(row ->
+                                row.mayHaveNumericIds() || hints.isKnownHeader().test(List.of(row.fields())));
+        int headerIndex = startsWithTextData ? -1 : HeaderDetector.findHeader(rows, hints);
+        if (headerIndex >= 0) {
+            Row header = rows.get(headerIndex);
+            List<Row> dataRows = rows.subList(headerIndex + 1, rows.size());
+            List<String> names = readColumnNames(header, dataRows, sample);
+            return new TextLayout(
+                    delimiter, names, names.size(), header.position() + 1, comments, headerIndex, dataRows);
+        }
+        var layout = new TextLayout(delimiter, commentHeader, columnCount, firstRow.position(), comments, 0, rows);
+        if (commentHeader.isEmpty()) {
+            if (declaredDelimiter == null) {
+                DelimiterDetector.checkUnambiguous(sample, delimiter, hints);
+            }
+            if (hints.hasTextIds()) {
+                layout.checkLastComment(sample);
             }
         }
-        return lines;
+        return layout;
     }
 
-    private static Delimiter detectDelimiter(List<Line> lines) {
-        Delimiter best = Delimiter.WHITESPACE;
-        long bestScore = 0;
-        for (Delimiter candidate : Delimiter.values()) {
-            long score = scoreDelimiter(lines, candidate);
-            if (score > bestScore) {
-                best = candidate;
-                bestScore = score;
-            }
+    private static List<String> readColumnNames(Row header, List<Row> dataRows, TextSample sample) {
+        if (HeaderDetector.hasPositionalNames(header, header.getField(0).isEmpty() ? 1 : 0)) {
+            // These names count from 0, and would hide the positions that options count from 1.
+            return Collections.nCopies(header.fields().length, "");
         }
-        return best;
+        List<String> names = List.of(header.fields()).subList(0, header.countUsedFields());
+        return omitsRowNameColumn(header, dataRows, sample)
+                ? Stream.concat(Stream.of(""), names.stream()).toList()
+                : names;
     }
 
-    /** Ranks by the lines that have a numeric field and the same field count, then by all lines with that count. */
-    private static long scoreDelimiter(List<Line> lines, Delimiter delimiter) {
-        Map<Integer, Long> scoreByFieldCount = new HashMap<>();
-        for (Line line : lines) {
-            String[] fields = splitSample(line.text(), delimiter);
-            if (fields.length > 1 || (delimiter == Delimiter.WHITESPACE && countNumbers(fields) > 0)) {
-                scoreByFieldCount.merge(fields.length, countNumbers(fields) > 0 ? SAMPLE_LINE_COUNT : 1L, Long::sum);
-            }
-        }
-        return scoreByFieldCount.values().stream().max(Long::compare).orElse(0L);
-    }
-
-    private static String[] splitSample(String text, Delimiter delimiter) {
-        try {
-            return delimiter.splitFields(text);
-        } catch (CsvParseException exception) {
-            return new String[] {text}; // Another delimiter fits, or the full read reports the line.
-        }
-    }
-
-    /** Returns the index of the header in {@code rows}, or -1. A row that could be data is never skipped as a title. */
-    private static int findHeader(List<Row> rows, Predicate<List<String>> isKnownHeader) {
-        for (int index = 0; index < rows.size(); index++) {
-            String[] fields = rows.get(index).fields();
-            if (Numbers.isNumber(fields[0])) {
-                break;
-            }
-            if (isKnownHeader.test(List.of(fields))) {
-                return index;
-            }
-            if (countNumbers(fields) > 1) {
-                break;
-            }
-        }
-        return countNumbers(rows.getFirst().fields()) == 0
-                        && !startsWithDigit(rows.getFirst().getField(0))
-                ? 0
-                : -1;
-    }
-
-    private static boolean startsWithDigit(String field) {
-        return !field.isEmpty() && Character.isDigit(field.charAt(0));
+    /** R's write.table starts each row with a distinct quoted row number, for which its header has no field. */
+    private static boolean omitsRowNameColumn(Row header, List<Row> dataRows, TextSample sample) {
+        return !dataRows.isEmpty()
+                && dataRows.stream().allMatch(row -> row.countUsedFields() == header.fields().length + 1)
+                && dataRows.stream().map(row -> row.getField(0)).distinct().count() == dataRows.size()
+                && sample.lines().stream()
+                        .filter(line -> line.number() > header.position())
+                        .allMatch(line -> QUOTED_ROW_NUMBER.matcher(line.text()).lookingAt());
     }
 
     /** Returns the column names of a header that is written as a comment, as SNAP and NumPy do. */
     private static List<String> findCommentHeader(
-            List<String> comments, Delimiter delimiter, int columnCount, Predicate<List<String>> isKnownHeader) {
+            List<String> comments, Delimiter delimiter, int columnCount, LayoutHints hints) {
         return comments.reversed().stream()
                 .flatMap(comment -> Stream.of(delimiter, Delimiter.WHITESPACE)
-                        .map(candidate -> List.of(splitSample(comment, candidate))))
-                .filter(names -> names.size() == columnCount && isKnownHeader.test(names))
+                        .map(candidate -> List.of(TextSample.splitLine(comment, candidate))))
+                .filter(names ->
+                        names.size() == columnCount && hints.isKnownHeader().test(names))
                 .findFirst()
                 .orElse(List.of());
     }
 
-    private static long countNumbers(String[] fields) {
-        return Arrays.stream(fields).filter(Numbers::isNumber).count();
+    private void checkLastComment(TextSample sample) {
+        if (!sample.comments().isEmpty() && mayBeRow(sample.comments().getLast().text())) {
+            TextSample.Line line = sample.comments().getLast();
+            throw Row.createError(
+                    sample.file(),
+                    line.number(),
+                    Row.quoteText(line.text()) + " could be a comment or data. Add a header above the data.");
+        }
+    }
+
+    /** Returns whether a line that starts with # or % has the form of a row whose first field does. */
+    boolean mayBeRow(String line) {
+        String[] fields = TextSample.splitLine(line, delimiter);
+        return fields.length == columnCount && fields[0].length() > 1 && fields[0].charAt(1) != ' ';
+    }
+
+    /** Returns whether line 1 is read as data although it equals the default header of pandas: 0, 1, ... */
+    public boolean startsWithPositionalNames() {
+        return firstDataLine == 1
+                && !sampleRows.isEmpty()
+                && HeaderDetector.hasPositionalNames(sampleRows.getFirst(), 0);
+    }
+
+    /** Returns whether the first column has no name and ascending integers, as R and pandas write row numbers. */
+    public boolean hasRowNumbers() {
+        double previous = -1;
+        for (Row row : sampleRows) {
+            double number = Numbers.parseNumber(row.getField(0));
+            if (!(number > previous)) {
+                return false;
+            }
+            previous = number;
+        }
+        return columnNames.indexOf("") == 0;
     }
 }

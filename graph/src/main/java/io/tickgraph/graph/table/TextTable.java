@@ -3,50 +3,70 @@ package io.tickgraph.graph.table;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** A delimited text file, plain or gzipped. Blank rows and comments are not data. */
 public final class TextTable implements Table {
+    /** The meaning of a line below the header that starts with # or %. */
+    private enum CommentRule {
+        /** The first column holds integer ids. */
+        COMMENT,
+        /** The first column holds no id, so a value such as "#1" is data. */
+        DATA,
+        /** The first column may hold text ids. */
+        DATA_IF_WELL_FORMED
+    }
 
-    private final Path file;
+    private final TextFile file;
     private final TextLayout layout;
+    private final Delimiter delimiter;
+    private final CommentRule commentRule;
 
-    /** False if the first column is not an id: a value such as "#1" is then data. */
-    private final boolean allowsCommentsInData;
-
-    /**
-     * Infers the layout of {@code file} below its first {@code skippedLineCount} lines.
-     *
-     * @param delimiter null to detect it
-     * @param isKnownHeader tests whether fields are the column names that the caller expects
-     */
-    public TextTable(
-            Path file, @Nullable Delimiter delimiter, long skippedLineCount, Predicate<List<String>> isKnownHeader)
-            throws IOException {
+    private TextTable(TextFile file, TextLayout layout, Delimiter delimiter, CommentRule commentRule) {
         this.file = file;
-        this.layout = TextLayout.detectLayout(file, delimiter, skippedLineCount, isKnownHeader);
-        this.allowsCommentsInData =
-                !isKnownHeader.test(layout.columnNames().stream().skip(1).toList())
-                        && layout.sampleRows().stream().limit(1).allMatch(row -> Numbers.isNumber(row.getField(0)));
+        this.layout = layout;
+        this.delimiter = delimiter;
+        this.commentRule = commentRule;
     }
 
-    /** Declares the layout: every row below the first {@code skippedLineCount} lines is numeric data. */
-    public TextTable(Path file, Delimiter delimiter, long skippedLineCount, int columnCount) {
-        this.file = file;
-        this.layout = new TextLayout(delimiter, List.of(), columnCount, skippedLineCount + 1, List.of(), 0, List.of());
-        this.allowsCommentsInData = true;
+    /** Infers the layout of {@code file}. */
+    public static TextTable open(TextFile file, LayoutHints hints) throws IOException {
+        TextLayout layout = TextLayout.detectLayout(TextSample.readSample(file, hints.skippedLineCount()), hints);
+        CommentRule commentRule = CommentRule.DATA_IF_WELL_FORMED;
+        if (hints.isKnownHeader().test(layout.columnNames().stream().skip(1).toList())) {
+            commentRule = CommentRule.DATA;
+        } else if (!hints.hasTextIds()
+                && !layout.sampleRows().isEmpty()
+                && Numbers.isNumber(layout.sampleRows().getFirst().getField(0))) {
+            commentRule = CommentRule.COMMENT;
+        }
+        return new TextTable(file, layout, layout.delimiter(), commentRule);
     }
 
-    public TextLayout getLayout() {
-        return layout;
+    /** Declares the layout: every row below the first {@code skippedLineCount} lines is whitespace-separated numbers. */
+    public static TextTable ofNumbers(TextFile file, long skippedLineCount, int columnCount) {
+        var layout = new TextLayout(
+                Delimiter.WHITESPACE, List.of(), columnCount, skippedLineCount + 1, List.of(), 0, List.of());
+        return new TextTable(file, layout, layout.delimiter(), CommentRule.COMMENT);
+    }
+
+    /** Returns a table in which spaces also separate fields, if tabs do and the sampled fields are all numbers. */
+    public TextTable withMixedWhitespace() {
+        boolean isNumeric = layout.sampleRows().stream().allMatch(row -> row.countNumbers() == layout.columnCount());
+        return delimiter == Delimiter.TAB && isNumeric
+                ? new TextTable(file, layout, Delimiter.WHITESPACE, commentRule)
+                : this;
+    }
+
+    @Override
+    public Optional<TextLayout> findLayout() {
+        return Optional.of(layout);
     }
 
     @Override
     public Path getFile() {
-        return file;
+        return file.path();
     }
 
     @Override
@@ -60,29 +80,23 @@ public final class TextTable implements Table {
     }
 
     @Override
-    public BatchReader openReader() throws IOException {
-        var reader = new TextChunkReader(file, layout.delimiter());
-        return new BatchReader() {
-            @Override
-            public @Nullable Batch readBatch() throws IOException {
-                TextChunk chunk = reader.readChunk();
-                return chunk == null ? null : consumer -> parseChunk(chunk, consumer);
-            }
+    public ColumnType getColumnType(int column) {
+        return delimiter == Delimiter.COMMA || delimiter == Delimiter.WHITESPACE
+                ? ColumnType.UNTYPED
+                : ColumnType.UNTYPED_LOCALIZED;
+    }
 
-            @Override
-            public void close() throws IOException {
-                reader.close();
-            }
-        };
+    @Override
+    public BatchReader openReader() {
+        return new TextChunkReader(file, delimiter).toBatchReader(this::parseChunk);
     }
 
     private void parseChunk(TextChunk chunk, Consumer<Row> consumer) {
         for (int index = 0; index < chunk.getRecordCount(); index++) {
-            if (chunk.getLineNumber(index) < layout.firstDataLine()
-                    || (allowsCommentsInData && chunk.isComment(index))) {
+            if (chunk.getLineNumber(index) < layout.firstDataLine() || isComment(chunk, index)) {
                 continue;
             }
-            Row row = chunk.parseRow(index, layout.delimiter());
+            Row row = chunk.parseRow(index, delimiter);
             int usedFieldCount = row.countUsedFields();
             if (usedFieldCount == 0) {
                 continue;
@@ -91,11 +105,32 @@ public final class TextTable implements Table {
                 throw row.createError("expected %s %s-separated fields, found %s in %s."
                         .formatted(
                                 layout.columnCount(),
-                                layout.delimiter().name().toLowerCase(Locale.ROOT),
+                                delimiter.getOptionValue(),
                                 row.fields().length,
                                 Row.quoteText(chunk.getText(index))));
             }
-            consumer.accept(row);
+            if (!repeatsHeader(row)) {
+                consumer.accept(row);
+            } else if (layout.sampleRows().stream().noneMatch(Row::mayHaveNumericIds)) {
+                throw row.createError("the row could be data or a repeated header. Remove it, or rename the columns.");
+            }
         }
+    }
+
+    private boolean isComment(TextChunk chunk, int index) {
+        return commentRule != CommentRule.DATA
+                && chunk.isComment(index)
+                && (commentRule == CommentRule.COMMENT || !layout.mayBeRow(chunk.getText(index)));
+    }
+
+    /** Concatenated files repeat their header, which would otherwise be read as text ids. */
+    private boolean repeatsHeader(Row row) {
+        List<String> names = layout.columnNames();
+        for (int column = 0; column < names.size(); column++) {
+            if (!names.get(column).equals(row.getField(column))) {
+                return false;
+            }
+        }
+        return !names.isEmpty() && !row.mayHaveNumericIds();
     }
 }

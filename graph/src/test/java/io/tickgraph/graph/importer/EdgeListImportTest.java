@@ -53,13 +53,9 @@ final class EdgeListImportTest extends ImportFixture {
 
     static Stream<Arguments> listInvalidFiles() {
         return Stream.of(
-                Arguments.of("source,target\n1,2\n\n3,x\n", "line 4", "\"x\""),
                 Arguments.of("x,2\n3,4\n", "line 1", "\"x\""),
                 Arguments.of("1;2\n3,4\n5,6\n", "line 1", "--delimiter"),
-                Arguments.of("1,2\n-3,4\n", "line 2", "0..2^63-1"),
                 Arguments.of("1,2\n3.5,4\n", "line 2", "0..2^63-1"),
-                Arguments.of("1,9223372036854775808\n", "line 1", "0..2^63-1"),
-                Arguments.of("1,1e999999999\n", "line 1", "0..2^63-1"),
                 Arguments.of("1,9.007199254740992e+15\n", "line 1", "lost digits"),
                 Arguments.of("1;2\n2;3.000\n", "line 2", "3 or 3000"),
                 Arguments.of("1,1.23457E+11\n", "line 1", "lost digits"),
@@ -88,6 +84,23 @@ final class EdgeListImportTest extends ImportFixture {
         try (Stream<Path> files = Files.list(directory)) {
             assertEquals(options.edgePaths, files.toList());
         }
+    }
+
+    static Stream<Arguments> listFilesWithTextIds() {
+        return Stream.of(
+                Arguments.of("source,target\n1,2\n\n3,x\n", "line 4", "\"x\""),
+                Arguments.of("1,2\n-3,4\n", "line 2", "0..2^63-1"),
+                Arguments.of("1,9223372036854775808\n", "line 1", "0..2^63-1"),
+                Arguments.of("1,1e999999999\n", "line 1", "0..2^63-1"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFilesWithTextIds")
+    void rejectsTextIdIfIdsAreDeclaredIntegers(String content, String expectedPosition, String expectedCause)
+            throws IOException {
+        ImportOptions options = createOptions("edges.csv", content);
+        options.idType = IdType.INTEGER;
+        assertRejected(options, expectedPosition, expectedCause);
     }
 
     @ParameterizedTest
@@ -153,7 +166,7 @@ final class EdgeListImportTest extends ImportFixture {
                         .manifest()
                         .edgeCount());
         ImportOptions options =
-                createOptions("edges.csv", "source,target,note\r\n" + rows + "x,1,a\r\n".repeat(400_000));
+                createOptions("edges.csv", "source,target,note\r\n" + rows + "NA,1,a\r\n".repeat(400_000));
         assertRejected(options, "line 360002:");
         assertEquals(
                 240_000, GraphDirectory.readManifest(options.outputDirectory).edgeCount(), "previous graph");

@@ -3,11 +3,6 @@ package io.tickgraph.graph.importer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,39 +132,5 @@ final class FormatImportTest extends ImportFixture {
         assertEquals(List.of("1", "2", "3"), importPeople(options));
         writeFile("g.properties", "graph.g.directed = true\ngraph.g.meta.edges = 2\n");
         assertRejected(options, "meta.edges");
-    }
-
-    @Test
-    void readsParquet() throws IOException, SQLException {
-        ImportOptions options = createOptions(writeParquet(
-                "it's [1]*.parquet",
-                "SELECT 9007199254740993 AS dst, 1.0::DOUBLE AS src, 0.1::DOUBLE AS weight, 'home' AS layer"));
-        options.directed = true;
-        options.peoplePaths =
-                List.of(writeParquet("people.parquet", "SELECT unnest([1, 9007199254740993]) AS id, 30 AS age"));
-        assertEquals(List.of("1>9007199254740993 weight=0.1 layer='home'"), importEdges(options));
-        assertEquals(List.of("1 age=30", "9007199254740993 age=30"), importPeople(options));
-    }
-
-    @Test
-    void rejectsInvalidParquet() throws IOException, SQLException {
-        assertRejected(
-                createOptions(
-                        writeParquet("a.parquet", "SELECT nullif(range, 290000) AS src, 1 AS dst FROM range(300000)")),
-                "row 290001:");
-        assertRejected(
-                createOptions(writeParquet("b.parquet", "SELECT 9007199254740993::DOUBLE AS src, 1 AS dst")),
-                "lost digits");
-        assertRejected(createOptions(writeParquet("c.parquet", "SELECT 16777217::FLOAT AS src, 1 AS dst")), "32-bit");
-        assertRejected(createOptions("d.parquet", "PAR1 truncated"), "not a readable Parquet file");
-    }
-
-    private Path writeParquet(String name, String query) throws IOException, SQLException {
-        Path file = directory.resolve("output.parquet");
-        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
-                var statement = connection.createStatement()) {
-            statement.execute("COPY (" + query + ") TO '" + file + "'");
-        }
-        return Files.move(file, directory.resolve(name));
     }
 }

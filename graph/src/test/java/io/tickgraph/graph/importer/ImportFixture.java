@@ -8,6 +8,7 @@ import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.Column;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphShard;
+import io.tickgraph.graph.IdDictionary;
 import io.tickgraph.graph.OutEdgeCursor;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -24,6 +24,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Writes input files, imports them, and reads the graph back as text. */
 abstract class ImportFixture {
+    interface VertexVisitor {
+        void visitVertex(IdDictionary ids, GraphShard shard, int vertex);
+    }
+
     @TempDir
     Path directory;
 
@@ -51,6 +55,12 @@ abstract class ImportFixture {
         return createOptions(writeFile(name, content));
     }
 
+    ImportOptions createDirectedOptions(String content) throws IOException {
+        ImportOptions options = createOptions("edges.csv", content);
+        options.directed = true;
+        return options;
+    }
+
     static ImportReport runImport(ImportOptions options) throws IOException {
         return GraphImporter.importGraph(options, _ -> {});
     }
@@ -59,11 +69,11 @@ abstract class ImportFixture {
     static List<String> importEdges(ImportOptions options) throws IOException {
         List<Attribute> attributes = runImport(options).manifest().schema().edgeAttributes();
         List<String> edges = new ArrayList<>();
-        visitVertices(options, (shard, vertex) -> {
+        visitVertices(options, (ids, shard, vertex) -> {
             var cursor = new OutEdgeCursor(shard);
             cursor.resetToVertex(vertex);
             while (cursor.advanceEdge()) {
-                edges.add(shard.getVertexId(vertex) + ">" + cursor.getTargetId()
+                edges.add(ids.formatId(shard.getVertexId(vertex)) + ">" + ids.formatId(cursor.getTargetId())
                         + formatValues(attributes, shard::getEdgeAttribute, cursor.getEdge()));
             }
         });
@@ -76,15 +86,16 @@ abstract class ImportFixture {
         List<String> people = new ArrayList<>();
         visitVertices(
                 options,
-                (shard, vertex) -> people.add(
-                        shard.getVertexId(vertex) + formatValues(attributes, shard::getVertexAttribute, vertex)));
+                (ids, shard, vertex) -> people.add(ids.formatId(shard.getVertexId(vertex))
+                        + formatValues(attributes, shard::getVertexAttribute, vertex)));
         return people.stream().sorted().toList();
     }
 
-    static void visitVertices(ImportOptions options, BiConsumer<GraphShard, Integer> visitor) {
+    static void visitVertices(ImportOptions options, VertexVisitor visitor) {
         try (Graph graph = Graph.open(options.outputDirectory)) {
             for (GraphShard shard : graph.getShards()) {
-                IntStream.range(0, shard.getVertexCount()).forEach(vertex -> visitor.accept(shard, vertex));
+                IntStream.range(0, shard.getVertexCount())
+                        .forEach(vertex -> visitor.visitVertex(graph.getIdDictionary(), shard, vertex));
             }
         }
     }

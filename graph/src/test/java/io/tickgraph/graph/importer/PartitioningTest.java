@@ -84,7 +84,7 @@ final class PartitioningTest extends ImportFixture {
         ImportOptions options = createCycleGraph(id -> id % 4, 4);
         assertBalanced(runImport(options), 1);
         visitVertices(
-                options, (shard, vertex) -> assertEquals(shard.getVertexId(0) % 4, shard.getVertexId(vertex) % 4));
+                options, (_, shard, vertex) -> assertEquals(shard.getVertexId(0) % 4, shard.getVertexId(vertex) % 4));
     }
 
     @Test

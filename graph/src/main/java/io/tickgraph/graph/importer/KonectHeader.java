@@ -1,0 +1,46 @@
+package io.tickgraph.graph.importer;
+
+import static io.tickgraph.graph.InputChecks.checkInput;
+
+import io.tickgraph.graph.table.InputFiles;
+import io.tickgraph.graph.table.LineReader;
+import io.tickgraph.graph.table.TextFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The kind of network that line 1 of a KONECT file declares, as in {@code % asym unweighted}. */
+enum KonectHeader {
+    ABSENT,
+    /** Undirected. */
+    SYM,
+    /** Directed. */
+    ASYM,
+    /** Bipartite: each of the two id columns is numbered from 1. */
+    BIP;
+
+    private static final Pattern FIRST_LINE = Pattern.compile("(?i)%\\s*(sym|asym|bip)(\\s+\\w+)?");
+
+    static KonectHeader readHeader(TextFile file) throws IOException {
+        Matcher line = FIRST_LINE.matcher(InputFiles.isParquet(file.path()) ? "" : LineReader.readFirstLine(file));
+        return line.matches() ? valueOf(line.group(1).toUpperCase(Locale.ROOT)) : ABSENT;
+    }
+
+    /** Rejects options that contradict this header, and requests text ids for a bipartite network. */
+    void checkOptions(Path file, ImportContext context) {
+        checkInput(
+                this != SYM || !context.options().isDirected(false),
+                "%s is declared sym in line 1, so it lists one row for both directions. Omit --directed.",
+                file);
+        if (this == BIP && !context.idParser().getScheme().isText()) {
+            checkInput(
+                    context.options().idType != IdType.INTEGER,
+                    "%s is declared bip in line 1, so equal numbers in its two columns are different vertices. Omit --ids.",
+                    file);
+            throw new IdScheme.ChangeException(
+                    new IdScheme(IdScheme.Kind.TEXT, "the network is bipartite, with the ids left:N and right:N"));
+        }
+    }
+}

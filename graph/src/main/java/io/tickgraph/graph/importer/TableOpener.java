@@ -1,0 +1,92 @@
+package io.tickgraph.graph.importer;
+
+import io.tickgraph.graph.table.InputFiles;
+import io.tickgraph.graph.table.LayoutHints;
+import io.tickgraph.graph.table.LayoutHints.Content;
+import io.tickgraph.graph.table.LineReader;
+import io.tickgraph.graph.table.NetworkXTable;
+import io.tickgraph.graph.table.ParquetTable;
+import io.tickgraph.graph.table.PartitionedTable;
+import io.tickgraph.graph.table.Table;
+import io.tickgraph.graph.table.TextLayout;
+import io.tickgraph.graph.table.TextTable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Opens the files of an import as tables, and notes how their first lines were read. */
+final class TableOpener {
+    private final ImportContext context;
+    private final ImportOptions options;
+    private final boolean hasTextIds;
+
+    TableOpener(ImportContext context) {
+        this.context = context;
+        options = context.options();
+        hasTextIds = context.idParser().getScheme().isText();
+    }
+
+    /** {@code isKnownHeader} tests whether fields are the column names that {@code format} expects. */
+    Table openEdgeTable(Path file, ImportFormat format, Predicate<List<String>> isKnownHeader) throws IOException {
+        if (InputFiles.isParquet(file)) {
+            return openParquet(file);
+        }
+        int skippedLineCount = format == ImportFormat.EPIHIPER ? 1 : options.skippedLineCount;
+        Optional<Table> networkXTable = NetworkXTable.tryOpen(options.toTextFile(file), skippedLineCount);
+        if (networkXTable.isPresent()) {
+            return PartitionedTable.addPartitionColumns(networkXTable.get());
+        }
+        TextTable table = openText(
+                file,
+                new LayoutHints(
+                        Content.EDGES,
+                        options.delimiter,
+                        skippedLineCount,
+                        options.hasHeader,
+                        isKnownHeader,
+                        hasTextIds));
+        boolean mayMixWhitespace =
+                options.delimiter == null && (format != ImportFormat.CSV || table.getColumnCount() == 2);
+        return PartitionedTable.addPartitionColumns(mayMixWhitespace ? table.withMixedWhitespace() : table);
+    }
+
+    Table openPeopleTable(Path file) throws IOException {
+        if (InputFiles.isParquet(file)) {
+            return openParquet(file);
+        }
+        int jsonLineCount = LineReader.readFirstLine(options.toTextFile(file)).startsWith("{") ? 1 : 0;
+        var hints = new LayoutHints(
+                Content.PEOPLE,
+                null,
+                jsonLineCount,
+                null,
+                names -> ColumnRole.ID.occursIn(names, options.idColumn),
+                hasTextIds);
+        return PartitionedTable.addPartitionColumns(openText(file, hints));
+    }
+
+    private Table openParquet(Path file) {
+        return PartitionedTable.addPartitionColumns(new ParquetTable(file, options.encoding));
+    }
+
+    private TextTable openText(Path file, LayoutHints hints) throws IOException {
+        TextTable table = TextTable.open(options.toTextFile(file), hints);
+        TextLayout layout = table.findLayout().orElseThrow();
+        String fileName = InputFiles.getFileName(file);
+        if (layout.titleLineCount() > 0) {
+            context.notes()
+                    .add("Ignored the text above the header in line " + (layout.firstDataLine() - 1) + " of " + fileName
+                            + ".");
+        }
+        if (hints.hasHeader() == null && layout.startsWithPositionalNames()) {
+            context.notes()
+                    .add("Line 1 of " + fileName + " was read as data. If it is the default header of pandas, "
+                            + (hints.content() == Content.EDGES
+                                    ? "set --skip-lines 1."
+                                    : "replace it with column names."));
+        }
+        return table;
+    }
+}

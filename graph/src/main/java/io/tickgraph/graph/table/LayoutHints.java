@@ -1,0 +1,36 @@
+package io.tickgraph.graph.table;
+
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the caller knows about the layout of a text file. A null component is detected.
+ *
+ * @param isKnownHeader tests whether fields are the column names that the caller expects
+ * @param hasTextIds whether the ids are known to be text, which may start like a comment
+ */
+public record LayoutHints(
+        Content content,
+        @Nullable Delimiter delimiter,
+        long skippedLineCount,
+        @Nullable Boolean hasHeader,
+        Predicate<List<String>> isKnownHeader,
+        boolean hasTextIds) {
+
+    /** What a row describes, which determines its id count and the options that resolve an ambiguous layout. */
+    public enum Content {
+        EDGES(2, "Set --header or --no-header.", "Set --delimiter."),
+        PEOPLE(1, "Name the id column in a header, and set --id-column to that name.", "Add a header.");
+
+        final int idCount;
+        final String headerAdvice;
+        final String delimiterAdvice;
+
+        Content(int idCount, String headerAdvice, String delimiterAdvice) {
+            this.idCount = idCount;
+            this.headerAdvice = headerAdvice;
+            this.delimiterAdvice = delimiterAdvice;
+        }
+    }
+}

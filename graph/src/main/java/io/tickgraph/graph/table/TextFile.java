@@ -1,0 +1,39 @@
+package io.tickgraph.graph.table;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.input.ReaderInputStream;
+
+/** A plain or gzipped text file and its encoding. */
+public record TextFile(Path path, Charset encoding) {
+    /** Returns the content as UTF-8. A byte sequence that is invalid in {@code encoding} decodes as U+FFFD. */
+    InputStream openUtf8Stream() throws IOException {
+        boolean isCompressed = InputFiles.isGzip(path);
+        InputStream fileStream = Files.newInputStream(path);
+        try {
+            // The JDK's GZIPInputStream treats a corrupt header of a later member as the end of the file.
+            InputStream content = isCompressed
+                    ? GzipCompressorInputStream.builder()
+                            .setInputStream(new BufferedInputStream(fileStream, 1 << 16))
+                            .setDecompressConcatenated(true)
+                            .get()
+                    : fileStream;
+            return encoding.equals(StandardCharsets.UTF_8)
+                    ? content
+                    : ReaderInputStream.builder()
+                            .setReader(new InputStreamReader(content, encoding))
+                            .setCharset(StandardCharsets.UTF_8)
+                            .get();
+        } catch (IOException exception) {
+            fileStream.close();
+            throw exception;
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package io.tickgraph.graph.importer;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class ParquetImportTest extends ImportFixture {
+    @Test
+    void keepsStringColumnsAsText() throws IOException, SQLException {
+        ImportOptions options = createOptions(writeParquet(
+                "edges.parquet", "SELECT '007' AS src, '007' AS dst, encode('école') AS layer, 0.5 AS weight"));
+        options.peoplePaths =
+                List.of(writeParquet("people.parquet", "SELECT '007' AS id, '250.10' AS code, '1E2' AS ward"));
+        options.usesDecimalComma = true;
+        assertEquals(List.of("007>007 weight=0.5 layer='école'"), importEdges(options));
+        assertEquals(List.of("007 code='250.10' ward='1E2'"), importPeople(options));
+    }
+
+    @Test
+    void readsDecimalIdsExactly() throws IOException, SQLException {
+        assertEquals(
+                List.of("3", "9007199254740993"),
+                importPeople(createOptions(writeParquet(
+                        "edges.parquet", "SELECT 3::DECIMAL(9, 3) AS src, 9007199254740993::DECIMAL(38, 10) AS dst"))));
+    }
+
+    @Test
+    void readsPartitionColumns() throws IOException, SQLException {
+        List<Path> parts = List.of(
+                writeParquet("edges/day=1/layer=%C3%A9cole 6+/0.parquet", "SELECT 1 AS a, 1 AS b"),
+                writeParquet("edges/day=2/layer=__HIVE_DEFAULT_PARTITION__/0.parquet", "SELECT 2 AS a, 2 AS b"));
+        List<String> expectedEdges = List.of("1>1 layer='école 6+'", "2>2 layer=''");
+        assertEquals(expectedEdges, importEdges(new ImportOptions(parts, directory.resolve("graph"))));
+        ImportOptions options = createOptions(directory.resolve("edges"));
+        assertEquals(expectedEdges, importEdges(options));
+
+        options.peoplePaths = List.of(
+                writeParquet("run=3/county=01/0.parquet", "SELECT 1 AS id"),
+                writeParquet("run=3/county=12/0.parquet", "SELECT 2 AS id"));
+        assertEquals(List.of("1 county='01'", "2 county='12'"), importPeople(options));
+    }
+
+    @Test
+    void readsPartitionColumnsOfTextParts() throws IOException {
+        writeFile("edges/layer=home/part-0.csv", "1,1\n");
+        writeFile("edges/layer=work/part-0.csv", "2,2,\n");
+        ImportOptions options = createOptions(directory.resolve("edges"));
+        assertEquals(List.of("1>1 layer='home'", "2>2 layer='work'"), importEdges(options));
+        writeFile("edges/week=1/part-0.csv", "3,3\n");
+        assertRejected(options, "other columns");
+        writeFile("edges/school/part-0.csv", "3,3\n");
+        assertRejected(options, "NAME=VALUE");
+        writeFile("edges/_delta_log/0.json", "{}");
+        assertRejected(options, "Delta Lake");
+    }
+
+    @Test
+    void readsParquet() throws IOException, SQLException {
+        ImportOptions options = createOptions(writeParquet(
+                "it's [1]*.parquet",
+                "SELECT 9007199254740993 AS dst, 1.0::DOUBLE AS src, 0.1::DOUBLE AS weight, 'home' AS layer"));
+        options.directed = true;
+        options.peoplePaths =
+                List.of(writeParquet("people.parquet", "SELECT unnest([1, 9007199254740993]) AS id, 30 AS age"));
+        assertEquals(List.of("1>9007199254740993 weight=0.1 layer='home'"), importEdges(options));
+        assertEquals(List.of("1 age=30", "9007199254740993 age=30"), importPeople(options));
+    }
+
+    @Test
+    void rejectsInvalidParquet() throws IOException, SQLException {
+        assertRejected(
+                createOptions(
+                        writeParquet("a.parquet", "SELECT nullif(range, 290000) AS src, 1 AS dst FROM range(300000)")),
+                "row 290001:");
+        assertRejected(
+                createOptions(writeParquet("b.parquet", "SELECT 9007199254740993::DOUBLE AS src, 1 AS dst")),
+                "lost digits");
+        assertRejected(createOptions(writeParquet("c.parquet", "SELECT 16777217::FLOAT AS src, 1 AS dst")), "32-bit");
+        assertRejected(createOptions("d.parquet", "PAR1 truncated"), "not a readable Parquet file");
+    }
+
+    private Path writeParquet(String name, String query) throws IOException, SQLException {
+        Path file = directory.resolve("output.parquet");
+        try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+                var statement = connection.createStatement()) {
+            statement.execute("COPY (" + query + ") TO '" + file + "'");
+        }
+        Files.createDirectories(directory.resolve(name).getParent());
+        return Files.move(file, directory.resolve(name));
+    }
+}
