@@ -166,6 +166,16 @@ public final class ModelBuilder {
                 "table", name, rowTables, index -> new RowTable(index, name, idColumnName, List.copyOf(columns)));
     }
 
+    /**
+     * Declares the table {@code transitions}, from which the table {@code rt} is derived. A row has the index in
+     * {@code states} of the state that the vertex enters, and the id of its infector or -1.
+     */
+    public RowTable addTransitionList(List<String> states, CaseDefinition cases) {
+        List<Column> columns = List.of(Column.ofCategory("exit_state", states), Column.ofInteger("contact_pid"));
+        return registerDeclaration(
+                "table", "transitions", rowTables, index -> new RowTable(index, "transitions", "pid", columns, cases));
+    }
+
     /** Declares grouped counters as an output table; see {@link #addRowTable} for {@code name}. */
     public CounterTable addCounterTable(String name, List<VertexAttribute> groupBy, List<Counter> groupedCounters) {
         checkTable(

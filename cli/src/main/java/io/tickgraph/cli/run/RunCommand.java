@@ -125,7 +125,7 @@ public final class RunCommand implements Callable<Integer> {
 
     private int runLocally(Scenario scenario, GraphManifest graph) throws IOException {
         Path directory = getOutputDirectory();
-        String inputHash = DigestUtils.sha256Hex(graph.graphId() + scenario.toJson());
+        String inputHash = DigestUtils.sha256Hex(graph.graphId() + scenario.formatInputs());
         try (var local = TemporaryCluster.startCluster(
                 directory.resolve(".cluster-" + inputHash.substring(0, 16)), TemporaryCluster.SINGLE_WORKER)) {
             RunStatus submitted = submitRun(local.getClient(), scenario, inputHash);

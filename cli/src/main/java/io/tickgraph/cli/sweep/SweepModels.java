@@ -92,7 +92,9 @@ final class SweepModels {
         try {
             ModelDefinition model = loadModel(variant.scenario());
             if (sweep.forkRule().isPresent()) {
-                model.checkForkOf(loadModel(group.parent()));
+                // The tick of a threshold is not known yet; what is refused at tick 0 is refused at every tick.
+                int tick = sweep.forkRule().get() instanceof Sweep.ForkAtTick rule ? rule.tick() : 0;
+                loadModel(variant.scenario().asForkOf(group.parent(), tick)).checkForkOf(loadModel(group.parent()));
             }
             counterNames.addAll(listNames(model.counters()));
         } catch (InvalidInputException exception) {

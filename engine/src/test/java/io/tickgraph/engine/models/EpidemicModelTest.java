@@ -5,7 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.api.CaseDefinition;
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.engine.scenario.ModelLoader;
+import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.Graph;
 import java.io.IOException;
 import java.util.Arrays;
@@ -225,6 +228,58 @@ class EpidemicModelTest extends ModelTestBase {
         ModelRun run = runWithoutEdges(0, "seeds = [{state='R', fraction=0.7}, {state='I', fraction=0.2}]");
         assertBinomial(PERSON_COUNT, 0.7, run.getFinalCount("R"));
         assertBinomial(PERSON_COUNT, 0.2, run.getFinalCount("I"));
+    }
+
+    @Test
+    void seedsExactCountsWithOverlappingFilters() throws IOException {
+        ModelRun run = runWithoutEdges(
+                0,
+                "seeds=[{state='R', count=9000}, {state='I', count=50, where={age={min=10}}}, {state='E', count=400, where={sex='f'}}]");
+        assertEquals(
+                List.of(9000L, 50L, 400L),
+                Stream.of("R", "I", "E").map(run::getFinalCount).toList());
+    }
+
+    @Test
+    void seedsFractionsThatExceedOneOnlyAcrossFilters() throws IOException {
+        ModelRun run = runWithoutEdges(
+                0,
+                "seeds=[{state='R', fraction=0.6, where={sex='f'}}, {state='J', fraction=0.6, where={sex='m'}}, {state='I', fraction=0.3}]");
+        assertBinomial(PERSON_COUNT / 2, 0.6, run.getFinalCount("R"));
+        assertBinomial(PERSON_COUNT / 2, 0.6, run.getFinalCount("J"));
+        assertBinomial(PERSON_COUNT, 0.3, run.getFinalCount("I"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {state='R', fraction=0.9}, {state='I', fraction=0.5}                                  | sum to 1.4, expected
+            {tick=5, state='R', fraction=0.9, where={age=4}}, {tick=5, state='I', fraction=0.5}   | sum to 1.4 for the person
+            {state='R', count=100, where={age=4}}, {state='I', count=9901}                        | no earlier seed of the tick selects, found 9900
+            """)
+    void refusesSeedsThatNeedMorePeopleThanExist(String seeds, String expectedMessage) {
+        var error = assertThrows(RuntimeException.class, () -> runWithoutEdges(0, "seeds=[" + seeds + "]"));
+        assertTrue(error.toString().contains(expectedMessage), error.toString());
+    }
+
+    @Test
+    void definesCasesByDiseaseAlone() throws IOException {
+        Scenario scenario = ModelRun.createScenario(
+                0,
+                STATES + "transmissions=[{from='S', to='E', contact='J', probability=0}]",
+                "outputs.transitions=true",
+                "transitions="
+                        + Stream.of("SE", "EI", "IJ", "JR", "RS")
+                                .map(pair -> "{from='%c', to='%c', dwell={distribution='fixed', ticks=1}}"
+                                        .formatted(pair.charAt(0), pair.charAt(1)))
+                                .toList());
+        assertEquals(
+                new CaseDefinition(
+                        List.of("E", "I", "J"),
+                        List.of(new CaseDefinition.Progression("E", "I"), new CaseDefinition.Progression("I", "J"))),
+                ModelLoader.loadModel(scenario, createGraph(1, List.of()).getManifest(), new byte[0])
+                        .rowTables()
+                        .getFirst()
+                        .cases());
     }
 
     @Test

@@ -49,7 +49,8 @@ class InterventionTest extends ModelTestBase {
                 "type='closure', where={age={max=17}}, compliance=0.8, factor=0.3",
                 "type='isolation', states='I', duration=4, probability=0.7",
                 "type='tracing', states='I', duration=5, contact_probability=0.5",
-                "type='vaccination', from='S', to='V', count=500, rollout=5",
+                "type='vaccination', from='S', to='V', rollout=5",
+                "type='vaccination', from='S', to='V', count=500, rollout=5, repeat=true",
                 "type='vaccination', efficacy=0.6, probability=0.1"
             })
     void equalsBaselineUntilStart(String intervention) throws IOException {
@@ -152,6 +153,24 @@ class InterventionTest extends ModelTestBase {
         assertEquals(List.of(3, 4, 5, 6), run.listPositiveTicks("new_V"));
         assertEquals(400, run.getFinalCount("V"));
         assertTrue(Arrays.stream(run.listIdsInState("V")).allMatch(id -> id % 100 >= 65));
+    }
+
+    @Test
+    void givesEachDoseOnceDespiteWaning() throws IOException {
+        ModelRun run = runStar(
+                30,
+                "type='vaccination', from='S', to='V', rollout=20, count=400",
+                "seeds=[]",
+                "transitions=[{from='V', to='S', dwell={distribution='fixed', ticks=2}}]");
+        assertEquals(400, Arrays.stream(run.getSeries("new_V")).sum());
+    }
+
+    @Test
+    void declaresNoDoseRecordIfNobodyBecomesEligibleAgain() throws IOException {
+        assertEquals(
+                runStar(4, "type='closure', start=9").listDigests(),
+                runStar(4, "type='vaccination', from='S', to='V', start=9, count=400")
+                        .listDigests());
     }
 
     @Test

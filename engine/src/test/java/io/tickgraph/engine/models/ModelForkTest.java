@@ -5,15 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.InvalidInputException;
-import io.tickgraph.engine.ShardProgram;
-import io.tickgraph.engine.local.LocalRun;
-import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
-import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.graph.Graph;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +69,9 @@ class ModelForkTest extends ModelTestBase {
             states.5='D'                    | found Field[index=0, name=state, type=UINT8, labels=[S, E, I, R, V, D]]
             outputs.counts.0.counters='E'   | must keep the columns of the output table 'counts_by_sex'
             outputs.counts.1={by='age'}     | cannot add the gauge S by [age]
+            seeds.1={tick=14, state='I', count=1} | cannot add or change a seed of tick 14
+            seeds.1={tick=1, every=2, end=9, state='I', ids=[1]} | cannot add or change a seed of tick 9
+            seeds.0.count=50                | cannot add or change a seed of tick 0
             """)
     void refusesIncompatibleDeclarations(String forkOverride, String expectedMessage) throws IOException {
         Graph graph = createGraph(100, List.of());
@@ -86,30 +83,61 @@ class ModelForkTest extends ModelTestBase {
         assertTrue(error.toString().contains(expectedMessage), error.toString());
     }
 
-    private List<Long> computeForkDigests(Graph graph, String model, String parentOverride, String forkOverride)
-            throws IOException {
-        Scenario parent = ModelRun.createScenario(LAST_TICK, model, parentOverride);
-        Scenario fork = ModelRun.createScenario(LAST_TICK, model, parentOverride, forkOverride);
-        ModelLoader.loadModel(fork, graph.getManifest(), new byte[0])
-                .checkForkOf(ModelLoader.loadModel(parent, graph.getManifest(), new byte[0]));
-        var digests = new ArrayList<Long>();
-        try (Arena arena = Arena.ofShared();
-                var run = new LocalRun(
-                        loadProgram(graph, parent),
-                        LocalRun.mapShardFiles(getGraphPath(0), graph.getManifest(), arena),
-                        2)) {
-            for (int tick = 0; tick <= LAST_TICK; tick++) {
-                digests.add(run.executeNextTick().digest());
-                if (tick == FORK_TICK) {
-                    run.continueAsFork(loadProgram(graph, fork));
-                }
-            }
-        }
-        return digests;
+    @Test
+    void requiresDoseRecordToAddWaningDuringVaccination() throws IOException {
+        Graph graph = createGraph(100, List.of());
+        String model =
+                "name='epidemic'\nstates=['S', 'V']\ninterventions=[{type='vaccination', from='S', to='V', count=9}]";
+        String waning = "transitions=[{from='V', to='S', dwell={distribution='fixed', ticks=5}}]";
+        String record = "interventions.0.repeat=false";
+
+        var error = assertThrows(InvalidInputException.class, () -> computeForkDigests(graph, model, "", waning));
+        assertTrue(error.toString().contains("the parent run did not record"), error.toString());
+        assertEquals(
+                ModelRun.runModel(graph, LAST_TICK, model, record, waning)
+                        .listDigests()
+                        .getLast(),
+                computeForkDigests(graph, model, record, waning).getLast());
     }
 
-    private static ShardProgram loadProgram(Graph graph, Scenario scenario) {
-        return new ShardedEngine()
-                .loadProgram(scenario.toJson(), graph.getManifest().toJson(), new byte[0]);
+    @Test
+    void appliesChangedClosureFromFirstTickOfFork() throws IOException {
+        Graph graph = createGraph(2000, generateRandomEdges(2000, 10_000));
+        String before = "type='closure', where={sex='f'}, factor=0.5";
+        String after = "type='closure', where={age={max=30}}, layers='home'";
+        assertEquals(
+                ModelRun.runModel(
+                                graph,
+                                LAST_TICK,
+                                InterventionTest.SEIRS,
+                                "interventions=[{%s, end=14}, {%s, start=15}]".formatted(before, after))
+                        .listDigests(),
+                computeForkDigests(
+                        graph,
+                        InterventionTest.SEIRS,
+                        "interventions=[{" + before + "}]",
+                        "interventions=[{" + after + "}]"));
+    }
+
+    @Test
+    void startsNewThresholdForReplacedIntervention() throws IOException {
+        Graph graph = createGraph(2000, generateRandomEdges(2000, 10_000));
+        String closure = "interventions=[{type='closure', factor=0.9, threshold={counters='I', on=1}}]";
+        assertEquals(
+                ModelRun.runModel(graph, LAST_TICK, InterventionTest.SEIRS, closure, "interventions.0.end=14")
+                        .listDigests(),
+                computeForkDigests(
+                        graph,
+                        InterventionTest.SEIRS,
+                        closure,
+                        "interventions=[{type='vaccination', efficacy=1, threshold={counters='I', on=5000}}]"));
+    }
+
+    private List<Long> computeForkDigests(Graph graph, String model, String parentOverride, String forkOverride)
+            throws IOException {
+        List<Scenario> lineage = List.of(
+                ModelRun.createScenario(FORK_TICK, model, parentOverride),
+                ModelRun.createScenario(LAST_TICK, model, parentOverride, forkOverride));
+        return OutputRecorder.runSharded(graph, getGraphPath(0), OutputRecorder.loadLineage(graph, lineage)).digests;
     }
 }

@@ -66,23 +66,35 @@ abstract class ModelTestBase {
         return createGraph(LongStream.range(0, vertexCount).toArray(), edges, false);
     }
 
-    /** The graph has a {@code weight} attribute if any weight differs from 1. */
     Graph createGraph(long[] vertexIds, List<TestEdge> edges, boolean directed) throws IOException {
+        return createGraph(vertexIds, edges, directed, SHARD_COUNT);
+    }
+
+    /** Returns the attribute {@code region}, which has three values that are not consecutive. */
+    static long getRegion(long vertexId) {
+        return 1000 + vertexId / 7 % 3 * 70;
+    }
+
+    /** The graph has a {@code weight} attribute if any weight differs from 1. */
+    Graph createGraph(long[] vertexIds, List<TestEdge> edges, boolean directed, int shardCount) throws IOException {
         int attributeCount = edges.stream().allMatch(edge -> edge.weight() == 1) ? 1 : 2;
         var schema = new GraphSchema(
                 directed,
-                List.of(Attribute.ofInteger("age"), Attribute.ofCategories("sex", List.of("f", "m"))),
+                List.of(
+                        Attribute.ofInteger("age"),
+                        Attribute.ofCategories("sex", List.of("f", "m")),
+                        Attribute.ofInteger("region")),
                 List.of(Attribute.ofCategories("layer", List.of("home", "school")), Attribute.ofFloat("weight"))
                         .subList(0, attributeCount));
         var rows = new GraphRows();
         for (long id : vertexIds) {
-            rows.addVertex(id, (int) (id % SHARD_COUNT), id % 100, id % 2);
+            rows.addVertex(id, (int) (id % shardCount), id % 100, id % 2, getRegion(id));
         }
         for (TestEdge edge : edges) {
             long[] values = {edge.layer(), Double.doubleToLongBits(edge.weight())};
             rows.addEdge(edge.source(), edge.target(), Arrays.copyOf(values, attributeCount));
         }
-        rows.writeGraph(getGraphPath(graphs.size()), schema, SHARD_COUNT);
+        rows.writeGraph(getGraphPath(graphs.size()), schema, shardCount);
         return openNextGraph();
     }
 

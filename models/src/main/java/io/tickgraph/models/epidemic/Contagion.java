@@ -13,15 +13,18 @@ import io.tickgraph.api.Vertex;
  */
 record Contagion(
         TransmissionTable table,
-        Restrictions restrictions,
+        BySendingTick<Restrictions> restrictions,
         SignalType counted,
         SignalType detailed,
         boolean sendsDetailed) {
-    static Contagion declareContagion(Configuration configuration, Restrictions restrictions, InfectionTrial trial) {
+    static Contagion declareContagion(
+            Configuration configuration, BySendingTick<Restrictions> restrictions, InfectionTrial trial) {
         ModelBuilder builder = configuration.builder();
-        var table =
-                TransmissionTable.buildTable(builder.getParameters(), configuration.disease(), configuration.layers());
-        var function = ExposureFunction.parseFunction(configuration, table, restrictions, trial);
+        var table = TransmissionTable.buildTable(
+                builder.getParameters(),
+                configuration.stage().disease(),
+                configuration.stage().layers());
+        var function = ExposureFunction.parseFunction(configuration, table, restrictions);
         return new Contagion(
                 table,
                 restrictions,
@@ -30,12 +33,14 @@ record Contagion(
                         .wakeWithProbability(trial.stream(), trial.computeHazardBound(table, 0))
                         .buildCombined(),
                 builder.addSignalType("exposure", Exposure.PAYLOAD_BYTES)
-                        .withEdgeFunction(function, function.createWakeFunction())
+                        .withEdgeFunction(function, HazardBound.computeBound(function, table, trial))
                         .deliverToWakingOnly()
                         .wakeWithProbability(trial.stream(), 1)
                         .buildUncombined(1),
                 table.classCount() > 1
-                        || !function.isUniform()
+                        || table.dependsOnLayer()
+                        || !function.strength().isUniform()
+                        || restrictions.current().all().length > 0
                         || configuration.outputs().transitions() != null);
     }
 
@@ -73,7 +78,7 @@ record Contagion(
             person.startBroadcast(counted);
             return;
         }
-        int membershipMask = restrictions.computeMembership(person, person.getTick(), ~0);
+        int membershipMask = restrictions.current().computeMembership(person, person.getTick(), ~0);
         person.startBroadcast(detailed, Exposure.encodePayload(state, membershipMask));
         if ((membershipMask & Restrictions.ISOLATION_BIT) != 0) {
             person.stayActive(); // The payload changes when the isolation ends.

@@ -19,7 +19,7 @@ record EpidemicProgram(
         implements VertexProgram {
     @Override
     public void initialize(Vertex person) {
-        events.seeding().checkSampleSizes(person);
+        events.seeding().checkFeasibility(person);
         person.setLong(fields.state(), initialState);
         person.addToCounter(outputs.occupancy()[initialState], 1);
         infection.contagion().initializeSignals(person, initialState);
@@ -43,10 +43,12 @@ record EpidemicProgram(
             change = events.applyEvents(person, state, change);
         }
         // Infection has read the isolation of the previous tick, so it may be extended only now.
-        caseResponse.receiveTracing(person);
+        if (caseResponse.usesTracing()) {
+            caseResponse.receiveTracing(person);
+        }
         if (change != StateChange.NONE) {
             applyChange(person, state, change);
-        } else if (caseResponse.hasRules()) {
+        } else if (caseResponse.usesIsolation()) {
             infection.contagion().updateSignals(person, state, state);
         }
     }
@@ -54,6 +56,7 @@ record EpidemicProgram(
     @Override
     public void adaptToFork(Vertex person) {
         int state = person.getInt(fields.state());
+        events.seeding().checkFeasibility(person);
         progression.adaptToFork(person, state);
         infection.contagion().adaptToFork(person, state);
     }
@@ -67,7 +70,7 @@ record EpidemicProgram(
         if (transitions != null) {
             person.emitRow(transitions, state, infection.getInfectorId(person, change));
         }
-        if (caseResponse.hasRules()) {
+        if (caseResponse.usesIsolation()) {
             caseResponse.handleEntry(person, state);
         }
         infection.contagion().updateSignals(person, previousState, state);

@@ -87,8 +87,7 @@ record Infection(
     private double computeRate(Vertex person, TransmissionTable.Outcomes[] outcomes, int signalIndex) {
         long word = person.getSignalWord(contagion.detailed(), signalIndex, 0);
         double rate = outcomes[Exposure.getIndex(word)].totalRate() * Exposure.getStrength(word);
-        int mask = contagion.restrictions().computeMembership(person, person.getTick() - 1, Exposure.getMask(word));
-        return mask == 0 ? rate : rate * contagion.restrictions().computeFactor(mask);
+        return rate * contagion.restrictions().getRules(person.getTick() - 1).computeRecipientFactor(person, word);
     }
 
     private double computeSusceptibility(Vertex person) {

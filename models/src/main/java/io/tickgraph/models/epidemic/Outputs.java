@@ -1,7 +1,6 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Attribute;
-import io.tickgraph.api.Column;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelBuilder;
@@ -22,16 +21,14 @@ import org.jspecify.annotations.Nullable;
  */
 record Outputs(
         Counter[] occupancy, Counter[] entries, @Nullable RowTable transitions) {
-    static Outputs declareOutputs(ModelBuilder builder, List<String> states) {
+    static Outputs declareOutputs(ModelBuilder builder, Stage stage) {
+        List<String> states = stage.disease().states();
         Parameter parameters = builder.getParameters().get("outputs");
         var outputs = new Outputs(
                 states.stream().map(builder::addGauge).toArray(Counter[]::new),
                 states.stream().map(state -> builder.addCounter("new_" + state)).toArray(Counter[]::new),
                 parameters.get("transitions").asBooleanOr(false)
-                        ? builder.addRowTable(
-                                "transitions",
-                                "pid",
-                                List.of(Column.ofCategory("exit_state", states), Column.ofInteger("contact_pid")))
+                        ? builder.addTransitionList(states, Cases.defineCases(stage))
                         : null);
         parameters.get("counts").asList().forEach(entry -> outputs.declareCounts(builder, entry));
         return outputs;

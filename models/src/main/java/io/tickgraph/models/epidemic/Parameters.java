@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Conversions that several parts of the epidemic configuration share. */
@@ -81,9 +82,24 @@ final class Parameters {
         return parseMultiplier(table.get(requireExclusiveKey(table, key)));
     }
 
-    /** Returns the last inclusive tick of a range that begins at {@code firstTick}; unlimited by default. */
-    static int parseLastTick(Parameter table, int firstTick) {
-        return table.get("end").asIntIn(firstTick, Integer.MAX_VALUE, Integer.MAX_VALUE);
+    /** Returns text that is equal for equal values, whatever the order of a list. It names the random order of seeds. */
+    static String describeNode(Parameter node) {
+        return switch (node.getKind()) {
+            case ABSENT, TABLE -> describeKeys(node, node.getKeys().toArray(String[]::new));
+            case LIST ->
+                node.asList().stream().map(Parameters::describeNode).sorted().collect(Collectors.joining("\n"));
+            case BOOLEAN -> Boolean.toString(node.asBoolean());
+            case INTEGER -> Long.toString(node.asLong());
+            case REAL -> Double.toHexString(node.asDouble());
+            case STRING -> node.asString();
+        };
+    }
+
+    static String describeKeys(Parameter table, String... keys) {
+        return Stream.of(keys)
+                .map(key -> key + "=" + describeNode(table.get(key)))
+                .toList()
+                .toString();
     }
 
     /** Returns the one of the mutually exclusive {@code keys} that {@code table} sets, if any. */

@@ -6,34 +6,81 @@ import io.tickgraph.api.VertexAttribute;
 import io.tickgraph.api.VertexView;
 import java.util.Arrays;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Parses {@code where} tables. */
-final class PersonFilter {
-    private PersonFilter() {}
+/** A {@code where} table: the conjunction of at most one condition per attribute. */
+record PersonFilter(Condition[] conditions) implements Predicate<VertexView> {
+    static final PersonFilter EVERYONE = new PersonFilter(new Condition[0]);
 
-    /** Returns the conjunction of the conditions in {@code where}; an absent table matches everyone. */
-    static Predicate<VertexView> parseFilter(Parameter where, GraphSchema graph) {
-        return where.getKeys().stream()
-                .map(name -> parseCondition(
-                        where.get(name), Attributes.findAttribute(where.get(name), name, graph.vertexAttributes())))
-                .reduce(Predicate::and)
-                .orElse(person -> true);
+    /** Requires one of the ascending {@code values} or, if that is null, a value in {@code min..max}. */
+    record Condition(VertexAttribute attribute, long @Nullable [] values, double min, double max) {
+        private static Condition parseCondition(Parameter condition, VertexAttribute attribute) {
+            if (condition.getKind() != Parameter.Kind.TABLE) {
+                long[] values = Parameters.getElements(condition).stream()
+                        .mapToLong(element -> Attributes.parseValue(element, attribute))
+                        .sorted()
+                        .toArray();
+                return new Condition(attribute, values, 0, 0);
+            }
+            Attributes.checkNumeric(condition, attribute);
+            double min = condition.get("min").asDoubleIn(-Double.MAX_VALUE, Double.MAX_VALUE, Double.NEGATIVE_INFINITY);
+            return new Condition(
+                    attribute,
+                    null,
+                    min,
+                    condition.get("max").asDoubleIn(min, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY));
+        }
+
+        private boolean matchesPerson(VertexView person) {
+            return values == null ? isInRange(person.getDouble(attribute)) : containsInteger(person.getLong(attribute));
+        }
+
+        private boolean isInRange(double value) {
+            return value >= min && value <= max;
+        }
+
+        private boolean containsInteger(long value) {
+            return values == null ? isInRange((double) value) : Arrays.binarySearch(values, value) >= 0;
+        }
+
+        private boolean excludesCondition(Condition other) {
+            if (attribute.index() != other.attribute.index()) {
+                return false;
+            }
+            if (values != null) {
+                return Arrays.stream(values).noneMatch(other::containsInteger);
+            }
+            return other.values != null ? other.excludesCondition(this) : max < other.min || other.max < min;
+        }
     }
 
-    private static Predicate<VertexView> parseCondition(Parameter condition, VertexAttribute attribute) {
-        if (condition.getKind() != Parameter.Kind.TABLE) {
-            long[] values = Parameters.getElements(condition).stream()
-                    .mapToLong(element -> Attributes.parseValue(element, attribute))
-                    .sorted()
-                    .toArray();
-            return person -> Arrays.binarySearch(values, person.getLong(attribute)) >= 0;
+    /** An absent table matches everyone. */
+    static PersonFilter parseFilter(Parameter where, GraphSchema graph) {
+        return new PersonFilter(where.getKeys().stream()
+                .map(name -> Condition.parseCondition(
+                        where.get(name), Attributes.findAttribute(where.get(name), name, graph.vertexAttributes())))
+                .toArray(Condition[]::new));
+    }
+
+    /** Returns false if no person can match both filters, whatever the graph. */
+    boolean mayOverlap(PersonFilter other) {
+        for (Condition condition : conditions) {
+            for (Condition otherCondition : other.conditions) {
+                if (condition.excludesCondition(otherCondition)) {
+                    return false;
+                }
+            }
         }
-        Attributes.checkNumeric(condition, attribute);
-        double min = condition.get("min").asDoubleIn(-Double.MAX_VALUE, Double.MAX_VALUE, Double.NEGATIVE_INFINITY);
-        double max = condition.get("max").asDoubleIn(min, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
-        return person -> {
-            double value = person.getDouble(attribute);
-            return value >= min && value <= max;
-        };
+        return true;
+    }
+
+    @Override
+    public boolean test(VertexView person) {
+        for (Condition condition : conditions) {
+            if (!condition.matchesPerson(person)) {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -1,10 +1,10 @@
 package io.tickgraph.models.epidemic;
 
-import io.tickgraph.api.InvalidInputException;
-import io.tickgraph.api.Sample;
 import io.tickgraph.api.Vertex;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -13,20 +13,14 @@ import java.util.function.Predicate;
  * @param ticks the ascending ticks that have seeds which occur once
  * @param seedsByTick for each of {@code ticks}, the seeds in order of precedence
  */
-record Seeding(int[] ticks, Seed[][] seedsByTick, Seed[] periodicSeeds, SizeRequirement[] sizeRequirements) {
+record Seeding(int[] ticks, Seed[][] seedsByTick, Seed[] periodicSeeds, List<Consumer<Vertex>> checks) {
     /** Moves the {@code selected} people who are in one of the states {@code from} to {@code state}. */
     record Seed(Predicate<Vertex> selected, BitSet from, int state) {}
 
-    /** A sample that must be complete. {@code message} locates its {@code count} in the scenario. */
-    record SizeRequirement(Sample sample, String message) {}
-
-    /** Fails the run if too few people match a {@code where}. Sample sizes are unknown before tick 0. */
-    void checkSampleSizes(Vertex person) {
-        for (SizeRequirement requirement : sizeRequirements) {
-            long size = person.getSampleSize(requirement.sample());
-            if (size < requirement.sample().count()) {
-                throw new InvalidInputException(requirement.message() + ", found " + size);
-            }
+    /** Fails the run in its first tick if a seed cannot select the people that it specifies. */
+    void checkFeasibility(Vertex person) {
+        for (Consumer<Vertex> check : checks) {
+            check.accept(person);
         }
     }
 

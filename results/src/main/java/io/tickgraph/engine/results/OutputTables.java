@@ -161,14 +161,10 @@ public final class OutputTables implements OutputSink, AutoCloseable {
         RowResultTable transitions = rowTables.get(ReproductionTable.SOURCE_NAME);
         boolean isUsable = transitions != null
                 && hasCompleteTransitions
-                && toNullable(transitions.listColumns()).equals(toNullable(ReproductionTable.SOURCE_COLUMNS));
+                && transitions.getDeclaration().cases() != null;
         boolean isNameTaken =
                 rowTables.containsKey(ReproductionTable.NAME) || counterTables.containsKey(ReproductionTable.NAME);
         return isUsable && !isNameTaken ? transitions : null;
-    }
-
-    private static List<TableColumn> toNullable(List<TableColumn> columns) {
-        return columns.stream().map(TableColumn::toNullable).toList();
     }
 
     private void writeTable(String name, ResultTable table, int lastTick) throws IOException, SQLException {

@@ -1,43 +1,34 @@
 package io.tickgraph.engine.results;
 
+import io.tickgraph.api.CaseDefinition;
 import io.tickgraph.engine.results.TableColumn.SqlType;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.duckdb.DuckDBAppender;
 
 /** The case reproduction number: for each tick, the mean number of people infected by those infected in that tick. */
 record ReproductionTable(ScratchDatabase database, RowResultTable transitions) implements ResultTable {
     static final String NAME = "rt";
     static final String SOURCE_NAME = "transitions";
-    static final List<TableColumn> SOURCE_COLUMNS = List.of(
-            TableColumn.TICK,
-            TableColumn.ofLong("pid"),
-            new TableColumn("exit_state", SqlType.VARCHAR),
-            TableColumn.ofLong("contact_pid"));
 
-    /**
-     * A seeded case has no infector, like progression and vaccination. It is recognised as a change from a susceptible
-     * state to an infected one. Each infection is attributed to the infector's latest earlier case.
-     */
+    /** Selects the cases by a {@link CaseDefinition}, and attributes each infection to the infector's latest earlier case. */
     private static final String QUERY = """
             WITH changes AS MATERIALIZED (
                 SELECT c0 AS tick, c1 AS pid, c2 AS state, coalesce(c3, -1) AS infector,
-                    lag(c2) OVER history AS previous_state, lead(c0) OVER history AS next_tick
-                FROM transitions WINDOW history AS (PARTITION BY c1 ORDER BY c0, c4)),
+                    lag(c2) OVER (PARTITION BY c1 ORDER BY c0, c4) AS previous_state
+                FROM transitions),
             infections AS (SELECT * FROM changes WHERE infector >= 0),
-            infected_states AS (
-                SELECT state FROM infections
-                UNION SELECT source.state FROM infections
-                ASOF JOIN (SELECT * FROM changes WHERE next_tick IS DISTINCT FROM tick) source
-                    ON infections.infector = source.pid AND infections.tick > source.tick),
-            susceptible_states AS (SELECT previous_state FROM infections EXCEPT FROM infected_states),
             cases AS (
                 SELECT tick, pid FROM changes
-                WHERE infector >= 0 OR (state IN (FROM infected_states)
-                    AND (previous_state IS NULL OR previous_state IN (FROM susceptible_states)))),
+                LEFT JOIN progressions ON previous_state = from_state AND state = to_state
+                WHERE infector >= 0 OR (state IN (FROM infected_states) AND to_state IS NULL)),
             events AS (
                 SELECT tick, false AS is_secondary FROM cases
                 UNION ALL SELECT cases.tick, true FROM infections
@@ -58,6 +49,7 @@ record ReproductionTable(ScratchDatabase database, RowResultTable transitions) i
     @Override
     public void writeCsv(Path file, int lastTick) throws IOException, SQLException {
         database.executeSql("CREATE VIEW transitions AS FROM " + transitions.flushRows() + " WHERE c0 <= " + lastTick);
+        declareCases(Objects.requireNonNull(transitions.getDeclaration().cases()));
         try (var csv = new CsvWriter(file, TableColumn.listNames(listColumns()));
                 Statement statement = database.createStatement();
                 ResultSet rows = statement.executeQuery(QUERY)) {
@@ -71,5 +63,27 @@ record ReproductionTable(ScratchDatabase database, RowResultTable transitions) i
                 csv.endRow();
             }
         }
+    }
+
+    private void declareCases(CaseDefinition cases) throws SQLException {
+        createView("infected_states(state)", 1, cases.infectedStates().stream().map(List::of));
+        createView(
+                "progressions(from_state, to_state)",
+                2,
+                cases.progressions().stream().map(change -> List.of(change.from(), change.to())));
+    }
+
+    private void createView(String signature, int columnCount, Stream<List<String>> rows) throws SQLException {
+        String sqlName = database.createTable(Collections.nCopies(columnCount, SqlType.VARCHAR));
+        DuckDBAppender appender = database.createAppender(sqlName);
+        for (List<String> states : rows.distinct().toList()) {
+            appender.beginRow();
+            for (String state : states) {
+                appender.append(CsvWriter.escapeFormula(state));
+            }
+            appender.endRow();
+        }
+        appender.flush();
+        database.executeSql("CREATE VIEW " + signature + " AS FROM " + sqlName);
     }
 }

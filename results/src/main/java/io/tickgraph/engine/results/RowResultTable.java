@@ -53,6 +53,10 @@ final class RowResultTable implements ResultTable {
         appender.append(rowCount++).endRow();
     }
 
+    RowTable getDeclaration() {
+        return table;
+    }
+
     /** Returns the name of the SQL table that holds all rows added so far. */
     String flushRows() throws SQLException {
         appender.flush();

@@ -3,6 +3,7 @@ package io.tickgraph.engine.results;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.tickgraph.api.CaseDefinition;
 import io.tickgraph.api.Column;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.CounterTable;
@@ -27,7 +28,11 @@ class ResultFilesTest {
     private static final List<OutputFormat> ALL_FORMATS = List.of(OutputFormat.values());
     private static final List<String> STATES = List.of("S", "E", "I", "R", "V");
     private static final RowTable TRANSITIONS = new RowTable(
-            0, "transitions", "pid", List.of(Column.ofCategory("exit_state", STATES), Column.ofInteger("contact_pid")));
+            0,
+            "transitions",
+            "pid",
+            List.of(Column.ofCategory("exit_state", STATES), Column.ofInteger("contact_pid")),
+            new CaseDefinition(List.of("E", "I"), List.of(new CaseDefinition.Progression("E", "I"))));
 
     @TempDir
     Path directory;
@@ -160,7 +165,7 @@ class ResultFilesTest {
     @Test
     void rtCountsSeedsAndReinfectionsButNotVaccination() throws IOException {
         String history = "0 1 I -1,0 9 V -1,1 2 E 1,2 2 I -1,2 3 E 1,3 1 R -1,4 1 S -1,4 3 R -1,5 1 E 2,5 3 S -1,"
-                + "6 1 I -1,7 3 I -1,7 4 E 1,8 5 E 3";
+                + "6 1 I -1,7 3 I -1,7 4 E 1,8 5 E 3,8 1 R -1,9 1 I -1,9 9 E -1";
         try (var tables = new OutputTables(directory, List.of(TRANSITIONS), List.of(), ALL_FORMATS)) {
             for (String row : history.split(",", -1)) {
                 String[] fields = row.split(" ", -1);
@@ -177,7 +182,8 @@ class ResultFilesTest {
                         "2,1,0,0.0",
                         "5,1,1,1.0",
                         "7,2,1,0.5",
-                        "8,1,0,0.0"),
+                        "8,1,0,0.0",
+                        "9,2,0,0.0"),
                 Files.readAllLines(directory.resolve("rt.csv")));
     }
 

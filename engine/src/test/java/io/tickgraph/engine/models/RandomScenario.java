@@ -1,0 +1,147 @@
+package io.tickgraph.engine.models;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Generates the parts of small epidemic scenarios, as TOML. A table is returned without its braces. */
+record RandomScenario(SplittableRandom random) {
+    static final int PERSON_COUNT = 150;
+    static final int LAST_TICK = 24;
+
+    private static final String[] FILTERS = {
+        "{sex='f'}", "{sex='m'}", "{age={max=39}}", "{age={min=20}}", "{age={min=10, max=79}, sex='f'}"
+    };
+
+    /** Returns the lines of {@code [model]} other than seeds and interventions. */
+    String generateDisease() {
+        return String.join(
+                "\n",
+                "name='epidemic'",
+                "states=['S', 'E', 'I', 'A', 'R', 'V', 'D']",
+                "transmissions="
+                        + formatList(Stream.of(
+                                "from='S', to='E', contact=['I', 'A'], probability=" + selectOption("0.08", "0.2"),
+                                selectRarely(
+                                        "from=['S', 'V'], to='A', contact='I', probability=0.05",
+                                        "from='R', to='I', contact=['I', 'A'], probability=0.1, layers='school'"))),
+                "transitions="
+                        + formatList(Stream.of(
+                                "from='E', to='A', dwell=" + generateDwell(),
+                                "from='E', to='I', dwell=" + generateDwell() + ", probability="
+                                        + selectOption("0.7", "{by='age', breaks=[30], values=[0.4, 0.9]}"),
+                                "from='A', to='R', dwell=" + generateDwell(),
+                                "from='I', to='R', dwell=" + generateDwell(),
+                                selectOption("", "from='R', to='S', dwell=" + generateDwell()),
+                                selectOption("", "from='V', to='S', dwell=" + generateDwell()))),
+                selectRarely("weight_attribute=false", "weight_scale=0.7"),
+                selectRarely(
+                        "layer_factors=[{layers='home', factor=2}]", "layer_factors=[{layers='school', factor=0}]"),
+                selectRarely(
+                        "susceptibility={by='sex', values={f=0.5}, default=1.5}",
+                        "susceptibility={by='age', breaks=[18, 65], values=[0, 1, 2]}"),
+                selectRarely(
+                        "isolation={layers='school'}", "isolation={factor=0.3}", "isolation={layers='home', factor=2}"),
+                selectRarely("ticks_per_day=2", "first_weekday='fri'"),
+                selectOption("", "outputs.transitions=true"),
+                selectRarely(
+                        "outputs.counts=[{by='sex'}]",
+                        "outputs.counts=[{by=['sex', 'age'], counters=['I', 'new_E']}]"));
+    }
+
+    /** Returns seeds without a {@code tick}. The ids of calls with distinct {@code callIndex} differ. */
+    List<String> generateSeeds(int callIndex) {
+        var seeds = new ArrayList<String>();
+        for (int index = random.nextInt(3); index >= 0; index--) {
+            int id = 6 * callIndex + 2 * index;
+            String selector = selectOption("count=4", "count=7", "fraction=0.08", "ids=" + List.of(id, id + 1));
+            seeds.add(joinKeys(
+                    "state=" + selectOption("'I'", "'I'", "'E'", "'R'"),
+                    selector,
+                    selectOption("", "where=" + selectOption(FILTERS)),
+                    selectRarely("from='S'", "from=['S', 'R']"),
+                    selector.startsWith("count") ? "" : selectRarely("every=5", "every=2, end=20")));
+        }
+        return seeds;
+    }
+
+    /** Returns an intervention without {@code start} and {@code end}. */
+    String generateIntervention() {
+        String effect = switch (random.nextInt(4)) {
+            case 0 ->
+                joinKeys(
+                        "type='closure'",
+                        selectOption("", "layers='school'"),
+                        selectOption("", "", "factor=0.4", "factor=3"));
+            case 1 -> joinKeys("type='isolation'", generateDetection());
+            case 2 ->
+                joinKeys(
+                        "type='tracing'",
+                        generateDetection(),
+                        selectRarely("layers='school'"),
+                        selectRarely("contact_probability=0.5"));
+            default ->
+                joinKeys(
+                        "type='vaccination'",
+                        selectOption(
+                                "from='S', to='V'",
+                                "from=['S', 'R'], to='V'",
+                                "efficacy=0.5",
+                                "efficacy=0.9, from='S'"),
+                        selectOption("", "count=30"),
+                        selectOption("", "rollout=6"),
+                        selectOption("", "probability=0.2"));
+        };
+        return joinKeys(
+                effect,
+                selectOption("", "where=" + selectOption(FILTERS)),
+                selectRarely("compliance=0.6"),
+                selectRarely("weekdays=['mon', 'tue', 'sat']"),
+                effect.contains("rollout") ? "" : selectOption("", "threshold={" + generateThreshold() + "}"));
+    }
+
+    private String generateDetection() {
+        return joinKeys(
+                "states=" + selectOption("'I'", "['E', 'A']"),
+                "duration=" + random.nextInt(1, 6),
+                selectOption("", "probability=0.5"));
+    }
+
+    private String generateThreshold() {
+        return joinKeys(
+                "counters=" + selectOption("'I'", "['I', 'A']", "'new_E'"),
+                "on=" + random.nextInt(4, 10),
+                selectOption("", "off=4"),
+                selectOption("", "delay=2"),
+                selectOption("", "duration=3"),
+                selectRarely("max_activations=2"));
+    }
+
+    private String generateDwell() {
+        return selectOption(
+                "{distribution='fixed', ticks=" + random.nextInt(1, 5) + "}",
+                "{distribution='uniform', min=1, max=6}",
+                "{distribution='geometric', mean=3}");
+    }
+
+    String selectOption(String... options) {
+        return options[random.nextInt(options.length)];
+    }
+
+    /** Returns one of {@code options} with probability 1/3, and otherwise an empty string. */
+    String selectRarely(String... options) {
+        return selectOption("", "", selectOption(options));
+    }
+
+    static String joinKeys(String... keys) {
+        return Stream.of(keys).filter(key -> !key.isEmpty()).collect(Collectors.joining(", "));
+    }
+
+    static String formatList(Stream<String> tables) {
+        return tables.filter(table -> !table.isEmpty())
+                .map(table -> "  {" + table + "},\n")
+                .collect(Collectors.joining("", "[\n", "]"));
+    }
+}

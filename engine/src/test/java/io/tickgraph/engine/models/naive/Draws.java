@@ -1,0 +1,53 @@
+package io.tickgraph.engine.models.naive;
+
+import io.tickgraph.api.Hashing;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+
+/** The random values of a seed, by purpose, as docs/epidemic-model.md lists them. */
+record Draws(long seed) {
+    private static final long GAMMA = 0x9E3779B97F4A7C15L;
+
+    double drawUniform(String purpose, Person person, int tick) {
+        return toUniform(mixKey(mixKey(deriveKey("stream:" + purpose), Integer.toUnsignedLong(tick)), person.id));
+    }
+
+    double drawForEdge(String purpose, Contact contact, int tick) {
+        long tickKey = mixKey(deriveKey("stream:" + purpose), ((long) contact.parallelIndex() << 32) + tick);
+        return toUniform(mixKey(mixKey(tickKey, contact.sender().id), contact.recipient().id));
+    }
+
+    List<Person> selectSample(String name, Stream<Person> candidates, long count) {
+        long key = deriveKey(name);
+        return candidates
+                .sorted(Comparator.comparingLong(person -> mixKey(key, person.id)))
+                .limit(count)
+                .toList();
+    }
+
+    /** Returns the option at {@code quantile} of the cumulative weights. */
+    static <T> T selectByWeight(List<T> options, ToDoubleFunction<T> weight, double quantile) {
+        double remaining = quantile * options.stream().mapToDouble(weight).sum();
+        for (T option : options) {
+            remaining -= weight.applyAsDouble(option);
+            if (remaining < 0) {
+                return option;
+            }
+        }
+        throw new AssertionError("no option has a positive weight: " + options);
+    }
+
+    long deriveKey(String name) {
+        return name.chars().asLongStream().reduce(mixKey(seed, 1), (key, character) -> mixKey(key, character + 1));
+    }
+
+    private static long mixKey(long key, long position) {
+        return Hashing.mix64(key + position * GAMMA);
+    }
+
+    private static double toUniform(long bits) {
+        return (bits >>> 11) * 0x1p-53;
+    }
+}

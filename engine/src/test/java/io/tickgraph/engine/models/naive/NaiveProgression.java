@@ -1,0 +1,39 @@
+package io.tickgraph.engine.models.naive;
+
+import com.fasterxml.jackson.databind.JsonNode;
+
+/** Draws the timed transition of a person who enters a state. */
+record NaiveProgression(JsonNode model, Draws draws) {
+    void enterState(Person person, String state, int tick) {
+        person.state = state;
+        person.exitTick = -1;
+        double quantile = draws.drawUniform("branch", person, tick);
+        JsonNode selected = null;
+        for (JsonNode transition : model.path("transitions")) {
+            if (transition.get("from").asText().equals(state) && quantile >= 0) {
+                quantile -= person.selectValue(transition.path("probability")).asDouble();
+                selected = quantile < 0 || !transition.has("probability") ? transition : selected;
+            }
+        }
+        if (selected != null) {
+            person.nextState = selected.get("to").asText();
+            person.exitTick = tick
+                    + computeDwell(person.selectValue(selected.get("dwell")), draws.drawUniform("dwell", person, tick));
+        }
+    }
+
+    static int computeDwell(JsonNode dwell, double quantile) {
+        return switch (dwell.get("distribution").asText()) {
+            case "fixed" -> dwell.get("ticks").asInt();
+            case "uniform" ->
+                dwell.get("min").asInt()
+                        + (int) (quantile
+                                * (dwell.get("max").asInt() - dwell.get("min").asInt() + 1));
+            case "geometric" ->
+                1
+                        + (int) (Math.log(1 - quantile)
+                                / Math.log(1 - 1 / dwell.get("mean").asDouble()));
+            default -> throw new IllegalArgumentException("unsupported dwell=" + dwell);
+        };
+    }
+}

@@ -1,0 +1,114 @@
+package io.tickgraph.engine.models.naive;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Selects the people whom the seeds of one tick move. */
+final class NaiveSeeds {
+    private final Draws draws;
+    private final List<Person> people;
+    private final int tick;
+    private final Map<Person, JsonNode> seedsByPerson = new HashMap<>();
+
+    private NaiveSeeds(Draws draws, List<Person> people, int tick) {
+        this.draws = draws;
+        this.people = people;
+        this.tick = tick;
+    }
+
+    static Map<Person, JsonNode> selectPeople(List<JsonNode> seeds, Draws draws, List<Person> people, int tick) {
+        var selection = new NaiveSeeds(draws, people, tick);
+        List<JsonNode> due = seeds.stream()
+                .filter(seed -> !seed.has("every") && seed.path("tick").asInt() == tick)
+                .toList();
+        var taken = new HashSet<Person>();
+        due.stream().filter(seed -> seed.has("ids")).forEach(seed -> taken.addAll(selection.applyIds(seed)));
+        due.stream()
+                .filter(seed -> seed.has("count"))
+                .collect(Collectors.groupingBy(
+                        seed -> formatFilter(seed.path("where")), LinkedHashMap::new, Collectors.toList()))
+                .forEach((filter, group) -> group.forEach(seed -> selection.applyCount(seed, filter, taken)));
+        selection.applyFractions(
+                due.stream().filter(seed -> seed.has("fraction")).toList(), "seeds." + tick);
+        for (int index = 0; index < seeds.size(); index++) {
+            JsonNode seed = seeds.get(index);
+            int elapsedTicks = tick - seed.path("tick").asInt();
+            if (seed.has("every")
+                    && elapsedTicks >= 0
+                    && elapsedTicks % seed.get("every").asInt() == 0
+                    && tick <= seed.path("end").asInt(tick)) {
+                if (seed.has("ids")) {
+                    selection.applyIds(seed);
+                } else {
+                    selection.applyFractions(List.of(seed), "periodic_seeds." + index);
+                }
+            }
+        }
+        return selection.seedsByPerson;
+    }
+
+    private List<Person> applyIds(JsonNode seed) {
+        List<Person> listed = people.stream()
+                .filter(person -> Keys.allowsName(seed.get("ids"), Long.toString(person.id)))
+                .toList();
+        listed.forEach(person -> applySeed(seed, person));
+        return listed;
+    }
+
+    private void applyCount(JsonNode seed, String filter, Set<Person> taken) {
+        List<Person> sample = draws.selectSample(
+                "stream:seeds." + tick + ".order" + filter,
+                people.stream().filter(person -> !taken.contains(person) && person.matchesFilter(seed.path("where"))),
+                seed.get("count").asInt());
+        assertEquals(seed.get("count").asInt(), sample.size());
+        taken.addAll(sample);
+        sample.forEach(person -> applySeed(seed, person));
+    }
+
+    /** Supports fractions that sum to at most 1, and larger sums whose intervals collide. */
+    private void applyFractions(List<JsonNode> seeds, String purpose) {
+        boolean isPerPerson = seeds.stream()
+                        .mapToDouble(seed -> seed.get("fraction").asDouble())
+                        .sum()
+                > 1;
+        for (Person person : people) {
+            double position = draws.drawUniform(purpose, person, tick);
+            for (JsonNode seed : seeds) {
+                double length = isPerPerson && !isEligible(seed, person)
+                        ? 0
+                        : seed.get("fraction").asDouble();
+                if (position >= 0 && position < length) {
+                    applySeed(seed, person);
+                }
+                position -= length;
+            }
+        }
+    }
+
+    private void applySeed(JsonNode seed, Person person) {
+        if (isEligible(seed, person)) {
+            seedsByPerson.putIfAbsent(person, seed);
+        }
+    }
+
+    private static boolean isEligible(JsonNode seed, Person person) {
+        return person.matchesFilter(seed.path("where")) && Keys.allowsName(seed.path("from"), person.state);
+    }
+
+    private static String formatFilter(JsonNode node) {
+        return node.isValueNode()
+                ? node.asText()
+                : node.properties().stream()
+                        .map(entry -> entry.getKey() + "=" + formatFilter(entry.getValue()))
+                        .toList()
+                        .toString();
+    }
+}

@@ -1,0 +1,47 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.CaseDefinition;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+
+/** Derives from a disease which entries into a state begin an infection. */
+final class Cases {
+    private Cases() {}
+
+    /** The definition covers all stages, since a fork's transition list includes the rows of its ancestors. */
+    static CaseDefinition defineCases(Stage stage) {
+        var infectedStates = new LinkedHashSet<String>();
+        var progressions = new LinkedHashSet<CaseDefinition.Progression>();
+        for (Stage ancestor : stage.listLineage()) {
+            List<String> states = ancestor.disease().states();
+            BitSet infected = findInfectedStates(ancestor.disease());
+            infected.stream().mapToObj(states::get).forEach(infectedStates::add);
+            for (Disease.Transition transition : ancestor.disease().transitions()) {
+                if (infected.get(transition.from()) && infected.get(transition.to())) {
+                    progressions.add(
+                            new CaseDefinition.Progression(states.get(transition.from()), states.get(transition.to())));
+                }
+            }
+        }
+        return new CaseDefinition(List.copyOf(infectedStates), List.copyOf(progressions));
+    }
+
+    /**
+     * Returns the targets of transmissions, the contact states, and the states from which timed transitions lead to a
+     * contact state without passing through the initial state or a susceptible one.
+     */
+    static BitSet findInfectedStates(Disease disease) {
+        var uninfected = new BitSet();
+        uninfected.set(disease.initialState());
+        disease.transmissions().forEach(transmission -> uninfected.or(transmission.from()));
+        var predecessors = new StateGraph();
+        disease.transitions().reversed().stream()
+                .filter(transition -> !uninfected.get(transition.from()))
+                .forEach(transition -> predecessors.addChange(transition.to(), transition.from()));
+        BitSet infected = predecessors.findReachable(
+                disease.transmissions().stream().flatMapToInt(transmission -> transmission.contact().stream()));
+        disease.transmissions().forEach(transmission -> infected.set(transmission.to()));
+        return infected;
+    }
+}

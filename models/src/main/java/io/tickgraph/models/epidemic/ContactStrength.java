@@ -1,0 +1,60 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.Edge;
+import io.tickgraph.api.EdgeAttribute;
+import io.tickgraph.api.GraphSchema;
+import io.tickgraph.api.Parameter;
+import io.tickgraph.models.EdgeWeights;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The strength of an edge before any restriction.
+ *
+ * @param layerFactors the constant multiplier of each layer, including {@code weight_scale}
+ */
+record ContactStrength(
+        double[] layerFactors,
+        boolean dependsOnLayer,
+        @Nullable EdgeAttribute weight) {
+    static ContactStrength parseStrength(Stage stage, GraphSchema graph) {
+        Parameter model = stage.model();
+        double[] layerFactors = new double[stage.layers().count()];
+        Arrays.fill(layerFactors, Parameters.parseMultiplier(model.get("weight_scale")));
+        var scaledLayers = new BitSet();
+        for (Parameter entry : model.get("layer_factors").asList()) {
+            double factor = Parameters.parseRequiredMultiplier(entry, "factor");
+            BitSet layers = stage.layers().parseSet(entry.get("layers"));
+            if (layers.intersects(scaledLayers)) {
+                throw entry.createError("an earlier entry already sets the factor of one of these layers");
+            }
+            scaledLayers.or(layers);
+            layers.stream().forEach(layer -> layerFactors[layer] *= factor);
+        }
+        return new ContactStrength(
+                layerFactors,
+                !scaledLayers.isEmpty() && stage.layers().attribute() != null,
+                parseWeight(model.get("weight_attribute"), graph));
+    }
+
+    private static @Nullable EdgeAttribute parseWeight(Parameter parameter, GraphSchema graph) {
+        boolean isSwitch = parameter.getKind() == Parameter.Kind.BOOLEAN || !parameter.isPresent();
+        if (isSwitch && !parameter.asBooleanOr(graph.findEdgeAttribute("weight").isPresent())) {
+            return null;
+        }
+        EdgeAttribute attribute =
+                Attributes.findAttribute(parameter, isSwitch ? "weight" : parameter.asString(), graph.edgeAttributes());
+        Attributes.checkNumeric(parameter, attribute);
+        return attribute;
+    }
+
+    /** Returns whether every edge has strength 1. */
+    boolean isUniform() {
+        return !dependsOnLayer && weight == null && layerFactors[0] == 1;
+    }
+
+    double computeStrength(Edge edge, int layer) {
+        return layerFactors[layer] * (weight == null ? 1 : EdgeWeights.getWeight(edge, weight));
+    }
+}

@@ -1,0 +1,40 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.Field;
+import io.tickgraph.api.FieldType;
+import io.tickgraph.api.ModelBuilder;
+import io.tickgraph.api.RandomStream;
+import io.tickgraph.api.Trigger;
+import io.tickgraph.api.TriggerRule;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Declares each name once, so that the stages of a lineage share a declaration. */
+final class Declarations {
+    private final ModelBuilder builder;
+    private final Map<String, Field> fields = new HashMap<>();
+    private final Map<String, RandomStream> streams = new HashMap<>();
+    private final Map<String, Trigger> triggers = new HashMap<>();
+
+    Declarations(ModelBuilder builder) {
+        this.builder = builder;
+    }
+
+    Field declareField(String name, FieldType type) {
+        return fields.computeIfAbsent(name, _ -> builder.addField(name, type));
+    }
+
+    @Nullable
+    Field findField(String name) {
+        return fields.get(name);
+    }
+
+    RandomStream declareStream(String name) {
+        return streams.computeIfAbsent(name, builder::addRandomStream);
+    }
+
+    Trigger declareTrigger(String name, TriggerRule rule) {
+        return triggers.computeIfAbsent(name, _ -> builder.addTrigger(name, rule));
+    }
+}

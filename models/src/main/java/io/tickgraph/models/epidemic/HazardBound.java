@@ -1,0 +1,86 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.Edge;
+import io.tickgraph.api.EdgeAttribute;
+import io.tickgraph.api.WakeFunction;
+import io.tickgraph.models.EdgeWeights;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An upper bound on the hazard of a signal in any tick.
+ *
+ * @param unitBounds the bounds for weight 1, by sender state, then by layer and the sender's isolation bit
+ */
+record HazardBound(
+        double[][] unitBounds, Layers layers, @Nullable EdgeAttribute weight) implements WakeFunction {
+    static HazardBound computeBound(ExposureFunction function, TransmissionTable table, InfectionTrial trial) {
+        double[] classBounds = IntStream.range(0, table.classCount())
+                .mapToDouble(contactClass -> trial.computeHazardBound(table, contactClass))
+                .toArray();
+        double[] layerFactors = function.strength().layerFactors();
+        Restrictions current = function.restrictions().current();
+        Restrictions inherited = function.restrictions().inherited();
+        double[] maxFactors = computeMaxFactors(current);
+        double[] inheritedFactors = computeMaxFactors(inherited);
+        Arrays.setAll(
+                maxFactors,
+                index -> Math.max(
+                        maxFactors[index],
+                        inherited.layers().equals(current.layers())
+                                ? inheritedFactors[index]
+                                : Arrays.stream(inheritedFactors).max().orElseThrow()));
+        double[][] bounds = Stream.of(table.contactClasses())
+                .map(classes -> IntStream.range(0, 2 * classes.length)
+                        .mapToDouble(index -> classes[index / 2] == TransmissionTable.NO_CLASS
+                                ? 0
+                                : Math.min(
+                                        Double.MAX_VALUE,
+                                        layerFactors[index / 2] * classBounds[classes[index / 2]] * maxFactors[index]))
+                        .toArray())
+                .toArray(double[][]::new);
+        return new HazardBound(bounds, function.layers(), function.strength().weight());
+    }
+
+    /** Returns the largest product of restrictions, by layer and the sender's isolation bit. */
+    private static double[] computeMaxFactors(Restrictions restrictions) {
+        Restriction isolation = restrictions.byMembershipBit()[0];
+        double[] maxFactors = new double[2 * restrictions.layers().count()];
+        for (int layer = 0; layer < restrictions.layers().count(); layer++) {
+            maxFactors[2 * layer] = computeMaxAmplification(restrictions.all(), layer);
+            double isolationFactor = isolation.layers()[layer] ? Math.min(1, isolation.factor()) : 1;
+            maxFactors[2 * layer + 1] = restrictions.usesIsolation() ? maxFactors[2 * layer] * isolationFactor : 0;
+        }
+        return maxFactors;
+    }
+
+    /** The product of the factors above 1 is largest in the first tick of one of them. */
+    private static double computeMaxAmplification(Restriction[] restrictions, int layer) {
+        List<Restriction> amplifying = Stream.of(restrictions)
+                .filter(restriction -> restriction.factor() > 1 && restriction.layers()[layer])
+                .toList();
+        double maxProduct = 1;
+        for (Restriction starting : amplifying) {
+            int tick = starting.activity().ticks().firstTick();
+            double product = 1;
+            for (Restriction restriction : amplifying) {
+                ActiveTicks ticks = restriction.activity().ticks();
+                product *= ticks.firstTick() <= tick && tick <= ticks.lastTick() ? restriction.factor() : 1;
+            }
+            maxProduct = Math.max(maxProduct, product);
+        }
+        return Math.min(maxProduct, Double.MAX_VALUE);
+    }
+
+    @Override
+    public double computeProbability(Edge edge, long payload) {
+        int index = 2 * layers.getIndex(edge) + (Exposure.getMask(payload) & Restrictions.ISOLATION_BIT);
+        double[] bounds = unitBounds[Exposure.getIndex(payload)];
+        double bound = index < bounds.length ? bounds[index] : 0;
+        // The summand covers a product that underflows.
+        return Double.MIN_NORMAL + (weight == null ? bound : bound * EdgeWeights.getWeight(edge, weight));
+    }
+}

@@ -1,0 +1,36 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.RandomStream;
+import io.tickgraph.api.VertexView;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The people who match an intervention's {@code where} and comply.
+ *
+ * @param complianceStream null if everyone complies
+ */
+record Members(
+        PersonFilter filter, double compliance, @Nullable RandomStream complianceStream)
+        implements Predicate<VertexView> {
+    static final Members EVERYONE = new Members(PersonFilter.EVERYONE, 1, null);
+
+    static Members declareMembers(Configuration configuration, InterventionEntry entry) {
+        double compliance = entry.table().get("compliance").asDoubleIn(0, 1, 1);
+        return new Members(
+                PersonFilter.parseFilter(
+                        entry.table().get("where"), configuration.builder().getGraph()),
+                compliance,
+                compliance == 1 ? null : entry.declareStream(configuration, "compliance"));
+    }
+
+    /** Returns a uniform value in [0, 1) that is the same in every tick. */
+    static double drawConstant(RandomStream stream, VertexView person) {
+        return RandomStream.toUnitInterval(stream.draw(person.getId(), 0, 0));
+    }
+
+    @Override
+    public boolean test(VertexView person) {
+        return filter.test(person) && (complianceStream == null || drawConstant(complianceStream, person) < compliance);
+    }
+}

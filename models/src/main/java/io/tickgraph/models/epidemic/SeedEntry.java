@@ -1,0 +1,75 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.Parameter;
+import io.tickgraph.api.Vertex;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * One element of {@code seeds}.
+ *
+ * @param tick the first tick; by default that of the stage which added the entry
+ * @param isNew whether the parent stage has no equal entry
+ */
+record SeedEntry(Parameter table, int index, int tick, boolean isNew, BitSet from, int state) {
+    static List<SeedEntry> listEntries(Stage stage) {
+        Stage parent = stage.parent();
+        List<SeedEntry> parentEntries = parent == null ? List.of() : listEntries(parent);
+        Map<String, ArrayDeque<SeedEntry>> unmatchedEntries = parentEntries.stream()
+                .collect(Collectors.groupingBy(
+                        entry -> describeSeed(entry.table), Collectors.toCollection(ArrayDeque::new)));
+        var entries = new ArrayList<SeedEntry>();
+        for (Parameter table : stage.model().get("seeds").asList()) {
+            int index = entries.size();
+            SeedEntry unchanged = parent == null
+                    ? null
+                    : unmatchedEntries
+                            .getOrDefault(describeSeed(table), new ArrayDeque<>())
+                            .poll();
+            int defaultTick = stage.firstTick();
+            if (unchanged != null) {
+                defaultTick = unchanged.tick;
+            } else if (index < parentEntries.size()
+                    && !parentEntries.get(index).table.get("tick").isPresent()) {
+                defaultTick = parentEntries.get(index).tick;
+            }
+            entries.add(new SeedEntry(
+                    table,
+                    index,
+                    stage.calendar().parseFirstTick(table.get("tick"), defaultTick),
+                    unchanged == null,
+                    Parameters.parseNamesOrAll(
+                            table.get("from"), stage.disease().states()),
+                    Parameters.parseName(table.get("state"), stage.disease().states())));
+        }
+        return entries;
+    }
+
+    private static String describeSeed(Parameter table) {
+        return Parameters.describeKeys(
+                table, "state", "tick", "ids", "count", "fraction", "where", "from", "every", "end");
+    }
+
+    boolean isPeriodic() {
+        return table.get("every").isPresent();
+    }
+
+    /** Returns {@code ids}, {@code count} or {@code fraction}. */
+    String parseSelector() {
+        return Parameters.requireExclusiveKey(table, "ids", "count", "fraction");
+    }
+
+    PersonFilter parseFilter(Configuration configuration) {
+        return PersonFilter.parseFilter(
+                table.get("where"), configuration.builder().getGraph());
+    }
+
+    Seeding.Seed createSeed(Predicate<Vertex> selected) {
+        return new Seeding.Seed(selected, from, state);
+    }
+}

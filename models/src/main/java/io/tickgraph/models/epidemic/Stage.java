@@ -1,0 +1,53 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.GraphSchema;
+import io.tickgraph.api.ModelBuilder;
+import io.tickgraph.api.Parameter;
+import io.tickgraph.api.ScenarioHistory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One scenario of a run's lineage. A run that is no fork has a single stage.
+ *
+ * @param firstTick the first tick that runs under {@code model}
+ */
+record Stage(
+        @Nullable Stage parent, int firstTick, Parameter model, Layers layers, Disease disease, Calendar calendar) {
+    /** Returns the stage of the scenario itself. */
+    static Stage parseLineage(ModelBuilder builder) {
+        Stage parent = null;
+        int firstTick = 0;
+        for (ScenarioHistory.Ancestor ancestor :
+                builder.getParameters().getHistory().ancestors()) {
+            parent = parseStage(parent, firstTick, ancestor.parameters(), builder.getGraph());
+            firstTick = ancestor.lastTick() + 1;
+        }
+        return parseStage(parent, firstTick, builder.getParameters(), builder.getGraph());
+    }
+
+    private static Stage parseStage(@Nullable Stage parent, int firstTick, Parameter model, GraphSchema graph) {
+        Layers layers = Layers.parseLayers(model, graph);
+        Disease disease =
+                Parameters.requireExclusiveKey(model, "states", "epihiper").equals("epihiper")
+                        ? EpiHiperParser.parseDisease(model.get("epihiper"), layers)
+                        : Disease.parseDisease(model, graph, layers);
+        return new Stage(parent, firstTick, model, layers, disease, Calendar.parseCalendar(model));
+    }
+
+    /** Returns the ancestors, earliest first, and this stage. */
+    List<Stage> listLineage() {
+        List<Stage> stages = parent == null ? new ArrayList<>() : parent.listLineage();
+        stages.add(this);
+        return stages;
+    }
+
+    /** Returns the first tick since which {@code property} of the {@code [model]} table has had its present value. */
+    int findChangeTick(Function<Parameter, Object> property) {
+        return parent != null && property.apply(parent.model).equals(property.apply(model))
+                ? parent.findChangeTick(property)
+                : firstTick;
+    }
+}

@@ -1,0 +1,101 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.EdgeSignal;
+import io.tickgraph.api.RandomStream;
+import io.tickgraph.api.SignalType;
+import io.tickgraph.api.Vertex;
+import java.util.BitSet;
+import java.util.stream.Stream;
+
+/**
+ * The tracing interventions of one stage. They follow the edges on which a contact takes place: no self-loop, and none
+ * whose strength is 0 in the tick of detection. Isolation does not count, since it begins with the detection.
+ *
+ * <p>A signal is encoded as an {@link Exposure} whose index has bit i for rule i. If no closure depends on the sender,
+ * the payload is that index alone.
+ */
+record TracingRules(Rule[] rules, ContactStrength strength, Restrictions restrictions, boolean describesSender) {
+    private static final int MAX_RULE_COUNT = Byte.SIZE;
+
+    /** Each contact of a detected case on one of {@code layers} is traced with {@code contactProbability}. */
+    record Rule(CaseRule detection, BitSet layers, double contactProbability, RandomStream contactStream) {}
+
+    static TracingRules declareRules(Configuration configuration, Restrictions restrictions) {
+        Stage stage = configuration.stage();
+        Rule[] rules = Stream.of(CaseRule.declareRules(configuration, "tracing"))
+                .map(rule -> new Rule(
+                        rule,
+                        stage.layers().parseSet(rule.entry().table().get("layers")),
+                        rule.entry().table().get("contact_probability").asDoubleIn(0, 1, 1),
+                        rule.entry().declareStream(configuration, "contact")))
+                .toArray(Rule[]::new);
+        if (rules.length > MAX_RULE_COUNT) {
+            throw rules[MAX_RULE_COUNT]
+                    .detection()
+                    .entry()
+                    .table()
+                    .createError(
+                            "expected at most " + MAX_RULE_COUNT + " tracing interventions, found " + rules.length);
+        }
+        if (rules.length > 0) {
+            configuration.builder().requireCorrectedRule("tracing along closed edges and self-loops");
+        }
+        return new TracingRules(
+                rules,
+                ContactStrength.parseStrength(stage, configuration.builder().getGraph()),
+                restrictions,
+                dependsOnSender(stage));
+    }
+
+    static boolean dependsOnSender(Stage stage) {
+        return !InterventionEntry.listEntries(stage, "tracing").isEmpty()
+                && InterventionEntry.listEntries(stage, "closure").stream().anyMatch(InterventionEntry::isTargeted);
+    }
+
+    void sendSignal(Vertex person, SignalType type, int ruleMask) {
+        person.broadcast(
+                type,
+                describesSender
+                        ? Exposure.encodePayload(ruleMask, restrictions.computeMembership(person, person.getTick(), ~0))
+                        : ruleMask);
+    }
+
+    boolean traceEdge(EdgeSignal signal) {
+        long payload = signal.getPayload(0);
+        int ruleMask = describesSender ? Exposure.getIndex(payload) : (int) payload;
+        int layer = restrictions.layers().getIndex(signal);
+        int tracedMask = 0;
+        for (int index = 0; index < rules.length; index++) {
+            Rule rule = rules[index];
+            if ((ruleMask & (1 << index)) != 0
+                    && rule.layers().get(layer)
+                    && signal.drawDouble(rule.contactStream()) < rule.contactProbability()) {
+                tracedMask |= 1 << index;
+            }
+        }
+        if (tracedMask == 0 || signal.getSourceId() == signal.getTargetId()) {
+            return false;
+        }
+        long word = restrictions.restrictSignal(
+                signal, layer, strength.computeStrength(signal, layer), tracedMask, Restrictions.ISOLATION_BIT);
+        signal.setWord(0, word);
+        return word != Exposure.NONE;
+    }
+
+    /** Returns the longest duration for which the signals of {@code type} make {@code person} isolate; 0 if none. */
+    int receiveSignals(Vertex person, SignalType type) {
+        int tracedMask = 0;
+        for (int index = person.getSignalCount(type) - 1; index >= 0; index--) {
+            long word = person.getSignalWord(type, index, 0);
+            tracedMask |= restrictions.computeRecipientFactor(person, word) > 0 ? Exposure.getIndex(word) : 0;
+        }
+        int durationTicks = 0;
+        for (; tracedMask != 0; tracedMask &= tracedMask - 1) {
+            CaseRule rule = rules[Integer.numberOfTrailingZeros(tracedMask)].detection();
+            if (rule.members().test(person)) {
+                durationTicks = Math.max(durationTicks, rule.durationTicks());
+            }
+        }
+        return durationTicks;
+    }
+}
