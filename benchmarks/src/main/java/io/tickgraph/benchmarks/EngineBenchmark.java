@@ -3,6 +3,7 @@ package io.tickgraph.benchmarks;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.ThreadMXBean;
 import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.local.LocalRun;
 import io.tickgraph.engine.local.TickTotals;
 import io.tickgraph.engine.memory.HugePageMemory;
@@ -56,6 +57,18 @@ public final class EngineBenchmark implements Callable<Integer> {
     @Option(names = "--print-ticks", description = "Print one line per timed tick.")
     private boolean printsTicks;
 
+    @Option(
+            names = "--check-interval",
+            description = "Ticks between verifications of the state's checksums; 0 for none.")
+    private int checkIntervalTicks = 4;
+
+    @Option(
+            names = "--restores",
+            description = "Afterwards, time this many restores of all shards, each with one tick.")
+    private int restoreCount;
+
+    private final ExecutorTimer timer = new ExecutorTimer();
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new EngineBenchmark()).execute(arguments));
     }
@@ -70,11 +83,16 @@ public final class EngineBenchmark implements Callable<Integer> {
                 Scenario scenario = Scenario.readFile(scenarioFile, overrides);
                 ModelDefinition model = ModelLoader.loadModel(scenario, manifest, scenario.getModelJar());
                 var digests = new LongArrayList();
-                try (var run = new LocalRun(engine.createProgram(model, manifest), shardFiles, threadCount)) {
+                ShardProgram program = timer.wrapProgram(engine.createProgram(model, manifest));
+                try (var run = new LocalRun(program, shardFiles, threadCount)) {
                     while (digests.size() <= warmupTickCount) {
-                        digests.add(run.executeNextTick().digest());
+                        executeTick(run, digests);
                     }
                     System.out.println("RESULT " + scenarioFile.getFileName() + " " + timeTicks(run, digests));
+                    if (restoreCount > 0) {
+                        timeRestores(run, program, manifest.shardCount(), digests); // Compiles the code.
+                        System.out.println("RESTORE " + timeRestores(run, program, manifest.shardCount(), digests));
+                    }
                 }
                 if (verifies) {
                     verifyDigests(model, digests);
@@ -94,7 +112,32 @@ public final class EngineBenchmark implements Callable<Integer> {
         }
     }
 
+    private TickTotals executeTick(LocalRun run, LongArrayList digests) {
+        TickTotals totals = run.executeNextTick();
+        digests.add(totals.digest());
+        if (checkIntervalTicks > 0 && totals.tick() % checkIntervalTicks == 0) {
+            run.verifyState();
+        }
+        return totals;
+    }
+
+    private String timeRestores(LocalRun run, ShardProgram program, int shardCount, LongArrayList digests) {
+        timer.resetTimes();
+        for (int round = 0; round < restoreCount; round++) {
+            for (int shard = 0; shard < shardCount; shard++) {
+                run.reloadShard(shard, program);
+            }
+            executeTick(run, digests);
+        }
+        return String.format(
+                Locale.ROOT,
+                "restore-ms/shard=%.2f first-tick-ms/shard=%.2f",
+                (timer.getMillis("createExecutor") + timer.getMillis("restoreState")) / restoreCount / shardCount,
+                timer.getMillis("executeTick") / restoreCount / shardCount);
+    }
+
     private String timeTicks(LocalRun run, LongArrayList digests) {
+        timer.resetTimes();
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         long startCpuNanos = system.getProcessCpuTime();
@@ -104,9 +147,8 @@ public final class EngineBenchmark implements Callable<Integer> {
         long batchBytes = 0;
         for (int index = 0; index < timedTickCount; index++) {
             long startNanos = System.nanoTime();
-            TickTotals totals = run.executeNextTick();
+            TickTotals totals = executeTick(run, digests);
             tickMillis[index] = (System.nanoTime() - startNanos) / 1e6;
-            digests.add(totals.digest());
             signalCount += totals.signalsApplied();
             batchBytes += totals.batchBytes();
             if (printsTicks) {
@@ -125,11 +167,14 @@ public final class EngineBenchmark implements Callable<Integer> {
         Arrays.sort(tickMillis);
         return String.format(
                 Locale.ROOT,
-                "ms/tick=%.3f median=%.3f max=%.1f cpu-ms/tick=%.2f cpu-ns/signal=%.2f signals/tick=%d batch-bytes/tick=%d allocated-bytes/tick=%d digest=%016x",
+                "ms/tick=%.3f median=%.3f max=%.1f cpu-ms/tick=%.2f execute-ms/tick=%.2f prepare-ms/tick=%.2f check-ms/tick=%.2f cpu-ns/signal=%.2f signals/tick=%d batch-bytes/tick=%d allocated-bytes/tick=%d digest=%016x",
                 Arrays.stream(tickMillis).sum() / timedTickCount,
                 tickMillis[timedTickCount / 2],
                 tickMillis[timedTickCount - 1],
                 cpuNanos / 1e6 / timedTickCount,
+                timer.getMillis("executeTick") / timedTickCount,
+                timer.getMillis("prepareNextTick") / timedTickCount,
+                timer.getMillis("verifyState") / timedTickCount,
                 cpuNanos / signalCount,
                 signalCount / timedTickCount,
                 batchBytes / timedTickCount,

@@ -215,6 +215,10 @@ public final class GraphShard {
         return edgeAttributes[attributeIndex];
     }
 
+    int getEdgeAttributeCount() {
+        return edgeAttributes.length;
+    }
+
     /** Returns the number of signals in a broadcast of {@code vertex}. Reads only the vertex records. */
     public int getOutDegree(int vertex) {
         return getLocalDegree(vertex) + getOutgoingEdgeStart(vertex + 1) - getOutgoingEdgeStart(vertex);

@@ -11,9 +11,6 @@ import org.agrona.UnsafeApi;
  * in whole blocks, which makes the number of iterations predictable; the next row overwrites the surplus.
  */
 public class RowBatch {
-    /** The number of targets that {@link #copyPackedRow} copies at a time. */
-    public static final int PACKED_BLOCK_LENGTH = 8;
-
     private static final int CACHE_LINE_SHIFT = 6;
     private static final int LOCAL_BLOCK_LENGTH = 16;
     private static final int BOUNDARY_BLOCK_LENGTH = 4;
@@ -90,21 +87,7 @@ public class RowBatch {
         }
     }
 
-    /** Like {@link #loadLocalEdges}, but only prefetches the targets, for {@link #copyPackedRow}. */
-    public final void locatePackedRows(GraphShard shard) {
-        locateLocalRows(shard, PACKED_BLOCK_LENGTH);
-    }
-
-    /** Copies the 24-bit targets of a row to native memory, which must have capacity for whole blocks. */
-    public final void copyPackedRow(GraphShard shard, int row, long address) {
-        shard.rows.copyBytes(
-                rowOffsets[row],
-                (long) getRowLength(row) * GraphShard.TARGET_BYTES,
-                PACKED_BLOCK_LENGTH * GraphShard.TARGET_BYTES,
-                address);
-    }
-
-    /** Loads the targets of the incoming cut edges of the sources, which are strictly ascending groups. */
+    /** Loads the targets of the incoming cut edges of the sources, which are groups. */
     public final void loadIncomingEdges(GraphShard shard) {
         Section edgeStarts = shard.groupEdgeStarts;
         touchChecksum = edgeStarts.touchElements(sources, countScatteredRows(), Integer.BYTES, 0);
@@ -146,8 +129,17 @@ public class RowBatch {
         }
     }
 
-    /** Prefetches the first and the last value of each row in an edge attribute column. */
-    public final void touchEdgeValues(Column column) {
+    /** Prefetches the first and the last value of each row in the edge attributes with a bit in {@code attributeMask}. */
+    public final void touchEdgeValues(GraphShard shard, long attributeMask) {
+        for (long bits = attributeMask; bits != 0; bits &= bits - 1) {
+            int attributeIndex = Long.numberOfTrailingZeros(bits);
+            if (attributeIndex < shard.getEdgeAttributeCount()) {
+                touchColumn(shard.getEdgeAttribute(attributeIndex));
+            }
+        }
+    }
+
+    private void touchColumn(Column column) {
         int checksum = 0;
         for (int row = 0; row < rowCount; row++) {
             checksum += column.touchValue(firstEdges[row]) + column.touchValue(firstEdges[row] + getRowLength(row));
@@ -161,7 +153,7 @@ public class RowBatch {
 
     /** Returns the row count, or 0 if the ascending sources are so dense that the hardware prefetcher suffices. */
     private int countScatteredRows() {
-        return rowCount == 0 || sources[rowCount - 1] - sources[0] < 2 * rowCount ? 0 : rowCount;
+        return rowCount == 0 || Math.abs(sources[rowCount - 1] - sources[0]) < 2 * rowCount ? 0 : rowCount;
     }
 
     private void touchRecords(GraphShard shard) {

@@ -90,10 +90,10 @@ public final class ByteReader {
         return readCount(Integer.MAX_VALUE);
     }
 
-    /** Reads {@code count} indexes below {@code limit} that {@link ByteWriter#writeGaps} wrote, adding {@code base}. */
-    public void readGaps(int base, int limit, int[] output, int count) {
+    /** Fills {@code output[first..count)} with indexes below {@code limit} from {@link ByteWriter#writeGaps}, plus {@code base}. */
+    public void readGaps(int base, int limit, int[] output, int first, int count) {
         long previous = -1;
-        for (int index = 0; index < count; ) {
+        for (int index = first; index < count; ) {
             checkFormat(count - index <= end - position, "a list of gaps is truncated");
             int offset = position - index;
             for (; index < count && data[offset + index] >= 0; index++) {

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class ColumnarExecutor implements ShardExecutor {
     private static final int UPDATE_BATCH_SIZE = 128;
 
-    /** The regions whose timers are scanned just before their updates, which then find the timers in the cache. */
+    /** The regions whose state is prefetched and updated together. */
     private static final int STRIPE_REGION_COUNT = 4;
 
     private static final ThreadLocal<IndexList> VERTEX_LIST = ThreadLocal.withInitial(IndexList::new);
@@ -113,15 +113,16 @@ final class ColumnarExecutor implements ShardExecutor {
         if (tick > getLastTick() + 1) {
             signals.skipTicks();
         }
-        long appliedCount = signals.receiveSignals(plan.createPastView(tick - 1, globals), inbox, !startsFork);
+        signals.beginTick();
+        if (startsFork) {
+            cursor.setAdaptingToFork(true);
+            visitAllVertices(tick, model.program()::adaptToFork);
+            cursor.setAdaptingToFork(false);
+        }
+        long appliedCount = signals.receiveSignals(plan.createPastView(tick - 1, globals), inbox, startsFork);
         if (tick == 0) {
             visitAllVertices(tick, model.program()::initialize);
         } else {
-            if (startsFork) {
-                cursor.setAdaptingToFork(true);
-                visitAllVertices(tick, model.program()::adaptToFork);
-                cursor.setAdaptingToFork(false);
-            }
             updateVertices(view, activeVertices);
         }
         long sentCount = signals.finishTick();
@@ -144,7 +145,7 @@ final class ColumnarExecutor implements ShardExecutor {
             return;
         }
         try {
-            modifyState(() -> signals.deliverLocalSignals(sendingTick));
+            modifyState(() -> signals.prepareDelivery(sendingTick));
         } catch (ModelException failure) {
             deferredFailure = failure;
             inconsistent = false; // The state after the last tick is intact and may still be captured.
@@ -221,15 +222,11 @@ final class ColumnarExecutor implements ShardExecutor {
             activeVertices.addRange(0, graph.getVertexCount());
         }
         int regionCount = activeVertices.getRegionCount();
-        if (signals.needsActiveVertices()) {
-            schedule.fireTimers(view.tick(), 0, regionCount);
-        }
+        schedule.fireTimers(view.tick(), 0, regionCount);
         signals.wakeRecipients(view.tick(), activeVertices);
-        signals.openInboxes(activeVertices);
         IndexList vertices = VERTEX_LIST.get();
         for (int region = 0; region < regionCount; region += STRIPE_REGION_COUNT) {
             int endRegion = Math.min(regionCount, region + STRIPE_REGION_COUNT);
-            schedule.fireTimers(view.tick(), region, endRegion);
             activeVertices.listRegions(region, endRegion, vertices);
             if (vertices.getSize() > 0) {
                 // A malformed graph can address the padding of the per-vertex arrays.
@@ -242,7 +239,6 @@ final class ColumnarExecutor implements ShardExecutor {
     private void updateStripe(int[] vertices, int count) {
         if (count < STRIPE_REGION_COUNT * IndexSet.REGION_SIZE / 2) {
             state.prefetchVertices(vertices, count);
-            signals.prefetchVertices(vertices, count);
         }
         // Short calls let the JIT compiler replace the loop's code without on-stack replacement.
         for (int start = 0; start < count; start += UPDATE_BATCH_SIZE) {

@@ -1,7 +1,6 @@
 package io.tickgraph.engine.shard;
 
 import io.tickgraph.api.ModelDefinition;
-import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Timer;
 import io.tickgraph.api.VertexProgram;
 import io.tickgraph.engine.GlobalPlan;
@@ -26,9 +25,6 @@ record ModelProgram(
         SignalProgram signalProgram)
         implements ShardProgram {
     private static final long FIXED_MEMORY_BYTES = 32 << 10;
-
-    /** At most a third of the sources are cached, at about 5 bytes per edge. */
-    private static final double TARGET_CACHE_BYTES_PER_EDGE = 1.7;
 
     /** A cloned loop must be compiled again, which a run on a smaller graph does not amortize. */
     private static final long MIN_SPECIALIZED_VERTEX_COUNT = 1_000_000;
@@ -77,15 +73,10 @@ record ModelProgram(
                 * (double) manifest.edgeCount()
                 / (double) Math.max(1, manifest.vertexCount());
         double cutDegree = meanDegree * manifest.cutFraction();
-        double vertexBytes = 1.0;
-        for (SignalType type : model.signalTypes()) {
-            vertexBytes += 2
-                    + (type.combined() ? type.wordCount() * Long.BYTES : Integer.BYTES)
-                    + cutDegree * (type.payloadBytes() + 0.5);
-        }
-        if (model.signalTypes().stream().anyMatch(type -> type.wordCount() == 0 || SignalProgram.isDeferrable(type))) {
-            vertexBytes += TARGET_CACHE_BYTES_PER_EDGE * meanDegree + Integer.BYTES * cutDegree;
-        }
+        double vertexBytes = 1.0
+                + Integer.BYTES * model.counterTables().size()
+                + signalProgram.estimateVertexBytes(
+                        meanDegree, cutDegree, manifest.schema().directed());
         return FIXED_MEMORY_BYTES + estimateStateBytes(shard) + (long) (vertexBytes * statistics.vertexCount());
     }
 

@@ -29,21 +29,17 @@ final class BoundaryOutbox {
     /** The entries of all vertices, retained from the first tick in which all broadcast once, if the heap allows. */
     private SoftReference<@Nullable BoundaryEntries> allEntries = new SoftReference<>(null);
 
-    /** The number of repeating broadcasts toward each destination shard, and the sum of those numbers. */
-    private final int[] repeatingCounts;
-
-    private int totalRepeatingCount;
-
+    private final RepeatCounts repeatCounts;
     private final boolean combinesFanIn;
     private @Nullable PartialResults partials;
 
-    BoundaryOutbox(SignalType type, ShardTopology topology, NativeArray[] payloads) {
+    BoundaryOutbox(SignalType type, ShardTopology topology, NativeArray[] payloads, CheckedParts parts) {
         this.type = type;
         this.topology = topology;
         this.payloads = payloads;
         format = new PayloadFormat(type);
         graph = topology.getGraph();
-        repeatingCounts = new int[graph.getShardCount()];
+        repeatCounts = parts.addPart(new RepeatCounts(graph, parts));
         // Without a payload, a dense broadcast already costs at most one bit.
         combinesFanIn = PayloadFormat.combinesPayloads(type)
                 && type.payloadBytes() > 0
@@ -63,7 +59,8 @@ final class BoundaryOutbox {
         if (senders.getSize() == 0) {
             return 0;
         }
-        BoundaryEntries entries = workspace.getSenderBuffers(type.index()).entriesByRole()[role];
+        BoundaryEntries entries =
+                workspace.getTypeBuffers(type).sender().entriesByRole().get(role);
         if (role == SectionKind.ONCE && senders.getSize() == graph.getVertexCount()) {
             entriesByRole[role] = allEntries.get();
             if (entriesByRole[role] != null) {
@@ -82,7 +79,7 @@ final class BoundaryOutbox {
             signalCount += sumOutDegrees(batch, weights, first);
             workspace.boundaryEntries.appendAll(batch.targets, batch.targetCount);
             if (role != SectionKind.ONCE) {
-                countRepeats(batch, weights, first);
+                repeatCounts.addEntries(batch, weights, first);
             }
             if (role != SectionKind.TOGGLE && payloads.length > 0) {
                 batch.appendSourceOfEachTarget(workspace.boundarySenders);
@@ -97,12 +94,12 @@ final class BoundaryOutbox {
     /** Returns whether there is anything to encode. */
     boolean hasSections() {
         BoundaryEntries once = entriesByRole[SectionKind.ONCE];
-        return totalRepeatingCount > 0 || (once != null && !once.isEmpty());
+        return repeatCounts.hasRepeats() || (once != null && !once.isEmpty());
     }
 
     void encodeBatch(int destinationShard, ByteWriter output, Workspace workspace) {
         writeSections(SectionKind.ONCE, destinationShard, output, workspace);
-        if (repeatingCounts[destinationShard] == 0) {
+        if (!repeatCounts.hasRepeats(destinationShard)) {
             return;
         }
         int sizeBytes = output.getSizeBytes();
@@ -120,18 +117,6 @@ final class BoundaryOutbox {
             sum += (long) weights[firstWeight + row] * batch.outDegrees[row];
         }
         return sum;
-    }
-
-    private void countRepeats(EdgeBatch batch, int[] weights, int firstWeight) {
-        int[] entries = batch.targets;
-        int[] rows = batch.targetRows;
-        int change = 0;
-        for (int position = 0; position < batch.targetCount; position++) {
-            int weight = weights[firstWeight + rows[position]];
-            repeatingCounts[graph.getDestinationShard(entries[position])] += weight;
-            change += weight;
-        }
-        totalRepeatingCount += change;
     }
 
     private void writeSections(int role, int destinationShard, ByteWriter output, Workspace workspace) {

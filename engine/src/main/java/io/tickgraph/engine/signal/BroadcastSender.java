@@ -3,45 +3,38 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
+import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.engine.state.StateColumn;
 import io.tickgraph.graph.GraphShard;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
-import java.util.function.ObjIntConsumer;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** The broadcasts of one type. A model's calls are only listed; {@link #finishTick} then processes them in bulk. */
 public final class BroadcastSender implements Sender {
-    // A call is listed as its vertex, followed by flags: a mode, and whether its payload differs from the last tick's.
-    private static final int NONE = 0;
-    private static final int ONCE = 1;
-    private static final int REPEATING = 2;
-    private static final int NEW_PAYLOAD = 4;
-    private static final int FLAG_BITS = 3;
-
-    /** Above this share of edges with a signal, a pull is faster than a push (journal/push-or-pull.md). */
-    private static final int MIN_PULL_PERCENT = 80;
+    /** Above this share of edges with a signal, gathering is faster than a push (journal/push-or-pull.md). */
+    private static final int MIN_GATHER_PERCENT = 80;
 
     /** The memory that is needed only within one tick, and therefore belongs to the thread's workspace. */
-    record Buffers(IndexList calls, BoundaryEntries[] entriesByRole) {
+    record Buffers(BroadcastCalls calls, List<BoundaryEntries> entriesByRole) {
         Buffers() {
             this(
-                    new IndexList(),
+                    new BroadcastCalls(),
                     Stream.generate(BoundaryEntries::new)
                             .limit(SectionKind.ROLE_COUNT)
-                            .toArray(BoundaryEntries[]::new));
+                            .toList());
         }
     }
 
-    private final int typeIndex;
     private final GraphShard graph;
     private final PayloadFormat format;
     private final StateColumn[] payloads;
     private final BoundaryOutbox outbox;
-    private final boolean pullable;
+    private final BroadcastChanges changes;
+    private final boolean allowsGathering;
 
     /** The vertices that broadcast in the last finished tick. */
     private final IndexSet senders;
@@ -49,90 +42,121 @@ public final class BroadcastSender implements Sender {
     /** The members of {@link #senders} whose broadcast does not repeat. */
     private final IndexSet onceSenders;
 
-    private ObjIntConsumer<int[]> payloadListener = (_, _) -> {};
-    private IndexList calls = new IndexList();
-    private int lastCaller = -1;
-    private boolean callsAscending = true;
-    private long repeatingSignalCount;
-    private long signalCount;
-    private boolean needsNextTick;
+    private final CheckedLong repeatingSenderCount;
+    private final CheckedLong repeatingSignalCount;
+    private final CheckedLong onceSenderCount;
+    private final CheckedLong onceSignalCount;
 
-    BroadcastSender(SignalType type, ShardTopology topology, ShardState state) {
-        typeIndex = type.index();
+    /** 1 if a member of {@link #onceSenders} has a local edge; otherwise 0. */
+    private final CheckedLong hasLocalOnceSignal;
+
+    private final SourceList suspendedCalls;
+    private BroadcastCalls calls = new BroadcastCalls();
+
+    /** {@code changes} gets the difference between the broadcasts of each tick and those of the previous one. */
+    BroadcastSender(
+            SignalType type, ShardTopology topology, ShardState state, BroadcastChanges changes, CheckedParts parts) {
+        this.changes = changes;
         graph = topology.getGraph();
         format = new PayloadFormat(type);
         payloads = new StateColumn[format.getWordCount()];
-        Arrays.setAll(
-                payloads, word -> state.addColumn("payload " + word + " " + type.name(), format.getWordBytes(word)));
-        pullable = PayloadFormat.combinesPayloads(type) && !topology.isDirected();
-        outbox = new BoundaryOutbox(type, topology, payloads);
-        senders = new IndexSet(graph.getVertexCount());
-        onceSenders = new IndexSet(graph.getVertexCount());
-        state.addCheckedState("senders " + type.name(), senders);
-        state.addCheckedState("once senders " + type.name(), onceSenders);
-    }
-
-    /**
-     * Makes {@link #finishTick} pass the senders that may have a new payload, and their number, to {@code listener}.
-     */
-    void setPayloadListener(ObjIntConsumer<int[]> listener) {
-        payloadListener = listener;
-    }
-
-    void deferLocalSignals(DeferredSignals deferred, Workspace workspace) {
-        if (signalCount > 0) {
-            deferred.deferSenders(false, senders, payloads, workspace);
+        for (int word = 0; word < payloads.length; word++) {
+            payloads[word] = state.addColumn("payload " + word + " " + type.name(), format.getWordBytes(word));
+            payloads[word].enableAccessTracking();
         }
+        allowsGathering = PayloadFormat.combinesPayloads(type) && !topology.isDirected();
+        outbox = new BoundaryOutbox(type, topology, payloads, parts);
+        senders = parts.addPart(new IndexSet(graph.getVertexCount()));
+        onceSenders = parts.addPart(new IndexSet(graph.getVertexCount()));
+        suspendedCalls = parts.addPart(new SourceList(payloads.length));
+        repeatingSenderCount = parts.addPart(new CheckedLong());
+        repeatingSignalCount = parts.addPart(new CheckedLong());
+        onceSenderCount = parts.addPart(new CheckedLong());
+        onceSignalCount = parts.addPart(new CheckedLong());
+        hasLocalOnceSignal = parts.addPart(new CheckedLong());
     }
 
     /** Replaces the broadcast of {@code vertex}. The caller then sets all {@code payloadWordCount} words. */
     public void setBroadcast(int vertex, boolean repeating, int payloadWordCount) {
         format.checkWordCount(payloadWordCount);
-        appendCall(vertex, repeating ? REPEATING : ONCE);
+        appendCall(vertex, repeating);
     }
 
     public void setPayloadWord(int vertex, int wordIndex, long value) {
-        if (format.checkWord(wordIndex, value) != payloads[wordIndex].get(vertex)) {
-            payloads[wordIndex].setBits(vertex, value);
-            calls.getValues()[calls.getSize() - 1] |= NEW_PAYLOAD;
-        }
+        calls.appendPayloadWord(format.checkWord(wordIndex, value));
     }
 
     public void stopBroadcast(int vertex) {
-        appendCall(vertex, NONE);
+        calls.appendCall(vertex, BroadcastCalls.NONE);
+    }
+
+    /** Returns a live view of the broadcasts of the last finished tick. */
+    Broadcasts getBroadcasts() {
+        return new Broadcasts(false, senders, payloads);
     }
 
     @Override
-    public void deliverLocalSignals(SignalChannel channel, Workspace workspace) {
+    public boolean hasSignals() {
+        return repeatingSenderCount.get() + onceSenderCount.get() > 0;
+    }
+
+    private long getSignalCount() {
+        return repeatingSignalCount.get() + onceSignalCount.get();
+    }
+
+    @Override
+    public long getRepeatingSenderCount() {
+        return repeatingSenderCount.get();
+    }
+
+    @Override
+    public void deliverLocalSignals(Inbox inbox, Workspace workspace) {
         long edgeCount = (long) graph.getLocalEdgeCount() + graph.getOutgoingEdgeCount();
-        if (pullable && signalCount > edgeCount * MIN_PULL_PERCENT / 100) {
-            channel.pullLocalSignals(signalCount == edgeCount ? null : senders, payloads, workspace);
+        long signalCount = getSignalCount();
+        if (allowsGathering && signalCount > edgeCount * MIN_GATHER_PERCENT / 100) {
+            ((PushInbox) inbox).gatherFromNeighbors(signalCount == edgeCount ? null : senders, payloads, workspace);
         } else if (signalCount > 0) {
-            channel.deliverSenders(false, senders, payloads, workspace);
+            inbox.deliverSenders(false, senders, payloads, workspace);
         }
     }
 
     @Override
-    public void beginTick(Workspace workspace) {
-        calls = workspace.getSenderBuffers(typeIndex).calls();
-        calls.resize(0);
-        lastCaller = -1;
-        callsAscending = true;
-        senders.removeAll(onceSenders);
-        onceSenders.clear();
+    public void beginTick(Buffers buffers) {
+        calls = buffers.calls();
+        calls.clear();
+    }
+
+    @Override
+    public void suspendTick(Workspace workspace) {
+        calls.copyTo(suspendedCalls);
+    }
+
+    @Override
+    public void resumeTick() {
+        calls.appendCalls(suspendedCalls);
+    }
+
+    @Override
+    public boolean hasCalls() {
+        return calls.getSize() > 0;
     }
 
     @Override
     public long finishTick(Workspace workspace) {
         outbox.clearSections();
-        signalCount = 0;
-        needsNextTick = false;
-        if (calls.getSize() > 0) {
+        if (onceSenderCount.get() > 0) {
+            removeOnceSenders(workspace.sources);
+        }
+        if (hasCalls()) {
+            senders.prefetchIfDense(calls.getSize());
+            if (payloads.length > 0 && changes.isComplete()) {
+                calls.selectNewPayloads(senders, payloads, workspace.sources);
+                changes.recordRemovals(workspace.sources, payloads);
+            }
+            calls.storePayloads(payloads);
             applyCalls(workspace);
         }
-        signalCount += repeatingSignalCount;
-        needsNextTick |= repeatingSignalCount > 0;
-        return signalCount;
+        return getSignalCount();
     }
 
     @Override
@@ -150,7 +174,7 @@ public final class BroadcastSender implements Sender {
 
     @Override
     public boolean needsNextTick() {
-        return needsNextTick;
+        return repeatingSignalCount.get() > 0 || hasLocalOnceSignal.get() != 0;
     }
 
     @Override
@@ -161,126 +185,75 @@ public final class BroadcastSender implements Sender {
 
     @Override
     public void restoreState(ByteReader input, Workspace workspace) {
-        beginTick(workspace);
         senders.readFrom(input, graph.getVertexCount());
         onceSenders.readFrom(input, graph.getVertexCount());
-        senders.listMembers(workspace.senders);
-        for (int index = 0; index < workspace.senders.getSize(); index++) {
-            int vertex = workspace.senders.getValues()[index];
-            appendCall(vertex, onceSenders.contains(vertex) ? ONCE : REPEATING);
+        senders.listMembers(workspace.sources);
+        for (int index = 0; index < workspace.sources.getSize(); index++) {
+            int vertex = workspace.sources.getValues()[index];
+            appendCall(vertex, !onceSenders.contains(vertex));
         }
         senders.clear();
         onceSenders.clear();
-        finishTick(workspace);
+        applyCalls(workspace);
         outbox.clearSections();
     }
 
-    private void appendCall(int vertex, int mode) {
-        int flags = mode;
-        if (vertex == lastCaller) {
-            flags |= calls.resize(calls.getSize() - 1)[calls.getSize()] & NEW_PAYLOAD;
-        } else if (vertex < lastCaller) {
-            callsAscending = false; // The first tick of a fork visits the vertices twice.
+    private void appendCall(int vertex, boolean repeating) {
+        calls.appendCall(vertex, repeating ? BroadcastCalls.REPEATING : BroadcastCalls.ONCE);
+    }
+
+    private void removeOnceSenders(IndexList scratch) {
+        if (changes.isComplete()) {
+            onceSenders.listMembers(scratch);
+            changes.recordRemovals(scratch, payloads);
         }
-        lastCaller = vertex;
-        calls.append((vertex << FLAG_BITS) | flags);
+        senders.removeAll(onceSenders);
+        onceSenders.clear();
+        onceSenderCount.set(0);
+        onceSignalCount.set(0);
+        hasLocalOnceSignal.set(0);
     }
 
     private void applyCalls(Workspace workspace) {
-        if (!callsAscending) {
-            sortCalls();
+        int usedModes = calls.retainLastCalls();
+        IndexList vertices = workspace.sources;
+        if (changes.isComplete()) {
+            calls.selectStops(senders, vertices);
+            changes.recordRemovals(vertices, payloads);
+            calls.selectNewBroadcasts(senders, vertices);
+            changes.recordAdditions(vertices, payloads);
         }
-        IndexList vertices = workspace.senders;
         int[] weights = workspace.senderWeights.resize(calls.getSize());
-        int usedModes = findUsedModes();
-        if (payloads.length > 0 && (usedModes & REPEATING) != 0) {
-            selectStarts(vertices, weights);
-            payloadListener.accept(vertices.getValues(), vertices.getSize());
-            repeatingSignalCount += outbox.setSenders(SectionKind.START, vertices, weights, workspace);
+        boolean hasRepeatingCall = (usedModes & BroadcastCalls.REPEATING) != 0;
+        if (payloads.length > 0 && hasRepeatingCall) {
+            calls.selectStarts(senders, vertices, weights);
+            countRepeats(SectionKind.START, vertices, weights, workspace);
             senders.addAscending(vertices.getValues(), vertices.getSize());
         }
-        if ((usedModes & REPEATING) != 0 || !senders.isEmpty()) {
-            selectToggles(vertices, weights);
-            repeatingSignalCount += outbox.setSenders(SectionKind.TOGGLE, vertices, weights, workspace);
+        if (hasRepeatingCall || repeatingSenderCount.get() > 0) {
+            calls.selectToggles(senders, vertices, weights);
+            countRepeats(SectionKind.TOGGLE, vertices, weights, workspace);
             senders.toggleAscending(vertices.getValues(), vertices.getSize());
         }
-        if ((usedModes & ONCE) != 0) {
-            vertices = reduceToOnceSenders();
-            payloadListener.accept(vertices.getValues(), vertices.getSize());
+        if ((usedModes & BroadcastCalls.ONCE) != 0) {
+            vertices = calls.reduceToOnceSenders();
             Arrays.fill(weights, 0, vertices.getSize(), 1);
-            signalCount = outbox.setSenders(SectionKind.ONCE, vertices, weights, workspace);
+            onceSenderCount.set(vertices.getSize());
+            onceSignalCount.set(outbox.setSenders(SectionKind.ONCE, vertices, weights, workspace));
             onceSenders.addAscending(vertices.getValues(), vertices.getSize());
             senders.addAll(onceSenders);
-            needsNextTick = hasLocalEdge(vertices);
+            hasLocalOnceSignal.set(hasLocalEdge(vertices) ? 1 : 0);
         }
     }
 
-    /** Sorts the calls by vertex and retains the last one of each. */
-    private void sortCalls() {
-        int[] values = calls.getValues();
-        IntArrays.mergeSort(
-                values, 0, calls.getSize(), (left, right) -> Integer.compare(left >>> FLAG_BITS, right >>> FLAG_BITS));
-        int count = 0;
-        for (int index = 0; index < calls.getSize(); index++) {
-            if (index + 1 == calls.getSize() || values[index] >>> FLAG_BITS != values[index + 1] >>> FLAG_BITS) {
-                values[count++] = values[index];
-            } else {
-                values[index + 1] |= values[index] & NEW_PAYLOAD;
-            }
+    /** Passes changes of repeating broadcasts to the outbox; see {@link BoundaryOutbox#setSenders}. */
+    private void countRepeats(int role, IndexList vertices, int[] weights, Workspace workspace) {
+        repeatingSignalCount.add(outbox.setSenders(role, vertices, weights, workspace));
+        int change = 0;
+        for (int index = 0; index < vertices.getSize(); index++) {
+            change += weights[index];
         }
-        calls.resize(count);
-    }
-
-    private int findUsedModes() {
-        int[] values = calls.getValues();
-        int usedBits = 0;
-        for (int index = 0; index < calls.getSize(); index++) {
-            usedBits |= values[index];
-        }
-        return usedBits & (ONCE | REPEATING);
-    }
-
-    /** Lists the repeating broadcasts that start, with weight 1, and those that get a new payload, with weight 0. */
-    private void selectStarts(IndexList vertices, int[] weights) {
-        int[] values = calls.getValues();
-        int[] selected = vertices.resize(calls.getSize());
-        int count = 0;
-        for (int index = 0; index < calls.getSize(); index++) {
-            int call = values[index];
-            selected[count] = call >>> FLAG_BITS;
-            weights[count] = 1 - senders.getBit(call >>> FLAG_BITS);
-            count += ((call & REPEATING) >>> 1) & Integer.signum(weights[count] | (call & NEW_PAYLOAD));
-        }
-        vertices.resize(count);
-    }
-
-    /** Lists the calls that start or end a repeating broadcast, unless {@link #senders} already reflects that. */
-    private void selectToggles(IndexList vertices, int[] weights) {
-        int[] values = calls.getValues();
-        int[] selected = vertices.resize(calls.getSize());
-        int count = 0;
-        senders.prefetchIfDense(calls.getSize());
-        for (int index = 0; index < calls.getSize(); index++) {
-            int call = values[index];
-            int weight = ((call & REPEATING) >>> 1) - senders.getBit(call >>> FLAG_BITS);
-            selected[count] = call >>> FLAG_BITS;
-            weights[count] = weight;
-            count += weight & 1;
-        }
-        vertices.resize(count);
-    }
-
-    /** Replaces the calls with the vertices that broadcast once, and returns that list. */
-    private IndexList reduceToOnceSenders() {
-        int[] values = calls.getValues();
-        int count = 0;
-        for (int index = 0; index < calls.getSize(); index++) {
-            int call = values[index];
-            values[count] = call >>> FLAG_BITS;
-            count += call & ONCE;
-        }
-        calls.resize(count);
-        return calls;
+        repeatingSenderCount.add(change);
     }
 
     private boolean hasLocalEdge(IndexList vertices) {

@@ -1,9 +1,12 @@
 package io.tickgraph.engine.signal;
 
+import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.IndexList;
-import io.tickgraph.engine.memory.NativeArray;
+import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.graph.GraphShard;
 import io.tickgraph.graph.RowBatch;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 
 /** Signals on their way to an inbox, as rows: consecutive edges of one source that carry the same words. */
 final class EdgeBatch extends RowBatch {
@@ -13,29 +16,31 @@ final class EdgeBatch extends RowBatch {
     /** Rows per batch of incoming groups, which have few edges each. */
     static final int TARGET_GROUP_COUNT = 2048;
 
-    static final NativeArray[] NO_PAYLOADS = new NativeArray[0];
+    static final CheckedArray[] NO_PAYLOADS = new CheckedArray[0];
 
     /** Whether the sources are groups of incoming cut edges instead of local vertices. */
     boolean remote;
 
-    /**
-     * Whether row {@code i} has exactly {@code targets[i]}; {@link #rowStarts} and {@link #firstEdges} are then unset.
-     */
+    /** Whether a row has at most one edge. {@link #rowStarts} and {@link #firstEdges} are then unset. */
     boolean singleEdgeRows;
 
     /** The words of all rows, row by row. */
     long[] words = new long[0];
 
+    private boolean hasTargetRows;
+
+    /** The sum of the prefetched ids. Storing it keeps the compiler from removing the loads. */
+    long prefetchChecksum;
+
     /** Removes all rows and ensures capacity for {@code rowCapacity} rows of {@code wordCount} words. */
     void resetRows(boolean remoteSources, int rowCapacity, int wordCount) {
         remote = remoteSources;
         singleEdgeRows = false;
+        hasTargetRows = false;
         rowCount = 0;
         targetCount = 0;
         reserveRows(rowCapacity);
-        if (words.length < rowCapacity * wordCount) {
-            words = new long[rowCapacity * wordCount];
-        }
+        words = LongArrays.grow(words, Math.multiplyExact(rowCapacity, wordCount), 0);
     }
 
     /** Appends a row of one edge and returns its index. */
@@ -51,20 +56,21 @@ final class EdgeBatch extends RowBatch {
     }
 
     /** Replaces the rows with the next of {@code senders} from {@code first}, and their words in {@code payloads}. */
-    void selectSources(boolean remoteSources, IndexList senders, int first, NativeArray[] payloads) {
-        int rowCapacity = remoteSources ? TARGET_GROUP_COUNT : TARGET_ROW_COUNT;
-        resetRows(remoteSources, rowCapacity, payloads.length);
-        appendSources(senders.getValues(), first, Math.min(rowCapacity, senders.getSize() - first));
+    void selectSources(boolean remoteSources, IndexList senders, int first, CheckedArray[] payloads) {
+        copySources(remoteSources, senders, first, payloads.length);
         loadPayloads(payloads);
     }
 
+    /** Replaces the rows with the next of {@code senders} from {@code first}. */
+    void selectSources(boolean remoteSources, SourceList senders, int first) {
+        int wordCount = senders.getWordCount();
+        copySources(remoteSources, senders.getSources(), first, wordCount);
+        System.arraycopy(senders.getWords(), first * wordCount, words, 0, rowCount * wordCount);
+    }
+
     /** Sets the words of each row to the payload of its source. */
-    void loadPayloads(NativeArray[] payloads) {
-        for (int word = 0; word < payloads.length; word++) {
-            for (int row = 0; row < rowCount; row++) {
-                words[row * payloads.length + word] = payloads[word].get(sources[row]);
-            }
-        }
+    void loadPayloads(CheckedArray[] payloads) {
+        PayloadFormat.loadPayloads(payloads, sources, 0, rowCount, words);
     }
 
     /** Fills each row with the edges of its source that end in this shard. */
@@ -76,6 +82,46 @@ final class EdgeBatch extends RowBatch {
         }
     }
 
+    /** Returns whether a loop per row would cost more than its few edges. {@link #targetRows} is then set. */
+    boolean hasShortRows() {
+        return singleEdgeRows || remote;
+    }
+
+    /** Returns the row of each target. */
+    int[] findTargetRows() {
+        if (!hasShortRows() && !hasTargetRows) {
+            hasTargetRows = true;
+            // Two passes without a branch are faster than a loop per row.
+            Arrays.fill(targetRows, 0, targetCount, 0);
+            for (int row = 0; row < rowCount; row++) {
+                targetRows[rowStarts[row]] = row;
+            }
+            for (int position = 0, row = 0; position < targetCount; position++) {
+                row = Math.max(row, targetRows[position]);
+                targetRows[position] = row;
+            }
+        }
+        return targetRows;
+    }
+
+    /** Returns the row of the target at {@code position}, or an empty row before it. */
+    int findRow(int position) {
+        int row = Arrays.binarySearch(rowStarts, 0, rowCount, position);
+        return row >= 0 ? row : ~row - 1;
+    }
+
+    /** Lists the positions of the targets whose bit in {@code set} equals {@code bit}, and returns their number. */
+    int selectTargets(IndexSet set, int bit, IndexList positions) {
+        int[] output = positions.resize(targetCount);
+        int count = 0;
+        for (int position = 0; position < targetCount; position++) {
+            output[count] = position;
+            count += set.getBit(targets[position]) ^ bit ^ 1;
+        }
+        positions.resize(count);
+        return count;
+    }
+
     /** Appends the source of each target to {@code output}. Requires {@link #targetRows}. */
     void appendSourceOfEachTarget(IndexList output) {
         int first = output.getSize();
@@ -85,11 +131,21 @@ final class EdgeBatch extends RowBatch {
         }
     }
 
-    int getRowStart(int row) {
-        return singleEdgeRows ? row : rowStarts[row];
-    }
-
     long getSourceId(GraphShard graph, int row) {
         return remote ? graph.getGroupSourceId(sources[row]) : graph.getVertexId(sources[row]);
+    }
+
+    void touchSourceIds(GraphShard graph) {
+        long checksum = 0;
+        for (int row = 0; row < rowCount; row++) {
+            checksum += getSourceId(graph, row);
+        }
+        prefetchChecksum = checksum;
+    }
+
+    private void copySources(boolean remoteSources, IndexList senders, int first, int wordCount) {
+        int rowCapacity = remoteSources ? TARGET_GROUP_COUNT : TARGET_ROW_COUNT;
+        resetRows(remoteSources, rowCapacity, wordCount);
+        appendSources(senders.getValues(), first, Math.min(rowCapacity, senders.getSize() - first));
     }
 }

@@ -1,203 +1,147 @@
 package io.tickgraph.engine.signal;
 
-import io.tickgraph.api.Aggregate;
 import io.tickgraph.api.Combiner;
-import io.tickgraph.api.EdgeSignal;
-import io.tickgraph.api.RandomStream;
+import io.tickgraph.api.EdgeFunction;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.Reduction;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
-import io.tickgraph.api.Trigger;
 import io.tickgraph.api.WakeFunction;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.graph.GraphShard;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Applies a model's edge function to batches of edges, and is that function's argument. */
-final class EdgeEvaluator extends ShardEdge implements EdgeSignal {
-    private static final int OUTPUT_ROW_COUNT = 512;
+/** Applies a model's edge function and wake function to batches of edges. */
+final class EdgeEvaluator {
+    static final int OUTPUT_ROW_COUNT = 512;
+
+    /** Receives the results of an edge function. */
+    interface Sink {
+        /** Accepts {@code signals}, whose targets are slots. {@code wakeUnits} has the wake probability of each row. */
+        void acceptSignals(EdgeBatch signals, long[] wakeUnits);
+
+        /** Accepts a failed signal; see {@link EdgeFunction}. */
+        void acceptFailure(int slot, int wakeUnits, ModelException failure);
+    }
+
+    final GraphShard graph;
+    final int payloadWordCount;
+    final int defaultWakeUnits;
+
+    /** The unsigned bound of each word. */
+    final long[] maxWords;
 
     private final SignalType type;
-    private final Inbox failureInbox;
-    private boolean skipsTargets;
     private final EdgeLoop loop;
-    private final int payloadWordCount;
     private final long[] unsetWords;
-    private final Combiner[] bounds;
-    private final int defaultWakeUnits;
-    private int[] wakeUnits = new int[0];
-    private int currentWakeUnits;
-    private EdgeBatch input = new EdgeBatch();
-    private EdgeBatch output = input;
-    private int[] positions = IntArrays.EMPTY_ARRAY;
-    private long[] outputWords = new long[0];
-    private @Nullable TickView view;
-    private int tick;
-    private int row;
-    private int position;
-    private int outputOffset;
 
-    EdgeEvaluator(SignalType type, EdgeLoop loop, GraphShard graph, Inbox failureInbox) {
-        super(graph);
-        this.type = type;
-        this.failureInbox = failureInbox;
-        this.loop = loop;
+    // What each function has read before, as in ShardEdge.readAttributes.
+    private long edgeFunctionAttributes;
+    private long wakeFunctionAttributes;
+
+    private @Nullable TickView sendingTick;
+
+    // The arguments of the current call of evaluateBatch.
+    private @Nullable Sink currentSink;
+    private int[] currentSlots = IntArrays.EMPTY_ARRAY;
+
+    EdgeEvaluator(SignalProgram.Plan plan, GraphShard graph) {
+        this.graph = graph;
+        type = plan.type();
+        loop = Objects.requireNonNull(plan.edgeLoop());
         RandomWake randomWake = type.randomWake();
         defaultWakeUnits = randomWake == null ? 0 : RandomWake.convertToUnits(randomWake.probability());
         payloadWordCount = type.getPayloadWordCount();
-        bounds = new Combiner[type.wordCount()];
-        Arrays.setAll(bounds, word -> type.combined() ? type.combiners().get(word) : Combiner.of(Reduction.SUM));
-        unsetWords = Arrays.stream(bounds)
-                .mapToLong(combiner -> combiner.reduction().getIdentity())
+        List<Combiner> bounds =
+                type.combined() ? type.combiners() : Collections.nCopies(type.wordCount(), Combiner.of(Reduction.SUM));
+        maxWords = bounds.stream().mapToLong(Combiner::maxValue).toArray();
+        unsetWords = bounds.stream()
+                .mapToLong(bound -> bound.reduction().getIdentity())
                 .toArray();
     }
 
-    void setSendingTick(TickView sendingTick) {
-        view = sendingTick;
-        tick = sendingTick.getTick();
+    void setSendingTick(TickView view) {
+        sendingTick = view;
     }
 
-    /** Delivers the signals of {@code workspace.edges}, without evaluating the edges into {@code skippedTargets}. */
-    void deliverBatch(Workspace workspace, @Nullable IndexSet skippedTargets, Inbox inbox) {
-        input = workspace.edges;
-        prefetchAttributes(input);
-        positions = workspace.selectedPositions.resize(input.targetCount);
-        int selectedCount = selectEdges(input.targets, input.targetCount, skippedTargets, positions);
-        row = 0;
-        skipsTargets = skippedTargets != null;
-        wakeUnits = workspace.wakeUnits.resize(OUTPUT_ROW_COUNT);
-        output = workspace.evaluatedEdges;
-        for (int first = 0; first < selectedCount; first += OUTPUT_ROW_COUNT) {
-            output.resetRows(input.remote, OUTPUT_ROW_COUNT, unsetWords.length);
-            outputWords = output.words;
-            loop.evaluateEdges(this, first, Math.min(selectedCount, first + OUTPUT_ROW_COUNT));
-            inbox.deliverEvaluated(output, wakeUnits);
+    TickView getSendingTick() {
+        return Objects.requireNonNull(sendingTick);
+    }
+
+    /** Stores {@code sign} times the level of each edge of {@code batch}; see {@link PullInbox}. */
+    void computeLevels(EdgeBatch batch, int sign, int[] levels) {
+        batch.touchEdgeValues(graph, wakeFunctionAttributes);
+        wakeFunctionAttributes |= loop.computeLevels(this, batch, sign, levels);
+    }
+
+    /**
+     * Passes the signals of {@code batch} to {@code sink}, without evaluating the edges into {@code skippedTargets}.
+     *
+     * @param slots the slot of each target of {@code batch}
+     */
+    void evaluateBatch(
+            EdgeBatch batch, int[] slots, @Nullable IndexSet skippedTargets, Sink sink, Workspace workspace) {
+        currentSink = sink;
+        currentSlots = slots;
+        batch.touchEdgeValues(graph, edgeFunctionAttributes);
+        batch.touchSourceIds(graph);
+        int count = skippedTargets == null
+                ? batch.targetCount
+                : batch.selectTargets(skippedTargets, 0, workspace.positions);
+        int[] positions = skippedTargets == null ? workspace.listAllPositions(count) : workspace.positions.getValues();
+        EdgeBatch output = workspace.evaluated;
+        for (int start = 0; start < count; start += OUTPUT_ROW_COUNT) {
+            presetRows(output, batch.remote, Math.min(OUTPUT_ROW_COUNT, count - start));
+            edgeFunctionAttributes |=
+                    loop.evaluateEdges(this, batch, positions, start, start + output.rowCount, workspace);
+            for (int index = 0; index < output.targetCount; index++) {
+                output.targets[index] = slots[output.targets[index]];
+            }
+            sink.acceptSignals(output, workspace.wakeUnits);
         }
     }
 
-    /** Moves to selected edge {@code index}, which must not decrease within a batch, and resets its words. */
-    void moveTo(int index) {
-        position = positions[index];
-        while (input.rowStarts[row + 1] <= position) {
-            row++;
-        }
-        outputOffset = output.rowCount * unsetWords.length;
-        if (unsetWords.length == 1) {
-            outputWords[outputOffset] = unsetWords[0];
-        } else {
-            System.arraycopy(unsetWords, 0, outputWords, outputOffset, unsetWords.length);
-        }
-        currentWakeUnits = defaultWakeUnits;
-    }
-
-    /** Appends the current signal to the output. */
-    void acceptSignal() {
-        wakeUnits[output.rowCount] = currentWakeUnits;
-        output.appendEdge(input.sources[row], input.targets[position]);
-    }
-
-    /** Throws {@code cause}, or records it if the rule of {@link io.tickgraph.api.EdgeFunction} may ignore it. */
-    void acceptFailedSignal(Throwable cause) {
+    /** Passes the exception of the edge function at a position of {@code batch} to the sink. */
+    void reportFailure(EdgeBatch batch, int row, int position, Throwable cause) {
+        var cursor = new SignalCursor(this, batch, LongArrays.EMPTY_ARRAY);
+        cursor.moveToRow(row);
+        cursor.moveToEdge(position, 0);
         ModelException failure = ModelException.wrapFailure(
-                "The edge function failed for the signal from vertex id=" + getSourceId() + " to id=" + getTargetId()
-                        + " in shard=" + graph.getShardIndex() + ", sent at tick=" + tick,
+                "The edge function failed for the signal from vertex id=" + cursor.getSourceId() + " to id="
+                        + cursor.getTargetId() + " in shard=" + graph.getShardIndex() + ", sent at tick="
+                        + cursor.getTick(),
                 cause);
+        Objects.requireNonNull(currentSink).acceptFailure(currentSlots[position], computeFailedUnits(cursor), failure);
+    }
+
+    private int computeFailedUnits(SignalCursor cursor) {
         WakeFunction wakeFunction = type.findWakeFunction();
-        if (wakeFunction != null) {
-            try {
-                setWakeProbability(wakeFunction.computeProbability(this, payloadWordCount > 0 ? getPayload(0) : 0));
-            } catch (Throwable _) {
-                setWakeProbability(1);
-            }
-        } else if (skipsTargets || !type.wakingOnly()) {
-            throw failure;
+        long payload = payloadWordCount == 0 ? 0 : cursor.getPayload(0);
+        try {
+            return RandomWake.convertToUnits(
+                    wakeFunction == null ? 1 : wakeFunction.computeProbability(cursor, payload));
+        } catch (Throwable _) {
+            return RandomWake.UNIT_COUNT;
         }
-        failureInbox.recordFailure(input.targets[position], failure);
-        acceptSignal();
     }
 
-    private static int selectEdges(int[] targets, int targetCount, @Nullable IndexSet skippedTargets, int[] positions) {
-        int count = 0;
-        for (int index = 0; index < targetCount; index++) {
-            positions[count] = index;
-            count += skippedTargets == null ? 1 : 1 - skippedTargets.getBit(targets[index]);
-        }
-        return count;
-    }
-
-    @Override
-    int getEdge() {
-        return input.firstEdges[row] + position - input.rowStarts[row];
-    }
-
-    @Override
-    public long getSourceId() {
-        return input.getSourceId(graph, row);
-    }
-
-    @Override
-    public long getTargetId() {
-        return graph.getVertexId(input.targets[position]);
-    }
-
-    @Override
-    public long drawLong(RandomStream stream) {
-        return stream.drawForEdge(getSourceId(), getTargetId(), getEdge() - findFirstParallelEdge(), tick);
-    }
-
-    @Override
-    public long getPayload(int wordIndex) {
-        return input.words[row * payloadWordCount + Objects.checkIndex(wordIndex, payloadWordCount)];
-    }
-
-    @Override
-    public void setWord(int wordIndex, long value) {
-        bounds[wordIndex].checkWord(value);
-        outputWords[outputOffset + wordIndex] = value;
-    }
-
-    @Override
-    public void setWakeProbability(double probability) {
-        currentWakeUnits = RandomWake.convertToUnits(probability);
-    }
-
-    @Override
-    public int getTick() {
-        return tick;
-    }
-
-    @Override
-    public boolean isActive(Trigger trigger) {
-        return Objects.requireNonNull(view).isActive(trigger);
-    }
-
-    @Override
-    public long getAggregate(Aggregate aggregate) {
-        return Objects.requireNonNull(view).getAggregate(aggregate);
-    }
-
-    /** Returns the first edge from the current source to the current target. A source's edges are sorted by target. */
-    private int findFirstParallelEdge() {
-        int source = input.sources[row];
-        int firstEdge = input.remote ? graph.getIncomingEdgeStart(source) : graph.getLocalEdgeStart(source);
-        int low = firstEdge;
-        int high = getEdge();
-        // The first probe is the preceding edge, because parallel edges are rare.
-        for (int probe = high - 1; low < high; probe = low + ((high - low) >>> 1)) {
-            int target = input.remote
-                    ? graph.getIncomingTarget(probe)
-                    : graph.getLocalTarget(graph.getRowOffset(source), probe - firstEdge);
-            if (target < input.targets[position]) {
-                low = probe + 1;
-            } else {
-                high = probe;
+    private void presetRows(EdgeBatch output, boolean remote, int rowCount) {
+        int wordCount = unsetWords.length;
+        output.resetRows(remote, OUTPUT_ROW_COUNT, wordCount);
+        output.singleEdgeRows = true;
+        output.rowCount = rowCount;
+        Arrays.fill(output.words, 0, rowCount * wordCount, 0);
+        for (int word = 0; word < wordCount; word++) {
+            for (int row = 0; unsetWords[word] != 0 && row < rowCount; row++) {
+                output.words[row * wordCount + word] = unsetWords[word];
             }
         }
-        return high;
     }
 }

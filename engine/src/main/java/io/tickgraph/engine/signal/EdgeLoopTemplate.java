@@ -5,6 +5,7 @@ import io.tickgraph.api.StaticWakeEdgeFunction;
 import io.tickgraph.api.WakeFunction;
 import io.tickgraph.engine.jit.Specializer;
 import java.lang.invoke.MethodHandles;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The edge loop, which {@link Specializer} may clone for one function. */
@@ -19,30 +20,66 @@ final class EdgeLoopTemplate implements EdgeLoop {
     }
 
     @Override
-    public void evaluateEdges(EdgeEvaluator evaluator, int start, int end) {
-        for (int index = start; index < end; index++) {
-            evaluator.moveTo(index);
-            try {
-                if ((CONSTANT == null ? function : CONSTANT).apply(evaluator)) {
-                    evaluator.acceptSignal();
-                }
-            } catch (Throwable failure) {
-                evaluator.acceptFailedSignal(failure);
+    public long evaluateEdges(
+            EdgeEvaluator evaluator, EdgeBatch input, int[] positions, int start, int end, Workspace workspace) {
+        EdgeBatch output = workspace.evaluated;
+        long[] wakeUnits = workspace.wakeUnits;
+        var cursor = new SignalCursor(evaluator, input, output.words);
+        int acceptedCount = 0;
+        for (int index = start, row = input.findRow(positions[start]); index < end; row++) {
+            int rowEnd = input.rowStarts[row + 1];
+            if (positions[index] >= rowEnd) {
+                continue;
             }
+            cursor.moveToRow(row);
+            int source = input.sources[row];
+            do {
+                int outputRow = index - start;
+                cursor.moveToEdge(positions[index], outputRow);
+                output.sources[outputRow] = source;
+                output.targets[acceptedCount] = positions[index];
+                output.targetRows[acceptedCount] = outputRow;
+                try {
+                    acceptedCount += (CONSTANT == null ? function : CONSTANT).apply(cursor) ? 1 : 0;
+                } catch (Throwable failure) {
+                    evaluator.reportFailure(input, row, positions[index], failure);
+                }
+                wakeUnits[outputRow] = cursor.getWakeUnits();
+            } while (++index < end && positions[index] < rowEnd);
         }
+        output.targetCount = acceptedCount;
+        return cursor.readAttributes;
     }
 
     @Override
-    public void computeWakeLevels(WakeLevelCursor cursor, EdgeBatch batch, int payloadWordCount, int[] levels) {
-        WakeFunction wakeFunction = ((StaticWakeEdgeFunction) (CONSTANT == null ? function : CONSTANT)).wakeFunction();
+    public long computeLevels(EdgeEvaluator evaluator, EdgeBatch batch, int sign, int[] levels) {
+        var cursor = new WakeLevelCursor(evaluator.graph, batch);
         for (int row = 0; row < batch.rowCount; row++) {
-            long payload = payloadWordCount == 0 ? 0 : batch.words[row * payloadWordCount];
+            long payload = evaluator.payloadWordCount == 0 ? 0 : batch.words[row * evaluator.payloadWordCount];
             int edgeOffset = batch.firstEdges[row] - batch.rowStarts[row];
             int end = batch.rowStarts[row + 1];
-            for (int position = batch.rowStarts[row]; position < end; position++) {
+            // An unsigned comparison keeps the compiler from splitting and unrolling this short loop.
+            for (int position = batch.rowStarts[row]; Integer.compareUnsigned(position, end) < 0; position++) {
                 cursor.moveTo(row, position, edgeOffset + position);
-                levels[position] = DeferredSignals.convertToLevel(wakeFunction.computeProbability(cursor, payload));
+                int level = computeLevel(cursor, payload, sign);
+                levels[position] = level;
+                if (!cursor.hasReadEdge() && position + 1 < end) {
+                    Arrays.fill(levels, position, end, level);
+                    break;
+                }
             }
+        }
+        return cursor.readAttributes;
+    }
+
+    private int computeLevel(WakeLevelCursor cursor, long payload, int sign) {
+        WakeFunction wakeFunction = ((StaticWakeEdgeFunction) (CONSTANT == null ? function : CONSTANT)).wakeFunction();
+        try {
+            return sign * PullInbox.convertToLevel(wakeFunction.computeProbability(cursor, payload));
+        } catch (Throwable _) {
+            // The pull reports the failure if it counts. It may also be a lack of memory, which would not recur when
+            // the signal is removed. Subtracting nothing keeps the sum an upper bound in either case.
+            return sign > 0 ? PullInbox.MAX_LEVEL : 0;
         }
     }
 }

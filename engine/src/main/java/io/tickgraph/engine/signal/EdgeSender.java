@@ -22,10 +22,15 @@ public final class EdgeSender implements Sender {
     private final int[] recordCounts;
     private final BitSet usedEdges = new BitSet();
     private int usedEdgesVertex = -1;
+
+    /** The records of the last finished tick for this shard itself. */
+    private final CheckedRecords localSignals;
+
     private long signalCount;
     private ByteWriter currentRecords = new ByteWriter();
 
-    EdgeSender(SignalType type, GraphShard graph, OutEdgeList outEdges) {
+    EdgeSender(SignalType type, GraphShard graph, OutEdgeList outEdges, CheckedParts parts) {
+        localSignals = parts.addPart(new CheckedRecords(parts));
         this.type = type;
         this.graph = graph;
         this.outEdges = outEdges;
@@ -56,26 +61,53 @@ public final class EdgeSender implements Sender {
     }
 
     @Override
-    public void deliverLocalSignals(SignalChannel channel, Workspace workspace) {
-        channel.deliverEdgeRecords(
-                new ByteReader(copyLocalRecords()), graph.getShardIndex(), getLocalRecordCount(), workspace);
+    public boolean hasSignals() {
+        return localSignals.getSize() > 0;
     }
 
     @Override
-    public void beginTick(Workspace workspace) {
-        clearRecords(graph.getShardIndex());
+    public long getRepeatingSenderCount() {
+        return 0;
+    }
+
+    @Override
+    public void deliverLocalSignals(Inbox inbox, Workspace workspace) {
+        var input = new ByteReader(localSignals.getVerifiedBytes());
+        EdgeBatch batch = workspace.edges;
+        while (input.getRemainingBytes() > 0) {
+            batch.resetRows(false, EdgeBatch.TARGET_ROW_COUNT, format.getWordCount());
+            while (batch.rowCount < EdgeBatch.TARGET_ROW_COUNT && input.getRemainingBytes() > 0) {
+                int vertex = input.readCount(graph.getVertexCount() - 1);
+                int target = graph.getLocalTarget(
+                        graph.getRowOffset(vertex), input.readCount(graph.getLocalDegree(vertex) - 1));
+                format.readPayloads(input, batch.words, batch.appendEdge(vertex, target), 1);
+            }
+            inbox.deliverEdges(1, workspace);
+        }
+    }
+
+    @Override
+    public void beginTick(BroadcastSender.Buffers buffers) {
         usedEdgesVertex = -1;
         signalCount = 0;
     }
 
     @Override
+    public boolean hasCalls() {
+        return signalCount > 0;
+    }
+
+    @Override
     public long finishTick(Workspace workspace) {
+        int shard = graph.getShardIndex();
+        localSignals.setRecords(getRecords(shard).copyBytes(), recordCounts[shard]);
+        clearRecords(shard);
         return signalCount;
     }
 
     @Override
     public boolean hasBatches() {
-        return signalCount > getLocalRecordCount();
+        return signalCount > localSignals.getSize();
     }
 
     @Override
@@ -89,13 +121,13 @@ public final class EdgeSender implements Sender {
 
     @Override
     public boolean needsNextTick() {
-        return getLocalRecordCount() > 0;
+        return localSignals.getSize() > 0;
     }
 
     @Override
     public void writeState(ByteWriter output) {
-        output.writeVarint(getLocalRecordCount());
-        output.writeBytes(copyLocalRecords());
+        output.writeVarint(localSignals.getSize());
+        output.writeBytes(localSignals.getVerifiedBytes());
     }
 
     @Override
@@ -106,6 +138,7 @@ public final class EdgeSender implements Sender {
                 appendPayloadWord(word, input.readFixed(format.getWordBytes(word)));
             }
         }
+        finishTick(workspace);
     }
 
     private void markEdgeUsed(int vertex, int edgeIndex) {
@@ -139,13 +172,5 @@ public final class EdgeSender implements Sender {
     private void clearRecords(int destinationShard) {
         getRecords(destinationShard).clear(RETAINED_BYTES);
         recordCounts[destinationShard] = 0;
-    }
-
-    private int getLocalRecordCount() {
-        return recordCounts[graph.getShardIndex()];
-    }
-
-    private byte[] copyLocalRecords() {
-        return getRecords(graph.getShardIndex()).copyBytes();
     }
 }

@@ -1,304 +1,162 @@
 package io.tickgraph.engine.signal;
 
-import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.SignalType;
-import io.tickgraph.engine.ModelException;
-import io.tickgraph.engine.memory.ByteReader;
-import io.tickgraph.engine.memory.IndexList;
+import io.tickgraph.api.TickView;
+import io.tickgraph.engine.memory.CheckedArray;
+import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
-import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.graph.GraphShard;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
-/** The signals of one type that the vertices of a shard receive in a tick, and the vertices' wake flags. */
-public final class Inbox {
-    /** With more than one signal per this many vertices, scanning all counts is cheaper than recording the targets. */
-    private static final int DENSE_RATIO = 32;
+/**
+ * The signals of one type that the vertices of a shard receive, and the vertices' wake flags. A recipient's words are
+ * stored at its <b>slot</b>, which a subclass assigns.
+ */
+public abstract sealed class Inbox permits PushInbox, PullInbox {
+    static final int NO_SLOT = -1;
 
-    private final SignalType type;
-    private final int vertexCount;
-    private final SignalCounts counts;
-    private final WordAccumulator[] accumulators;
-    private final @Nullable SignalLists lists;
-    private final @Nullable WakeFilter wakeFilter;
-    private final IndexSet nonWaking;
+    final SignalType type;
+    final GraphShard graph;
+    final WakeFlags flags;
 
-    /** The vertices with a positive count. It is incomplete in dense mode. */
-    private final IndexSet targets;
+    /** Per vertex, the sum of what each of its signals adds, which is at least 1. */
+    final SignalCounts counts;
 
-    /** The vertices that can read their signals. In dense mode it includes vertices without any. */
-    private final IndexSet recipients;
+    final CombinedWords words;
+    final SignalLists lists;
 
-    /** The vertices that cannot be recipients. */
-    private final IndexSet excluded;
+    /** Includes the signals that an edge function or a wake flag drops. */
+    final CheckedLong signalCount;
 
-    private final Int2ObjectOpenHashMap<ModelException> failures = new Int2ObjectOpenHashMap<>();
+    /** Whether there are signals that model code may read. */
+    private boolean open;
 
-    /** Includes the padding of chunks. */
-    private long signalCount;
-
-    Inbox(SignalType type, GraphShard graph, long maxDegree, NativeArena arena) {
+    Inbox(SignalType type, ShardTopology topology, NativeArena arena, CheckedParts parts) {
         this.type = type;
-        vertexCount = graph.getVertexCount();
-        counts = new SignalCounts(vertexCount, PayloadFormat.isCountOnly(type));
-        accumulators = type.combiners().stream()
-                .map(combiner -> new WordAccumulator(combiner, maxDegree, vertexCount, arena))
-                .toArray(WordAccumulator[]::new);
-        lists = type.combined() ? null : new SignalLists(graph, type, arena);
-        RandomWake randomWake = type.randomWake();
-        wakeFilter = randomWake == null ? null : new WakeFilter(randomWake, graph, arena);
-        nonWaking = new IndexSet(vertexCount);
-        targets = new IndexSet(vertexCount);
-        recipients = new IndexSet(vertexCount);
-        excluded = type.wakingOnly() ? nonWaking : new IndexSet(vertexCount);
+        graph = topology.getGraph();
+        int vertexCount = graph.getVertexCount();
+        flags = new WakeFlags(vertexCount, parts);
+        counts = parts.addPart(new SignalCounts(vertexCount, arena, parts));
+        words = parts.addPart(new CombinedWords(type.combiners(), topology.getMaxDegree(), counts, arena));
+        lists = new SignalLists(graph, type, arena);
+        signalCount = parts.addPart(new CheckedLong());
     }
 
-    public void setWakeFlag(int vertex, boolean wakes) {
-        if (wakes) {
-            nonWaking.remove(vertex);
-        } else {
-            nonWaking.add(vertex);
+    public final void setWakeFlag(int vertex, boolean wakes) {
+        flags.setFlag(vertex, wakes);
+    }
+
+    public final int getSignalCount(int vertex) {
+        return isVisible(vertex) ? countSignals(vertex) : 0;
+    }
+
+    public final long getCombined(int vertex, int wordIndex) {
+        checkCombined(true);
+        return words.getCombined(getSignalCount(vertex) > 0 ? getSlot(vertex) : NO_SLOT, wordIndex);
+    }
+
+    public final long getSignalWord(int vertex, int signalIndex, int wordIndex) {
+        return getElement(vertex, signalIndex, Objects.checkIndex(wordIndex, type.wordCount()) + 1);
+    }
+
+    public final long getSignalSourceId(int vertex, int signalIndex) {
+        return getElement(vertex, signalIndex, 0);
+    }
+
+    /** Returns the number of signals of a vertex that may read them. */
+    abstract int countSignals(int vertex);
+
+    /** Returns the slot of a vertex for which {@link #countSignals} has returned a positive number. */
+    abstract int getSlot(int vertex);
+
+    /** Sets the tick that an edge function sees. */
+    abstract void setSendingTick(TickView sendingTick);
+
+    /** Adds ({@code sign} 1) or removes (-1) the signals of {@code workspace.edges}, whose words are payloads. */
+    abstract void applyEdges(int sign, Workspace workspace);
+
+    /** Does the part of {@link #wakeRecipients} that later changes of a few broadcasts do not invalidate. */
+    abstract void prepareWakes(int tick);
+
+    /** Adds the vertices that the signals wake to {@code activeVertices}. There is at least one signal. */
+    abstract void addWokenVertices(int tick, IndexSet activeVertices, Workspace workspace);
+
+    /** Like {@link #applyEdges}, and counts the signals. */
+    final void deliverEdges(int sign, Workspace workspace) {
+        signalCount.add((long) sign * workspace.edges.targetCount);
+        applyEdges(sign, workspace);
+    }
+
+    /** Like {@link #deliverEdges}, for broadcasts whose edges are not loaded yet. */
+    final void deliverRows(int sign, Workspace workspace) {
+        workspace.edges.loadEdges(graph);
+        deliverEdges(sign, workspace);
+    }
+
+    /** Adds the broadcasts of {@code senders}, which are incoming groups if {@code remote} and otherwise vertices. */
+    final void deliverSenders(boolean remote, IndexSet senders, CheckedArray[] payloads, Workspace workspace) {
+        senders.listMembers(workspace.sources);
+        for (int first = 0; first < workspace.sources.getSize(); first += workspace.edges.rowCount) {
+            workspace.edges.selectSources(remote, workspace.sources, first, payloads);
+            deliverRows(1, workspace);
         }
     }
 
-    public int getSignalCount(int vertex) {
-        checkFailure(vertex);
-        return recipients.contains(vertex) ? counts.getCount(vertex) : 0;
+    /** Adds the rows of {@code workspace.edges}, which are incoming groups that broadcast in this tick only. */
+    void deliverOnceGroups(Workspace workspace) {
+        deliverRows(1, workspace);
     }
 
-    public long getCombined(int vertex, int wordIndex) {
-        if (lists != null) {
-            throw new IllegalArgumentException("Signal type '" + type.name() + "' is uncombined; use getSignalWord");
-        }
-        checkFailure(vertex);
-        return accumulators[wordIndex].getCombined(vertex, recipients.contains(vertex));
-    }
+    /** Removes all signals. It runs just before a delivery, which then finds the memory in the cache. */
+    abstract void clearSignals(Workspace workspace);
 
-    public long getSignalWord(int vertex, int signalIndex, int wordIndex) {
-        return getLists()
-                .getElement(
-                        vertex,
-                        getSignalCount(vertex),
-                        signalIndex,
-                        Objects.checkIndex(wordIndex, type.wordCount()) + 1);
-    }
-
-    public long getSignalSourceId(int vertex, int signalIndex) {
-        return getLists().getElement(vertex, getSignalCount(vertex), signalIndex, 0);
-    }
-
-    IndexSet getNonWaking() {
-        return nonWaking;
-    }
-
-    IndexSet getExcluded() {
-        return excluded;
-    }
-
-    void deliverBatch(EdgeBatch batch) {
-        // This also checks the bounds of the targets, which the off-heap structures rely on.
-        counts.incrementAll(batch.targets, batch.targetCount);
-        signalCount += batch.targetCount;
-        if (!isDense()) {
-            for (int position = 0; position < batch.targetCount; position++) {
-                targets.add(batch.targets[position]);
-            }
-        }
-        for (int word = 0; word < accumulators.length; word++) {
-            accumulators[word].combineBatch(batch, word, accumulators.length);
-        }
-        if (lists != null) {
-            lists.appendBatch(batch);
+    /** Adds the vertices that the signals wake to {@code activeVertices}, and makes the signals readable. */
+    final void wakeRecipients(int tick, IndexSet activeVertices, Workspace workspace) {
+        if (signalCount.get() > 0) {
+            open = true;
+            lists.selectVertex(-1, NO_SLOT, 0); // A vertex may have looked for its signals in adaptToFork.
+            counts.markRead();
+            addWokenVertices(tick, activeVertices, workspace);
         }
     }
 
-    /** Delivers the output of an edge function, with each signal's wake probability in units. */
-    void deliverEvaluated(EdgeBatch batch, int[] wakeUnits) {
-        deliverBatch(batch);
-        if (wakeFilter != null) {
-            wakeFilter.addUnits(batch.targets, wakeUnits, batch.targetCount);
+    /** Makes the individual signals readable for {@code activeVertices}, which must be final. */
+    abstract void setReaders(IndexSet activeVertices, Workspace workspace);
+
+    /** Ends the visibility of the signals and applies the tick's changes of wake flags. */
+    void finishTick() {
+        open = false;
+        lists.clear();
+        flags.applyChanges();
+    }
+
+    /** Returns whether {@code vertex} may read the signals that were sent to it. */
+    final boolean isVisible(int vertex) {
+        return open && !(type.wakingOnly() && flags.getNonWaking().contains(vertex));
+    }
+
+    private long getElement(int vertex, int signalIndex, int elementIndex) {
+        if (!lists.isSelected(vertex)) {
+            selectVertex(vertex);
+        }
+        return lists.getElement(signalIndex, elementIndex);
+    }
+
+    private void selectVertex(int vertex) {
+        checkCombined(false);
+        int count = getSignalCount(vertex);
+        lists.selectVertex(vertex, count > 0 ? getSlot(vertex) : NO_SLOT, count);
+    }
+
+    private void checkCombined(boolean expected) {
+        if (type.combined() != expected) {
+            throw createKindError();
         }
     }
 
-    /**
-     * Gives each vertex of an empty inbox the payloads of its local neighbors, and returns the number of signals.
-     * Unlike a push, this only reads at random, and writes sequentially. The graph must be undirected.
-     *
-     * @param senders null if every vertex with an edge sends
-     */
-    long pullFromNeighbors(GraphShard graph, @Nullable IndexSet senders, NativeArray[] payloads, Workspace workspace) {
-        signalCount = counts.countNeighbors(graph, senders);
-        for (int word = 0; !isDense() && word < targets.getWordCount(); word++) {
-            targets.addWord(word, counts.findNonZero(word));
-        }
-        for (int word = 0; word < accumulators.length; word++) {
-            accumulators[word].pullWords(graph, senders, payloads[word], workspace);
-        }
-        return signalCount;
-    }
-
-    /** Prefetches what {@code expectedCount} scattered signals would load. */
-    void prefetchCounts(int expectedCount) {
-        counts.prefetchIfDense(expectedCount);
-    }
-
-    /** Delivers count-only signals to the targets of chunks. {@link #drainPaddingCount} must follow the last call. */
-    void deliverChunks(long address, int chunkCount) {
-        counts.incrementChunks(address, chunkCount);
-        int length = chunkCount * ChunkList.CHUNK_LENGTH;
-        signalCount += length;
-        for (int index = 0; !isDense() && index < length; index++) {
-            int target = counts.getPackedTarget(address, index);
-            if (target < vertexCount) {
-                targets.add(target);
-            }
-        }
-    }
-
-    /** Returns how many elements of the delivered chunks were padding instead of signals. */
-    long drainPaddingCount() {
-        return counts.drainPadding();
-    }
-
-    /** Delivers a batch in which each edge stands for {@code multiplicity} signals that the sender has combined. */
-    void deliverPartial(EdgeBatch batch, int multiplicity) {
-        ByteReader.checkFormat(
-                PayloadFormat.combinesPayloads(type) && multiplicity > 0,
-                "a partial result is invalid for its signal type");
-        deliverBatch(batch);
-        for (int position = 0; position < batch.targetCount; position++) {
-            counts.addCount(batch.targets[position], multiplicity - 1);
-        }
-    }
-
-    /** Adds the vertices that the delivered signals wake to {@code activeVertices}. */
-    void wakeRecipients(int tick, IndexSet activeVertices) {
-        addWokenVertices(tick, activeVertices);
-        if (!failures.isEmpty()) {
-            var wokenVertices = new IndexSet(vertexCount);
-            addWokenVertices(tick, wokenVertices);
-            for (int vertex : failures.keySet().toIntArray()) {
-                if (type.findWakeFunction() == null || wokenVertices.contains(vertex)) {
-                    checkFailure(vertex);
-                }
-            }
-        }
-    }
-
-    void recordFailure(int vertex, ModelException failure) {
-        failures.putIfAbsent(vertex, failure);
-    }
-
-    private void checkFailure(int vertex) {
-        if (!failures.isEmpty() && recipients.contains(vertex) && failures.containsKey(vertex)) {
-            throw failures.get(vertex);
-        }
-    }
-
-    private void addWokenVertices(int tick, IndexSet activeVertices) {
-        if (signalCount == 0) {
-            return;
-        }
-        if (wakeFilter != null) {
-            wakeFilter.setTick(tick);
-        }
-        if (!isDense()) {
-            recipients.addDifference(targets, excluded);
-            for (int word = targets.findNextWord(0);
-                    word < targets.getWordCount();
-                    word = targets.findNextWord(word + 1)) {
-                wakeTargets(word, targets.getWord(word), activeVertices);
-            }
-            return;
-        }
-        recipients.setComplement(excluded);
-        if (wakeFilter == null) {
-            addWakingTargets(activeVertices);
-        } else {
-            wakeFilter.wakeAllVertices(signalCount, nonWaking, counts, activeVertices);
-        }
-    }
-
-    /** Adds the vertices with a signal whose wake flag is on to {@code vertices}. */
-    void addWakingTargets(IndexSet vertices) {
-        vertices.addDifference(targets, nonWaking);
-        for (int word = 0; isDense() && word < targets.getWordCount(); word++) {
-            vertices.addWord(word, counts.findNonZero(word) & ~nonWaking.getWord(word));
-        }
-    }
-
-    /** Returns whether {@link #openInbox} has anything to do. */
-    boolean hasListedSignals() {
-        return signalCount > 0 && lists != null;
-    }
-
-    /** Makes the signals readable for {@code activeVertices}, which must be final. */
-    void openInbox(IndexSet activeVertices, IndexList scratch) {
-        if (signalCount > 0 && lists != null) {
-            recipients.retainAll(activeVertices);
-            recipients.listMembers(scratch);
-            lists.groupByTarget(recipients, scratch, counts);
-        }
-    }
-
-    /** Prefetches the signals of {@code count} vertices. */
-    void prefetchVertices(int[] vertices, int count) {
-        if (signalCount > 0) {
-            counts.prefetchChecksum = counts.prefetchCounts(vertices, count)
-                    + (lists == null ? 0 : lists.prefetchStarts(vertices, count));
-        }
-    }
-
-    /** Ends the visibility of the signals. */
-    void closeInbox() {
-        if (signalCount == 0) {
-            return;
-        }
-        recipients.clear();
-        if (lists != null) {
-            lists.clear();
-        }
-    }
-
-    /** Resets counts and words. It runs just before a delivery, which then finds them in the cache. */
-    void clearAccumulators(IndexList scratch) {
-        if (signalCount == 0) {
-            return;
-        }
-        IndexList modified = null;
-        if (!isDense()) {
-            targets.listMembers(scratch);
-            modified = scratch;
-        }
-        counts.clearCounts(modified);
-        if (wakeFilter != null) {
-            wakeFilter.clearUnits(modified);
-        }
-        for (WordAccumulator accumulator : accumulators) {
-            accumulator.clearWords(modified);
-        }
-        targets.clear();
-        failures.clear();
-        signalCount = 0;
-    }
-
-    private void wakeTargets(int wordIndex, long targetBits, IndexSet activeVertices) {
-        long candidates = targetBits & ~nonWaking.getWord(wordIndex);
-        activeVertices.addWord(
-                wordIndex, wakeFilter == null ? candidates : wakeFilter.selectVertices(wordIndex, candidates, counts));
-    }
-
-    private boolean isDense() {
-        return signalCount > vertexCount / DENSE_RATIO;
-    }
-
-    private SignalLists getLists() {
-        if (lists == null) {
-            throw new IllegalArgumentException("Signal type '" + type.name() + "' is combined; use getCombined");
-        }
-        return lists;
+    private IllegalArgumentException createKindError() {
+        return new IllegalArgumentException("Signal type '" + type.name() + "' is "
+                + (type.combined() ? "combined; use getCombined" : "uncombined; use getSignalWord"));
     }
 }

@@ -31,14 +31,9 @@ final class OutEdgeList extends ShardEdge {
     }
 
     void selectEdge(int source, int index, int currentTick) {
-        findEdge(source, index);
+        edge = findEdge(source, index);
         edgeIndex = index;
         tick = currentTick;
-    }
-
-    @Override
-    int getEdge() {
-        return edges.getInt(edgeIndex);
     }
 
     @Override

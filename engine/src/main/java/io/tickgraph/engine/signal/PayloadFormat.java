@@ -2,10 +2,10 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.api.Combiner;
 import io.tickgraph.api.SignalType;
+import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
-import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.NativeArray;
-import java.util.Arrays;
 
 /** The size and the valid range of each payload word of a signal type. */
 final class PayloadFormat {
@@ -33,9 +33,14 @@ final class PayloadFormat {
         return type.combined() && type.edgeFunction() == null;
     }
 
-    /** Returns whether a signal of {@code type} does nothing but increment its target's count. */
-    static boolean isCountOnly(SignalType type) {
-        return combinesPayloads(type) && type.payloadBytes() == 0;
+    /** Stores the payload of each of {@code sources[start..end)} at the same index of {@code words}, source by source. */
+    static void loadPayloads(CheckedArray[] payloads, int[] sources, int start, int end, long[] words) {
+        for (int word = 0; word < payloads.length; word++) {
+            CheckedArray values = payloads[word];
+            for (int index = start; index < end; index++) {
+                words[index * payloads.length + word] = values.getAndMark(sources[index]);
+            }
+        }
     }
 
     int getWordCount() {
@@ -46,11 +51,18 @@ final class PayloadFormat {
         return wordBytes[wordIndex];
     }
 
-    /** Returns one array per word, each for {@code length} payloads. */
-    NativeArray[] createArrays(int length, NativeArena arena) {
-        return Arrays.stream(wordBytes)
-                .mapToObj(sizeBytes -> new NativeArray(length, sizeBytes, arena))
-                .toArray(NativeArray[]::new);
+    /** Reads {@code count} payloads into {@code words}, from the payload at index {@code first}. */
+    void readPayloads(ByteReader input, long[] words, int first, int count) {
+        int wordCount = wordBytes.length;
+        if (type.payloadBytes() % Long.BYTES == 0) {
+            input.readWords(words, first * wordCount, count * wordCount);
+            return;
+        }
+        int word = 0;
+        for (int position = first * wordCount; position < (first + count) * wordCount; position++) {
+            words[position] = input.readFixed(wordBytes[word]);
+            word = word + 1 == wordCount ? 0 : word + 1;
+        }
     }
 
     /** Writes the payload at each of {@code indexes[start..end)}. */

@@ -1,106 +1,154 @@
 package io.tickgraph.engine.signal;
 
+import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
+import io.tickgraph.engine.memory.CheckedArray;
+import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
-import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.graph.GraphShard;
-import java.util.Arrays;
-import java.util.BitSet;
 
 /** The repeating broadcasts of one type that other shards have started toward this one, by incoming group. */
 final class RemoteRepeats {
-    private final PayloadFormat format;
-    private final int groupCount;
-    private final IndexSet groups;
-    private final NativeArray[] payloads;
-
     private final GraphShard graph;
+    private final SectionReader sections;
+    private final PayloadFormat format;
+    private final Broadcasts broadcasts;
+    private final IndexSet groups;
+    private final CheckedLong groupCount;
 
     /** The source shards that may have members of {@link #groups}. */
-    private final BitSet repeatingSources = new BitSet();
+    private final IndexSet repeatingShards;
 
-    /** The source shards whose batch of this tick continues their repeats. */
-    private final BitSet continuedSources = new BitSet();
+    // What the sections of the current tick have listed so far, each ascending.
+    private final IndexList continuedShards = new IndexList();
+    private final SourceList toggles = new SourceList(0);
+    private final SourceList starts;
 
-    private final IndexList pendingToggles = new IndexList();
-
-    RemoteRepeats(PayloadFormat format, GraphShard graph, NativeArena arena) {
-        this.format = format;
+    RemoteRepeats(SignalType type, GraphShard graph, NativeArena arena, CheckedParts parts) {
         this.graph = graph;
-        groupCount = graph.getGroupCount();
-        groups = new IndexSet(groupCount);
-        payloads = format.createArrays(groupCount, arena);
+        sections = new SectionReader(type, graph);
+        format = new PayloadFormat(type);
+        broadcasts = Broadcasts.createForGroups(type, graph, arena, parts);
+        groups = broadcasts.sources();
+        groupCount = parts.addPart(new CheckedLong());
+        repeatingShards = parts.addPart(new IndexSet(graph.getShardCount()));
+        starts = new SourceList(format.getWordCount());
     }
 
-    IndexSet getGroups() {
-        return groups;
+    Broadcasts getBroadcasts() {
+        return broadcasts;
     }
 
-    NativeArray[] getPayloads() {
-        return payloads;
+    long getGroupCount() {
+        return groupCount.get();
     }
 
-    void continueSource(int sourceShard) {
-        continuedSources.set(sourceShard);
-    }
-
-    /** Stops the broadcasts of every source shard that was not continued since the previous call. */
-    void stopDiscontinuedSources(IndexList scratch) {
-        repeatingSources.andNot(continuedSources);
-        for (int source = repeatingSources.nextSetBit(0);
-                source >= 0;
-                source = repeatingSources.nextSetBit(source + 1)) {
-            int start = graph.getGroupStart(source);
-            int end = graph.getGroupStart(source + 1);
-            groups.listWords(start >>> IndexSet.WORD_SHIFT, IndexSet.countWords(end), scratch);
-            Arrays.stream(scratch.getValues(), 0, scratch.getSize())
-                    .filter(group -> group >= start && group < end)
-                    .forEach(groups::toggle);
+    /** Reads the rest of a {@link SectionKind#START} or {@link SectionKind#TOGGLE} section, for {@link #applySections}. */
+    void readSection(int role, int encoding, ByteReader input, int sourceShard) {
+        continuedShards.append(sourceShard);
+        if (role == SectionKind.TOGGLE) {
+            sections.appendSenders(encoding, input, sourceShard, toggles.getSources());
+            return;
         }
-        repeatingSources.clear();
-        repeatingSources.or(continuedSources);
-        continuedSources.clear();
-    }
-
-    /** Records toggles for {@link #applyToggles}. The groups of a tick must be ascending. */
-    void toggleBroadcasts(int[] toggledGroups, int count) {
-        pendingToggles.appendAll(toggledGroups, count);
-    }
-
-    void applyToggles() {
-        groups.prefetchIfDense(pendingToggles.getSize());
-        groups.toggleAscending(pendingToggles.getValues(), pendingToggles.getSize());
-        pendingToggles.resize(0);
+        int first = starts.getSize();
+        sections.appendSenders(encoding, input, sourceShard, starts.getSources());
+        format.readPayloads(input, starts.getWords(), first, starts.getSize() - first);
     }
 
     /**
-     * Starts or replaces the broadcasts of the ascending {@code startedGroups}, whose payloads {@code input} has next.
+     * Applies the sections of a tick, stops the broadcasts of every source shard that sent none, and records the effect
+     * in {@code changes}.
      */
-    void startBroadcasts(int[] startedGroups, int count, ByteReader input) {
-        // This also checks the bounds of the groups.
-        groups.addAscending(startedGroups, count);
-        for (int index = 0; index < count; index++) {
-            for (int word = 0; word < payloads.length; word++) {
-                payloads[word].ensureAllocated();
-                payloads[word].put(startedGroups[index], input.readFixed(format.getWordBytes(word)));
-            }
+    void applySections(BroadcastChanges changes, Workspace workspace) {
+        if (continuedShards.getSize() == 0 && getGroupCount() == 0) {
+            return;
         }
+        groups.prefetchIfDense(toggles.getSize() + starts.getSize());
+        toggleGroups(toggles.getSources(), changes, workspace);
+        toggles.clear();
+        if (starts.getSize() > 0) {
+            splitGroups(starts.getSources(), workspace.sources, workspace.positions);
+            changes.recordRemovals(workspace.sources, broadcasts.payloads());
+            broadcasts.addSources(starts.getSources().getValues(), starts.getSize(), starts.getWords());
+            changes.recordAdditions(starts.getSources(), broadcasts.payloads());
+            groupCount.add(workspace.positions.getSize());
+            starts.clear();
+        }
+        listDiscontinuedGroups(workspace.boundaryEntries, workspace.sources);
+        toggleGroups(workspace.boundaryEntries, changes, workspace);
     }
 
     void writeState(ByteWriter output, IndexList scratch) {
         groups.listMembers(scratch);
         output.writeVarint(scratch.getSize());
         output.writeGaps(scratch.getValues(), 0, scratch.getSize());
-        format.writePayloads(payloads, scratch.getValues(), 0, scratch.getSize(), output);
+        for (CheckedArray payloads : broadcasts.payloads()) {
+            payloads.markAccessed(0, graph.getGroupCount());
+        }
+        format.writePayloads(broadcasts.payloads(), scratch.getValues(), 0, scratch.getSize(), output);
     }
 
-    void restoreState(ByteReader input, IndexList scratch) {
-        int count = input.readCount(groupCount);
-        repeatingSources.set(0, graph.getShardCount(), count > 0);
-        input.readGaps(0, groupCount, scratch.resize(count), count);
-        startBroadcasts(scratch.getValues(), count, input);
+    void restoreState(ByteReader input) {
+        int count = input.readCount(graph.getGroupCount());
+        repeatingShards.addRange(0, count > 0 ? graph.getShardCount() : 0);
+        groupCount.set(count);
+        var restored = new SourceList(format.getWordCount());
+        input.readGaps(0, graph.getGroupCount(), restored.getSources().resize(count), 0, count);
+        format.readPayloads(input, restored.getWords(), 0, count);
+        broadcasts.addSources(restored.getSources().getValues(), count, restored.getWords());
+    }
+
+    private void toggleGroups(IndexList toggledGroups, BroadcastChanges changes, Workspace workspace) {
+        splitGroups(toggledGroups, workspace.sources, workspace.positions);
+        changes.recordRemovals(workspace.sources, broadcasts.payloads());
+        changes.recordAdditions(workspace.positions, broadcasts.payloads());
+        groupCount.add(workspace.positions.getSize() - workspace.sources.getSize());
+        groups.toggleAscending(toggledGroups.getValues(), toggledGroups.getSize());
+    }
+
+    /** Divides {@code list} into the members of {@link #groups} and the others. */
+    private void splitGroups(IndexList list, IndexList members, IndexList others) {
+        int[] values = list.getValues();
+        int count = list.getSize();
+        int[] memberValues = members.resize(count);
+        int[] otherValues = others.resize(count);
+        int memberCount = 0;
+        for (int index = 0; index < count; index++) {
+            int group = values[index];
+            memberValues[memberCount] = group;
+            otherValues[index - memberCount] = group;
+            memberCount += groups.getBit(group);
+        }
+        members.resize(memberCount);
+        others.resize(count - memberCount);
+    }
+
+    /** Lists the repeating groups of the shards without a section, and makes the other shards the repeating ones. */
+    private void listDiscontinuedGroups(IndexList output, IndexList shards) {
+        long[] continuedBits = new long[repeatingShards.getWordCount()];
+        for (int index = 0; index < continuedShards.getSize(); index++) {
+            int shard = continuedShards.getValues()[index];
+            continuedBits[shard >>> IndexSet.WORD_SHIFT] |= 1L << shard;
+        }
+        continuedShards.resize(0);
+        shards.resize(0);
+        for (int word = 0; word < continuedBits.length; word++) {
+            shards.appendBits(word << IndexSet.WORD_SHIFT, repeatingShards.getWord(word) & ~continuedBits[word]);
+            repeatingShards.addWord(word, continuedBits[word]);
+        }
+        repeatingShards.toggleAscending(shards.getValues(), shards.getSize());
+        output.resize(0);
+        for (int index = 0; index < shards.getSize(); index++) {
+            int end = graph.getGroupStart(shards.getValues()[index] + 1);
+            for (int first = graph.getGroupStart(shards.getValues()[index]);
+                    first < end;
+                    first = (first | (Long.SIZE - 1)) + 1) {
+                long bits = groups.getWord(first >>> IndexSet.WORD_SHIFT) >>> first;
+                output.appendBits(first, bits & (-1L >>> Math.max(0, first + Long.SIZE - end)));
+            }
+        }
     }
 }

@@ -3,13 +3,31 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
 
-/** The signals of one type that a shard's vertices send. It retains those on local edges until the next tick. */
+/**
+ * The signals of one type that a shard's vertices send. Those of a finished tick remain available until the next
+ * {@link #finishTick}.
+ */
 sealed interface Sender permits BroadcastSender, EdgeSender {
-    /** Passes the last tick's signals on local edges to {@code channel}. */
-    void deliverLocalSignals(SignalChannel channel, Workspace workspace);
+    /** Returns whether the last finished tick may have sent a signal on a local edge. */
+    boolean hasSignals();
 
-    /** Discards the last tick's signals, except for repeating broadcasts. */
-    void beginTick(Workspace workspace);
+    /** Returns the number of vertices whose broadcast repeats. */
+    long getRepeatingSenderCount();
+
+    /** Adds all signals of the last finished tick on local edges to the empty {@code inbox}. */
+    void deliverLocalSignals(Inbox inbox, Workspace workspace);
+
+    /** Lets model code send signals. */
+    void beginTick(BroadcastSender.Buffers buffers);
+
+    /** Copies the calls of model code out of the workspace. */
+    default void suspendTick(Workspace workspace) {}
+
+    /** Repeats the calls that {@link #suspendTick} has copied, after another {@link #beginTick}. */
+    default void resumeTick() {}
+
+    /** Returns whether model code has called this sender since {@link #beginTick}. */
+    boolean hasCalls();
 
     /** Completes this tick's signals and returns their number. */
     long finishTick(Workspace workspace);
@@ -26,6 +44,6 @@ sealed interface Sender permits BroadcastSender, EdgeSender {
     /** Writes the state that is not in columns. */
     void writeState(ByteWriter output);
 
-    /** Reads what {@link #writeState} wrote, after the columns were restored. */
+    /** Reads what {@link #writeState} wrote, after the columns were restored and {@link #beginTick} was called. */
     void restoreState(ByteReader input, Workspace workspace);
 }

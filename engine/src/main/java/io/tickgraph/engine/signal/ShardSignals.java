@@ -9,59 +9,42 @@ import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.state.ShardState;
-import io.tickgraph.graph.GraphShard;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 
 /**
- * All signals of one shard. A tick calls {@link #receiveSignals}, {@link #wakeRecipients}, {@link #openInboxes}, then
- * model code, then {@link #finishTick} and {@link #encodeOutbox}.
+ * All signals of one shard. A tick calls {@link #beginTick}, {@link #receiveSignals}, {@link #wakeRecipients}, then
+ * model code, then {@link #finishTick} and {@link #encodeOutbox}. Model code that reads no signals may run as soon as
+ * {@link #beginTick} has returned: its broadcasts and wake flags are only listed until {@link #finishTick}.
  */
 public final class ShardSignals {
     private static final int RETAINED_OUTBOX_BYTES = 16 << 20;
 
-    private final GraphShard graph;
+    private final int shardCount;
     private final OutEdgeList outEdges;
-    private final Sender[] senders;
-    private final Inbox[] inboxes;
     private final SignalChannel[] channels;
 
-    /** While deferred signals are evaluated, a superset of the vertices that will be updated. */
-    private final IndexSet candidates;
-
     public ShardSignals(SignalProgram program, ShardTopology topology, ShardState state, NativeArena arena) {
-        List<SignalType> types = program.getTypes();
-        graph = topology.getGraph();
-        candidates = new IndexSet(graph.getVertexCount());
-        outEdges = new OutEdgeList(graph);
-        senders = new Sender[types.size()];
-        inboxes = new Inbox[types.size()];
-        channels = new SignalChannel[types.size()];
-        for (SignalType type : types) {
-            int index = type.index();
-            senders[index] =
-                    type.perEdge() ? new EdgeSender(type, graph, outEdges) : new BroadcastSender(type, topology, state);
-            inboxes[index] = new Inbox(type, graph, topology.getMaxDegree(), arena);
-            channels[index] =
-                    new SignalChannel(type, program.getEdgeLoop(type), graph, senders[index], inboxes[index], arena);
-            channels[index].registerState(state);
-        }
+        shardCount = topology.getGraph().getShardCount();
+        outEdges = new OutEdgeList(topology.getGraph());
+        var incomingEdges = new IncomingEdges(topology, state, arena);
+        channels = program.getPlans().stream()
+                .map(plan -> new SignalChannel(plan, incomingEdges, outEdges, state, arena))
+                .toArray(SignalChannel[]::new);
     }
 
     public Inbox getInbox(SignalType type) {
-        return inboxes[type.index()];
+        return channels[type.index()].getInbox();
     }
 
     public BroadcastSender getBroadcastSender(SignalType type) {
-        if (senders[type.index()] instanceof BroadcastSender sender) {
+        if (channels[type.index()].getSender() instanceof BroadcastSender sender) {
             return sender;
         }
         throw new IllegalArgumentException("Signal type '" + type.name() + "' is per-edge; use send");
     }
 
     public EdgeSender getEdgeSender(SignalType type) {
-        if (senders[type.index()] instanceof EdgeSender sender) {
+        if (channels[type.index()].getSender() instanceof EdgeSender sender) {
             return sender;
         }
         throw new IllegalArgumentException("Signal type '" + type.name() + "' is not per-edge; use broadcast");
@@ -73,33 +56,31 @@ public final class ShardSignals {
         return outEdges;
     }
 
-    /** Delivers local signals ahead of the next tick. */
-    public void deliverLocalSignals(TickView sendingTick) {
+    /** Does the part of the next tick's delivery, and of its wake draws, that needs no batches. */
+    public void prepareDelivery(TickView sendingTick) {
+        Workspace workspace = Workspace.getCurrent();
         for (SignalChannel channel : channels) {
-            channel.prepareDelivery(sendingTick, Workspace.getCurrent());
+            channel.prepareDelivery(sendingTick, workspace);
+        }
+    }
+
+    /** Lets model code run on this thread. Discards its calls since the last {@link #finishTick}. */
+    public void beginTick() {
+        Workspace workspace = Workspace.getCurrent();
+        for (SignalChannel channel : channels) {
+            channel.beginTick(workspace);
         }
     }
 
     /**
-     * Delivers all signals of the previous tick and returns their number.
-     *
-     * @param wakeFlagsFinal false if model code runs before {@link #wakeRecipients}
+     * Keeps the calls of model code since {@link #beginTick} until {@link #receiveSignals} continues the tick, on any
+     * thread. They must not include {@code send}.
      */
-    public long receiveSignals(TickView sendingTick, BatchSet batches, boolean wakeFlagsFinal) {
+    public void prepareCalls() {
         Workspace workspace = Workspace.getCurrent();
         for (SignalChannel channel : channels) {
-            if (!wakeFlagsFinal) {
-                channel.abandonDelivery(); // An early delivery may have skipped targets; repeat it.
-            }
-            channel.startDelivery(sendingTick, wakeFlagsFinal, workspace);
+            channel.suspendTick(workspace);
         }
-        deliverBatches(batches, workspace);
-        long appliedCount = 0;
-        for (int index = 0; index < channels.length; index++) {
-            appliedCount += channels[index].finishDelivery(workspace);
-            senders[index].beginTick(workspace);
-        }
-        return appliedCount;
     }
 
     /** Must precede {@link #receiveSignals} if the shard has slept since its last tick. */
@@ -109,55 +90,48 @@ public final class ShardSignals {
         }
     }
 
-    /** Adds the vertices that the delivered signals wake to {@code activeVertices}. */
-    public void wakeRecipients(int tick, IndexSet activeVertices) {
-        var deferredChannels = new ArrayList<SignalChannel>();
+    /**
+     * Delivers all signals of the previous tick and returns their number.
+     *
+     * @param startsFork whether the wake flags that were set since {@link #beginTick} apply to this delivery
+     */
+    public long receiveSignals(TickView sendingTick, BatchSet batches, boolean startsFork) {
+        Workspace workspace = Workspace.getCurrent();
         for (SignalChannel channel : channels) {
-            if (channel.hasDeferredSignals()) {
-                deferredChannels.add(channel);
-                channel.addWakeCandidates(tick, candidates);
-            } else {
-                getInbox(channel.getType()).wakeRecipients(tick, activeVertices);
+            channel.resumeTick(workspace);
+            if (startsFork) {
+                channel.applyWakeFlags();
             }
+            channel.startDelivery(sendingTick, workspace);
         }
-        for (SignalChannel channel : deferredChannels) {
-            candidates.addAll(activeVertices);
-            channel.evaluateDeferredSignals(candidates, Workspace.getCurrent());
-            getInbox(channel.getType()).wakeRecipients(tick, activeVertices);
+        deliverBatches(batches, workspace);
+        long appliedCount = 0;
+        for (SignalChannel channel : channels) {
+            appliedCount += channel.finishDelivery(workspace);
         }
-        candidates.clear();
+        return appliedCount;
     }
 
-    /** Returns whether {@link #wakeRecipients} and {@link #openInboxes} need all vertices that other causes wake. */
-    public boolean needsActiveVertices() {
-        boolean needed = false;
-        for (int index = 0; index < channels.length; index++) {
-            needed |= inboxes[index].hasListedSignals() || channels[index].hasDeferredSignals();
+    /**
+     * Adds the vertices that the signals wake to {@code activeVertices}, and makes the signals readable for all of them.
+     * It must already have the vertices that other causes wake.
+     */
+    public void wakeRecipients(int tick, IndexSet activeVertices) {
+        Workspace workspace = Workspace.getCurrent();
+        for (SignalChannel channel : channels) {
+            channel.getInbox().wakeRecipients(tick, activeVertices, workspace);
         }
-        return needed;
-    }
-
-    /** Makes the delivered signals readable for {@code activeVertices}, which must be final. */
-    public void openInboxes(IndexSet activeVertices) {
-        for (Inbox inbox : inboxes) {
-            inbox.openInbox(activeVertices, Workspace.getCurrent().senders);
-        }
-    }
-
-    /** Prefetches the signals of {@code count} vertices. */
-    public void prefetchVertices(int[] vertices, int count) {
-        for (Inbox inbox : inboxes) {
-            inbox.prefetchVertices(vertices, count);
+        for (SignalChannel channel : channels) {
+            channel.getInbox().setReaders(activeVertices, workspace);
         }
     }
 
     /** Returns the number of signals sent in this tick. */
     public long finishTick() {
+        Workspace workspace = Workspace.getCurrent();
         long sentCount = 0;
-        for (int index = 0; index < channels.length; index++) {
-            inboxes[index].closeInbox();
-            channels[index].clearDeferredSignals();
-            sentCount += senders[index].finishTick(Workspace.getCurrent());
+        for (SignalChannel channel : channels) {
+            sentCount += channel.finishTick(workspace);
         }
         return sentCount;
     }
@@ -166,13 +140,15 @@ public final class ShardSignals {
         Workspace workspace = Workspace.getCurrent();
         ByteWriter output = workspace.outbox;
         output.clear(RETAINED_OUTBOX_BYTES);
-        int[] offsets = new int[graph.getShardCount() + 1];
-        Sender[] activeSenders =
-                Arrays.stream(senders).filter(Sender::hasBatches).toArray(Sender[]::new);
-        for (int destinationShard = 0;
-                activeSenders.length > 0 && destinationShard < graph.getShardCount();
-                destinationShard++) {
-            for (Sender sender : activeSenders) {
+        var senders = new ArrayList<Sender>(channels.length);
+        for (SignalChannel channel : channels) {
+            if (channel.getSender().hasBatches()) {
+                senders.add(channel.getSender());
+            }
+        }
+        int[] offsets = new int[shardCount + 1];
+        for (int destinationShard = 0; !senders.isEmpty() && destinationShard < shardCount; destinationShard++) {
+            for (Sender sender : senders) {
                 sender.encodeBatch(destinationShard, output, workspace);
             }
             offsets[destinationShard + 1] = output.getSizeBytes();
@@ -183,8 +159,8 @@ public final class ShardSignals {
     /** Returns whether the shard must execute the next tick to deliver or to repeat a signal. */
     public boolean needsNextTick() {
         boolean needed = false;
-        for (Sender sender : senders) {
-            needed |= sender.needsNextTick();
+        for (SignalChannel channel : channels) {
+            needed |= channel.getSender().needsNextTick();
         }
         return needed;
     }
@@ -206,25 +182,25 @@ public final class ShardSignals {
     }
 
     private void deliverBatches(BatchSet batches, Workspace workspace) {
-        int lastTypeIndex = -1;
-        for (int sourceShard = 0; sourceShard < graph.getShardCount(); sourceShard++) {
-            if (batches.getSizeBytes(sourceShard) == 0) {
+        int[] offsets = batches.offsets();
+        SignalChannel lastChannel = null;
+        for (int sourceShard = 0; sourceShard < shardCount; sourceShard++) {
+            if (offsets[sourceShard] == offsets[sourceShard + 1]) {
                 continue;
             }
-            var input =
-                    new ByteReader(batches.data(), batches.offsets()[sourceShard], batches.offsets()[sourceShard + 1]);
-            while (input.getRemainingBytes() > 0) {
+            var input = new ByteReader(batches.data(), offsets[sourceShard], offsets[sourceShard + 1]);
+            do {
                 int header = input.readCount(channels.length * SectionKind.CODE_COUNT - 1);
-                int typeIndex = header / SectionKind.CODE_COUNT;
-                if (typeIndex != lastTypeIndex && lastTypeIndex >= 0) {
-                    channels[lastTypeIndex].flushSections(workspace);
+                SignalChannel channel = channels[header / SectionKind.CODE_COUNT];
+                if (channel != lastChannel && lastChannel != null) {
+                    lastChannel.flushSections(workspace);
                 }
-                lastTypeIndex = typeIndex;
-                channels[typeIndex].deliverSection(header % SectionKind.CODE_COUNT, input, sourceShard, workspace);
-            }
+                lastChannel = channel;
+                channel.deliverSection(header % SectionKind.CODE_COUNT, input, sourceShard, workspace);
+            } while (input.getRemainingBytes() > 0);
         }
-        if (lastTypeIndex >= 0) {
-            channels[lastTypeIndex].flushSections(workspace);
+        if (lastChannel != null) {
+            lastChannel.flushSections(workspace);
         }
     }
 }

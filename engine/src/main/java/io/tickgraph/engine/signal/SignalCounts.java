@@ -1,244 +1,289 @@
 package io.tickgraph.engine.signal;
 
-import io.tickgraph.engine.memory.IndexList;
+import io.tickgraph.engine.memory.CheckedArray;
+import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.GraphShard;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-import java.util.Arrays;
-import java.util.function.IntConsumer;
-import org.agrona.BitUtil;
+import java.util.Objects;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The exact number of signals per vertex, in one byte each so that the array stays in the cache. A byte that would
- * overflow moves {@link #CARRY} to a hash map instead; only a byte of at least that value can have an entry there.
+ * An exact sum of small integers per vertex. Its low byte is in an array that fits the second-level cache; the few
+ * vertices that need more have the rest in a second array. The checksum of the bytes is their sum.
  */
-final class SignalCounts {
-    /**
-     * The number of counters after those of the vertices, which packed lists address to fill unused elements. With few
-     * of them, close increments of one address would defeat the processor's memory disambiguation.
-     */
-    static final int PADDING_COUNT = 512;
+final class SignalCounts implements CheckedState {
+    /** After more than one signal per this many vertices, scanning all counts is cheaper than recording the targets. */
+    private static final int DENSE_RATIO = 32;
 
-    private static final VarHandle LONG_VIEW =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final int CARRY = 128;
+    /** Recording the targets anew pays once fewer than one in this many of the recorded signals remain. */
+    private static final int STALE_RATIO = 4;
+
     private static final long LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
+    private static final long EVEN_BYTES = 0x00FF00FF00FF00FFL;
 
     /** Multiplication by this moves the high bit of byte {@code i} to bit {@code 56 + i}. */
     private static final long GATHER_FACTOR = 0x0002040810204081L;
 
-    private final int firstPaddingIndex;
+    /** The most bytes whose sums fit four 16-bit lanes. */
+    private static final int SUM_BLOCK_BYTES = 1024;
 
-    /** A power of two if chunks are accepted, so that the mask that extracts a target also bounds it. */
-    private final int capacity;
+    private final int vertexCount;
+    private final NativeArray lowBytes;
 
-    private byte[] counts = new byte[0];
-    private final Int2IntOpenHashMap carries = new Int2IntOpenHashMap();
+    /** For each member of {@link #carriers}, its count divided by 256. */
+    private final CheckedArray carries;
+
+    /** The vertices whose count is at least 256. */
+    private final IndexSet carriers;
+
+    /** Unless {@link #isDense}, a superset of the vertices with a positive count. */
+    private final IndexSet targets;
+
+    /** The number of signals that were added since the counts were cleared. */
+    private long addedCount;
+
+    private long checksum;
+    private boolean unverified;
+    private boolean corrupt;
 
     /** The sum of the prefetched bytes. Storing it keeps the compiler from removing the loads. */
     int prefetchChecksum;
 
-    SignalCounts(int vertexCount, boolean acceptsChunks) {
-        firstPaddingIndex = getFirstPaddingIndex(vertexCount);
-        capacity = acceptsChunks && hasPadding(vertexCount)
-                ? BitUtil.findNextPositivePowerOfTwo(firstPaddingIndex + PADDING_COUNT)
-                : firstPaddingIndex;
+    SignalCounts(int vertexCount, NativeArena arena, CheckedParts parts) {
+        this.vertexCount = vertexCount;
+        lowBytes = new NativeArray(vertexCount, 1, arena);
+        carries = parts.addPart(new CheckedArray(vertexCount, Integer.BYTES, arena));
+        carries.enableAccessTracking();
+        carriers = parts.addPart(new IndexSet(vertexCount));
+        targets = parts.addPart(new IndexSet(vertexCount));
     }
 
-    /** Returns whether 24-bit targets can address the padding counters of a shard. */
-    static boolean hasPadding(int vertexCount) {
-        return getFirstPaddingIndex(vertexCount) + PADDING_COUNT <= GraphShard.MAX_VERTEX_COUNT;
+    int getVertexCount() {
+        return vertexCount;
     }
 
-    static int getFirstPaddingIndex(int vertexCount) {
-        return IndexSet.countWords(vertexCount) * Long.SIZE;
+    boolean isDense() {
+        return addedCount > vertexCount / DENSE_RATIO;
     }
 
-    /** Returns an element of the chunks at {@code address}, which have been passed to {@link #incrementChunks}. */
-    int getPackedTarget(long address, int index) {
-        return (int) getTarget(address, index, counts.length - 1L);
+    /** Returns whether {@code signalCount} remaining signals would be found much faster in rebuilt counts. */
+    boolean isStale(long signalCount) {
+        return signalCount * STALE_RATIO < Math.min(addedCount, vertexCount / DENSE_RATIO);
     }
 
-    int getCount(int vertex) {
-        byte count = counts[vertex];
-        return count >= 0 ? count : Byte.toUnsignedInt(count) + carries.get(vertex);
+    /** Returns a superset of the vertices with a positive count, or null if {@link #isDense}. */
+    @Nullable
+    IndexSet getTargets() {
+        return isDense() ? null : targets;
+    }
+
+    IndexSet getCarriers() {
+        return carriers;
+    }
+
+    /** Returns the address of the low byte of a vertex's count. */
+    long getAddress(int vertex) {
+        return lowBytes.getAddress(vertex);
+    }
+
+    long getCount(int vertex) {
+        return isDense() || targets.contains(vertex) ? getTargetCount(vertex) : 0;
+    }
+
+    /** Like {@link #getCount}, for a vertex that {@link #getTargets} does not rule out. */
+    long getTargetCount(int vertex) {
+        long carry = carriers.contains(vertex) ? carries.getAndMark(vertex) << Byte.SIZE : 0;
+        return carry + Byte.toUnsignedInt(UnsafeApi.getByte(getAddress(vertex)));
+    }
+
+    /** Returns the first word of an {@link IndexSet} from {@code wordIndex} that may have a positive count. */
+    int findNextWord(int wordIndex) {
+        return isDense() ? wordIndex : targets.findNextWord(wordIndex);
+    }
+
+    /** Returns a bit for each vertex of a word of an {@link IndexSet} whose count is positive. */
+    long findPositive(int wordIndex) {
+        long address = getAddress(wordIndex << IndexSet.WORD_SHIFT);
+        long bits = carriers.getWord(wordIndex);
+        for (int offset = 0; offset < Long.SIZE; offset += Long.BYTES) {
+            long bytes = UnsafeApi.getLong(address + offset);
+            long highBits = (((bytes & LOW_BITS) + LOW_BITS) | bytes) & ~LOW_BITS;
+            bits |= ((highBits * GATHER_FACTOR) >>> (Long.SIZE - Byte.SIZE)) << offset;
+        }
+        return isDense() ? bits : bits & targets.getWord(wordIndex);
     }
 
     /** Prefetches all counts if {@code signalCount} signals would read most of their cache lines anyway. */
-    void prefetchIfDense(int signalCount) {
-        if (signalCount > firstPaddingIndex / NativeMemory.CACHE_LINE_BYTES) {
-            byte[] bytes = allocateCounts();
-            int checksum = 0;
-            for (int vertex = 0; vertex < firstPaddingIndex; vertex += NativeMemory.CACHE_LINE_BYTES) {
-                checksum += bytes[vertex];
-            }
-            prefetchChecksum = checksum;
+    void prefetchIfDense(long signalCount) {
+        if (lowBytes.isAllocated() && signalCount > vertexCount / NativeMemory.CACHE_LINE_BYTES) {
+            prefetchChecksum = NativeMemory.prefetchRange(getAddress(0), vertexCount);
         }
     }
 
-    /** Prefetches the counts of {@code count} vertices and returns a checksum. */
-    int prefetchCounts(int[] vertices, int count) {
-        int checksum = 0;
+    /** Adds {@code addend}, which may be negative, to each of the first {@code count} of {@code vertices}. */
+    void addToAll(int[] vertices, int count, int addend) {
+        long address = prepareAdditions(vertices, count, addend);
+        checksum += (long) count * addend;
         for (int index = 0; index < count; index++) {
-            checksum += counts[vertices[index]];
-        }
-        return checksum;
-    }
-
-    void incrementAll(int[] vertices, int vertexCount) {
-        byte[] bytes = allocateCounts();
-        for (int index = incrementUntilOverflow(bytes, vertices, 0, vertexCount);
-                index < vertexCount;
-                index = incrementUntilOverflow(bytes, vertices, index + 1, vertexCount)) {
-            addCarry(vertices[index]);
-        }
-    }
-
-    /** Increments the counts of all elements of the chunks of a {@link ChunkList}, including the padding. */
-    void incrementChunks(long address, int chunkCount) {
-        byte[] bytes = allocateCounts();
-        long end = address + chunkCount * ChunkList.CHUNK_BYTES;
-        for (long chunk = address; chunk < end; chunk += ChunkList.CHUNK_BYTES) {
-            chunk = incrementUntilOverflow(bytes, chunk, end);
-            if (chunk < end) {
-                repairChunk(chunk);
+            index = addUntilCarry(address, vertexCount, vertices, index, count, addend);
+            if (index < count) {
+                addWithCarry(vertices[index], addend);
             }
         }
     }
 
-    /** Resets the padding counters and returns their sum. */
-    long drainPadding() {
-        byte[] bytes = allocateCounts();
+    /** Like {@link #addToAll}, with one of {@code addends} per vertex. They all have the same sign. */
+    void addToEach(int[] vertices, int count, int[] addends) {
+        long address = prepareAdditions(vertices, count, addends[0]);
         long sum = 0;
-        for (int padding = firstPaddingIndex; padding < firstPaddingIndex + PADDING_COUNT; padding++) {
-            sum += Byte.toUnsignedInt(bytes[padding]) + (bytes[padding] < 0 ? carries.remove(padding) : 0);
-            bytes[padding] = 0;
+        for (int index = 0; index < count; index++) {
+            sum += addends[index];
         }
-        return sum;
+        checksum += sum;
+        for (int index = 0; index < count; index++) {
+            index = addEachUntilCarry(address, vertexCount, vertices, index, count, addends);
+            if (index < count) {
+                addWithCarry(vertices[index], addends[index]);
+            }
+        }
     }
 
-    /**
-     * Sets each count, which must be zero, to the local neighbors in {@code senders} (null for all), and returns their
-     * sum.
-     */
+    /** Sets each count, which must be zero, to the local neighbors in {@code senders} (null for all). Returns their sum. */
     long countNeighbors(GraphShard graph, @Nullable IndexSet senders) {
-        byte[] bytes = allocateCounts();
+        lowBytes.ensureAllocated();
         long sum = 0;
-        for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
+        for (int vertex = 0; vertex < vertexCount; vertex++) {
             int degree = senders == null
                     ? graph.getLocalDegree(vertex)
                     : graph.countLocalTargets(vertex, senders.getWords());
             sum += degree;
-            if (degree < CARRY) {
-                bytes[vertex] = (byte) degree;
-            } else {
-                addCount(vertex, degree);
+            if (!tryAddToByte(getAddress(vertex), degree)) {
+                addWithCarry(vertex, degree);
             }
         }
+        addedCount = vertexCount;
+        checksum += sum;
         return sum;
     }
 
-    void addCount(int vertex, int addend) {
-        allocateCounts();
-        int count = Math.addExact(getCount(vertex), addend);
-        counts[vertex] = (byte) Math.min(count, CARRY);
-        if (count >= CARRY) {
-            carries.put(vertex, count - CARRY);
+    /** Must accompany every tick that reads the counts. */
+    void markRead() {
+        unverified = true;
+    }
+
+    /** Sets all counts to zero. */
+    void clearCounts() {
+        corrupt = !isIntact();
+        if (isDense()) {
+            lowBytes.clear(null);
+        } else {
+            for (int word = findNextWord(0); word < targets.getWordCount(); word = findNextWord(word + 1)) {
+                long address = getAddress(word << IndexSet.WORD_SHIFT);
+                for (int offset = 0; offset < Long.SIZE; offset += Long.BYTES) {
+                    UnsafeApi.putLong(address + offset, 0);
+                }
+            }
+        }
+        carriers.clear();
+        targets.clear();
+        addedCount = 0;
+        checksum = 0;
+    }
+
+    @Override
+    public boolean isIntact() {
+        if (unverified) {
+            corrupt |= sumTargetBytes() != checksum;
+            unverified = false;
+        }
+        return !corrupt;
+    }
+
+    @Override
+    public void flipBit(long bitIndex) {
+        if (lowBytes.isAllocated() && vertexCount > 0) {
+            int vertex = (int) (bitIndex / Byte.SIZE % vertexCount);
+            lowBytes.put(vertex, lowBytes.get(vertex) ^ (1L << (bitIndex % Byte.SIZE)));
         }
     }
 
-    /** Returns a bit for each vertex of a word of an {@link IndexSet} whose count is positive. */
-    long findNonZero(int wordIndex) {
-        long bits = 0;
-        for (int offset = 0; offset < Long.SIZE; offset += Long.BYTES) {
-            long bytes = (long) LONG_VIEW.get(counts, wordIndex * Long.SIZE + offset);
-            long highBits = (((bytes & LOW_BITS) + LOW_BITS) | bytes) & ~LOW_BITS;
-            bits |= ((highBits * GATHER_FACTOR) >>> (Long.SIZE - Byte.SIZE)) << offset;
+    private long prepareAdditions(int[] vertices, int count, int sign) {
+        if (sign > 0) {
+            addedCount += count;
+            for (int index = 0; !isDense() && index < count; index++) {
+                targets.add(vertices[index]);
+            }
         }
-        return bits;
+        lowBytes.ensureAllocated();
+        return getAddress(0);
     }
 
-    /** Returns the byte of each vertex. A value of at least 128 is only a lower bound of its count. */
-    byte[] getBytes() {
-        return allocateCounts();
-    }
-
-    /** Visits the vertices whose count may exceed their byte. */
-    void forEachCarry(IntConsumer visitor) {
-        carries.keySet().forEach(visitor);
-    }
-
-    /** Sets all counts to zero. {@code vertices} has every vertex with a positive count, or is null. */
-    void clearCounts(@Nullable IndexList vertices) {
-        carries.clear();
-        if (vertices == null) {
-            Arrays.fill(counts, 0, firstPaddingIndex, (byte) 0);
-            return;
-        }
-        for (int index = 0; index < vertices.getSize(); index++) {
-            counts[vertices.getValues()[index]] = 0;
-        }
-    }
-
-    /** Returns the index of the first of {@code vertices[start..end)} whose count wrapped, or {@code end}. */
-    private static int incrementUntilOverflow(byte[] bytes, int[] vertices, int start, int end) {
+    /** Returns the index of the first of {@code vertices[start..end)} whose byte would wrap, or {@code end}. */
+    private static int addUntilCarry(long address, int vertexCount, int[] vertices, int start, int end, int addend) {
         for (int index = start; index < end; index++) {
-            if (++bytes[vertices[index]] == 0) {
+            if (!tryAddToByte(address + Objects.checkIndex(vertices[index], vertexCount), addend)) {
                 return index;
             }
         }
         return end;
     }
 
-    /** Increments whole chunks. Returns the address of the first in which a count wrapped, or {@code end}. */
-    private static long incrementUntilOverflow(byte[] bytes, long start, long end) {
-        long mask = bytes.length - 1L;
-        for (long chunk = start; chunk != end; chunk += ChunkList.CHUNK_BYTES) {
-            int usedBits = 0;
-            for (int lane = 0; lane < ChunkList.CHUNK_LENGTH; lane++) {
-                long offset = NativeMemory.BYTE_ARRAY_OFFSET + getTarget(chunk, lane, mask);
-                int count = Byte.toUnsignedInt(UnsafeApi.getByte(bytes, offset)) + 1;
-                UnsafeApi.putByte(bytes, offset, (byte) count);
-                usedBits |= count;
-            }
-            if (usedBits >= 2 * CARRY) {
-                return chunk;
+    private static int addEachUntilCarry(
+            long address, int vertexCount, int[] vertices, int start, int end, int[] addends) {
+        for (int index = start; index < end; index++) {
+            if (!tryAddToByte(address + Objects.checkIndex(vertices[index], vertexCount), addends[index])) {
+                return index;
             }
         }
         return end;
     }
 
-    private static long getTarget(long address, int index, long mask) {
-        return UnsafeApi.getLong(address + (long) index * GraphShard.TARGET_BYTES) & mask;
+    private static boolean tryAddToByte(long address, int addend) {
+        int sum = Byte.toUnsignedInt(UnsafeApi.getByte(address)) + addend;
+        if ((sum & ~0xFF) != 0) {
+            return false;
+        }
+        UnsafeApi.putByte(address, (byte) sum);
+        return true;
     }
 
-    /** Undoes the wrapping increments of a chunk and repeats them with carries. */
-    private void repairChunk(long chunk) {
-        for (int lane = 0; lane < ChunkList.CHUNK_LENGTH; lane++) {
-            counts[getPackedTarget(chunk, lane)]--;
-        }
-        for (int lane = 0; lane < ChunkList.CHUNK_LENGTH; lane++) {
-            if (++counts[getPackedTarget(chunk, lane)] == 0) {
-                addCarry(getPackedTarget(chunk, lane));
-            }
+    private void addWithCarry(int vertex, int addend) {
+        long previous = getTargetCount(vertex);
+        long count = previous + addend;
+        lowBytes.put(vertex, count);
+        checksum -= (count & ~0xFFL) - (previous & ~0xFFL);
+        if (count >> Byte.SIZE == 0) {
+            carriers.remove(vertex);
+        } else {
+            carriers.add(vertex);
+            carries.ensureAllocated();
+            carries.set(vertex, Integer.toUnsignedLong((int) (count >> Byte.SIZE)));
         }
     }
 
-    private void addCarry(int vertex) {
-        counts[vertex] = (byte) CARRY;
-        carries.addTo(vertex, CARRY);
+    private long sumTargetBytes() {
+        long sum = 0;
+        int paddedCount = targets.getWordCount() << IndexSet.WORD_SHIFT;
+        int blockBytes = isDense() ? SUM_BLOCK_BYTES : Long.SIZE;
+        for (int word = findNextWord(0);
+                word < targets.getWordCount();
+                word = findNextWord(word + blockBytes / Long.SIZE)) {
+            int first = word << IndexSet.WORD_SHIFT;
+            sum += sumBytes(getAddress(first), Math.min(blockBytes, paddedCount - first) / Long.BYTES);
+        }
+        return sum;
     }
 
-    private byte[] allocateCounts() {
-        if (counts.length < capacity) {
-            counts = new byte[capacity];
+    private static long sumBytes(long address, int wordCount) {
+        long lanes = 0;
+        for (int index = 0; index < wordCount; index++) {
+            long bytes = UnsafeApi.getLong(address + (long) index * Long.BYTES);
+            lanes += (bytes & EVEN_BYTES) + ((bytes >>> Byte.SIZE) & EVEN_BYTES);
         }
-        return counts;
+        return (lanes & 0xFFFF) + ((lanes >>> 16) & 0xFFFF) + ((lanes >>> 32) & 0xFFFF) + (lanes >>> 48);
     }
 }

@@ -1,7 +1,6 @@
 package io.tickgraph.engine.signal;
 
 import io.tickgraph.api.SignalType;
-import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeArray;
@@ -11,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.Objects;
 import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The individual signals of an uncombined type in one tick, off-heap. The source id and the words of a row are stored
@@ -31,7 +31,7 @@ final class SignalLists {
     private final int wordCount;
     private final long messageBytes;
     private final IntComparator messageOrder = this::compareMessages;
-    private final int typeIndex;
+    private final SignalType type;
 
     /** Each target's start position in {@link Buffers#messagesByTarget}. */
     private final NativeArray starts;
@@ -39,13 +39,15 @@ final class SignalLists {
     private Buffers buffers;
     private int messageCount;
     private int signalCount;
-    private int sortedVertex = -1;
+    private int groupedCount;
+    private int selectedVertex = -1;
+    private int selectedCount;
     private int[] sortedMessages = IntArrays.EMPTY_ARRAY;
     private int[] sortBuffer = IntArrays.EMPTY_ARRAY;
 
     SignalLists(GraphShard graph, SignalType type, NativeArena arena) {
         this.graph = graph;
-        typeIndex = type.index();
+        this.type = type;
         wordCount = type.wordCount();
         messageBytes = (wordCount + 1L) * Long.BYTES;
         buffers = new Buffers(arena);
@@ -57,7 +59,7 @@ final class SignalLists {
             return;
         }
         if (signalCount == 0) {
-            buffers = Workspace.getCurrent().getListBuffers(typeIndex);
+            buffers = Workspace.getCurrent().getTypeBuffers(type).lists();
         }
         buffers.messages.reserveBytes(Math.addExact(messageCount, batch.rowCount) * messageBytes);
         long signalsAddress =
@@ -68,62 +70,76 @@ final class SignalLists {
             for (int word = 0; word < wordCount; word++) {
                 UnsafeApi.putLong(getElementAddress(message, word + 1), batch.words[row * wordCount + word]);
             }
-            int end = batch.getRowStart(row + 1);
-            for (int position = batch.getRowStart(row); position < end; position++) {
-                long signal = signalsAddress + signalCount++ * SIGNAL_BYTES;
-                UnsafeApi.putInt(signal, batch.targets[position]);
-                UnsafeApi.putInt(signal + Integer.BYTES, message);
-            }
         }
+        int[] rows = batch.findTargetRows();
+        int firstMessage = messageCount - batch.rowCount;
+        for (int position = 0; position < batch.targetCount; position++) {
+            long signal = signalsAddress + (signalCount + position) * SIGNAL_BYTES;
+            UnsafeApi.putInt(signal, batch.targets[position]);
+            UnsafeApi.putInt(signal + Integer.BYTES, firstMessage + rows[position]);
+        }
+        signalCount += batch.targetCount;
     }
 
-    /** Groups the signals of {@code recipients}, which {@code targets} lists, by a counting sort. */
-    void groupByTarget(IndexSet recipients, IndexList targets, SignalCounts counts) {
+    /** Prepares {@link #groupSignals} for the {@code count} signals of a slot that has not been grouped in this tick. */
+    void reserveSlot(int slot, int count) {
         starts.ensureAllocated();
-        int end = 0;
-        for (int index = 0; index < targets.getSize(); index++) {
-            int target = targets.getValues()[index];
-            end += counts.getCount(target);
-            UnsafeApi.putInt(starts.getAddress(target), end);
+        groupedCount += count;
+        UnsafeApi.putInt(starts.getAddress(slot), groupedCount);
+    }
+
+    /** Groups the signals that were appended since the last call by a counting sort, if they are for {@code slots} (null for all). */
+    void groupSignals(@Nullable IndexSet slots) {
+        if (signalCount == 0) {
+            return;
         }
-        long outputAddress = buffers.messagesByTarget.reserveBytes((long) end * Integer.BYTES);
+        long outputAddress = buffers.messagesByTarget.reserveBytes((long) groupedCount * Integer.BYTES);
         for (int index = signalCount - 1; index >= 0; index--) {
             long signal = buffers.signals.getAddress() + index * SIGNAL_BYTES;
-            if (!recipients.contains(UnsafeApi.getInt(signal))) {
+            if (slots != null && !slots.contains(UnsafeApi.getInt(signal))) {
                 continue;
             }
             int message = UnsafeApi.getInt(signal + Integer.BYTES);
             resolveSourceId(message);
             long startAddress = starts.getAddress(UnsafeApi.getInt(signal));
-            int position = UnsafeApi.getInt(startAddress) - 1;
+            int position = Objects.checkIndex(UnsafeApi.getInt(startAddress) - 1, groupedCount);
             UnsafeApi.putInt(startAddress, position);
             UnsafeApi.putInt(outputAddress + (long) position * Integer.BYTES, message);
         }
+        signalCount = 0;
         buffers.signals.trimCapacity(RETAINED_BYTES);
     }
 
-    /** Returns the source id ({@code elementIndex} 0) or a word of one of the {@code count} signals of a vertex. */
-    long getElement(int vertex, int count, int signalIndex, int elementIndex) {
-        Objects.checkIndex(signalIndex, count);
-        if (sortedVertex != vertex) {
-            sortSignals(vertex, count);
-        }
-        return UnsafeApi.getLong(getElementAddress(sortedMessages[signalIndex], elementIndex));
+    boolean isSelected(int vertex) {
+        return vertex == selectedVertex;
     }
 
-    /** Prefetches the start positions of {@code count} vertices and returns a checksum. */
-    int prefetchStarts(int[] vertices, int count) {
-        return starts.prefetchElements(vertices, count);
+    /** Sorts the {@code count} signals of {@code vertex} for {@link #getElement}. */
+    void selectVertex(int vertex, int slot, int count) {
+        if (count > 0) {
+            sortSignals(slot, count);
+        }
+        selectedVertex = vertex;
+        selectedCount = count;
+    }
+
+    /** Returns the source id ({@code elementIndex} 0) or a word of a signal of the selected vertex. */
+    long getElement(int signalIndex, int elementIndex) {
+        int message = sortedMessages[Objects.checkIndex(signalIndex, selectedCount)];
+        return UnsafeApi.getLong(getElementAddress(message, elementIndex));
     }
 
     void clear() {
+        if (messageCount > 0) {
+            buffers.messages.trimCapacity(RETAINED_BYTES);
+            buffers.messagesByTarget.trimCapacity(RETAINED_BYTES);
+        }
         messageCount = 0;
         signalCount = 0;
-        sortedVertex = -1;
+        groupedCount = 0;
+        selectedVertex = -1;
         sortedMessages = IntArrays.EMPTY_ARRAY;
         sortBuffer = IntArrays.EMPTY_ARRAY;
-        buffers.messages.trimCapacity(RETAINED_BYTES);
-        buffers.messagesByTarget.trimCapacity(RETAINED_BYTES);
     }
 
     /** Replaces a message's negative encoding of its source vertex or group, since most are never read. */
@@ -136,11 +152,11 @@ final class SignalLists {
         }
     }
 
-    private void sortSignals(int vertex, int count) {
+    private void sortSignals(int slot, int count) {
         sortedMessages = IntArrays.grow(sortedMessages, count, 0);
         sortBuffer = IntArrays.grow(sortBuffer, count, 0);
         long address = buffers.messagesByTarget.getAddress()
-                + (long) UnsafeApi.getInt(starts.getAddress(vertex)) * Integer.BYTES;
+                + (long) UnsafeApi.getInt(starts.getAddress(slot)) * Integer.BYTES;
         for (int index = 0; index < count; index++) {
             sortedMessages[index] = UnsafeApi.getInt(address + (long) index * Integer.BYTES);
         }
@@ -149,7 +165,6 @@ final class SignalLists {
             // Each source shard contributes an ascending run, which a merge sort exploits.
             IntArrays.mergeSort(sortedMessages, 0, count, messageOrder, sortBuffer);
         }
-        sortedVertex = vertex;
     }
 
     private int compareMessages(int left, int right) {

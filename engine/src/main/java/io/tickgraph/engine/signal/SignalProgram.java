@@ -1,42 +1,79 @@
 package io.tickgraph.engine.signal;
 
 import io.tickgraph.api.EdgeFunction;
+import io.tickgraph.api.EdgeSignal;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.StaticWakeEdgeFunction;
 import io.tickgraph.engine.jit.Specializer;
+import io.tickgraph.engine.jit.VectorSupport;
 import java.lang.invoke.MethodHandles;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The signal types of a model with the loops over their edge functions, shared by all executors of a run. */
+/** What the executors of a run share about the model's signal types. */
 public final class SignalProgram {
-    private final List<SignalType> types;
-    private final @Nullable EdgeLoop[] edgeLoops;
+    /**
+     * One type.
+     *
+     * @param edgeLoop null if the delivered words are the payload
+     * @param hasWideVectors see {@link VectorSupport#hasWideVectors}
+     */
+    record Plan(
+            SignalType type,
+            DeliveryStrategy strategy,
+            @Nullable EdgeLoop edgeLoop,
+            boolean hasWideVectors) {}
 
-    public SignalProgram(List<SignalType> types, boolean specialized) {
-        this.types = types;
-        edgeLoops = new EdgeLoop[types.size()];
-        for (SignalType type : types) {
-            EdgeFunction function = type.edgeFunction();
-            if (function != null) {
-                edgeLoops[type.index()] = specialized
-                        ? (EdgeLoop) Specializer.createClone(MethodHandles.lookup(), EdgeLoopTemplate.class, function)
-                        : new EdgeLoopTemplate(function);
+    /** The edge function with which a type that declares none is pulled. */
+    private record PayloadCopy(int wordCount) implements EdgeFunction {
+        @Override
+        public boolean apply(EdgeSignal signal) {
+            for (int word = 0; word < wordCount; word++) {
+                signal.setWord(word, signal.getPayload(word));
             }
+            return true;
         }
     }
 
-    /** Returns whether the signals of {@code type} can be {@link DeferredSignals}. */
-    public static boolean isDeferrable(SignalType type) {
-        return type.randomWake() != null && type.edgeFunction() instanceof StaticWakeEdgeFunction;
+    private final List<Plan> plans;
+
+    public SignalProgram(List<SignalType> types, boolean specialized) {
+        plans = types.stream().map(type -> createPlan(type, specialized)).toList();
     }
 
-    List<SignalType> getTypes() {
-        return types;
+    /** Returns the memory per vertex that the signals need besides their captured state. */
+    public double estimateVertexBytes(double meanDegree, double cutDegree, boolean directed) {
+        double sizeBytes = 0;
+        for (Plan plan : plans) {
+            SignalType type = plan.type();
+            sizeBytes += 2
+                    + (type.combined() ? type.wordCount() * Long.BYTES : Integer.BYTES)
+                    + cutDegree * (type.payloadBytes() + 0.5);
+        }
+        if (plans.stream().anyMatch(plan -> plan.strategy() == DeliveryStrategy.PULL)) {
+            sizeBytes += Integer.BYTES * (directed ? 2 + meanDegree : 1 + cutDegree);
+        }
+        return sizeBytes + Integer.BYTES;
     }
 
-    @Nullable
-    EdgeLoop getEdgeLoop(SignalType type) {
-        return edgeLoops[type.index()];
+    List<Plan> getPlans() {
+        return plans;
+    }
+
+    private static Plan createPlan(SignalType type, boolean specialized) {
+        DeliveryStrategy strategy = DeliveryStrategy.selectStrategy(type);
+        EdgeFunction function = type.edgeFunction();
+        if (function == null && strategy == DeliveryStrategy.PULL) {
+            double probability = Objects.requireNonNull(type.randomWake()).probability();
+            function = new StaticWakeEdgeFunction(new PayloadCopy(type.wordCount()), (_, _) -> probability, false);
+        }
+        EdgeLoop loop = null;
+        if (function != null) {
+            loop = specialized
+                    ? (EdgeLoop) Specializer.createClone(MethodHandles.lookup(), EdgeLoopTemplate.class, function)
+                    : new EdgeLoopTemplate(function);
+        }
+        return new Plan(type, strategy, loop, VectorSupport.hasWideVectors());
     }
 }

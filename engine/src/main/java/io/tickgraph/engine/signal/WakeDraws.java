@@ -26,17 +26,17 @@ final class WakeDraws {
     private final long[] successes = new long[MAX_GROUP_COUNT];
 
     /**
-     * Draws for {@code vertexCount} vertices, a multiple of 64, whose counts start at {@code firstVertex}.
+     * Draws for {@code vertexCount} vertices, a multiple of 64, whose 8-bit counts start at {@code countsAddress}.
      *
      * @param firstState the input of the mixing function for the first vertex
      */
-    void drawRange(byte[] counts, int firstVertex, int vertexCount, long firstState, int unitsPerSignal) {
+    void drawRange(long countsAddress, int vertexCount, long firstState, int unitsPerSignal) {
         UnsafeApi.copyMemory(
-                counts,
-                NativeMemory.BYTE_ARRAY_OFFSET + Objects.checkFromIndexSize(firstVertex, vertexCount, counts.length),
+                null,
+                countsAddress,
                 countGroups,
                 NativeMemory.LONG_ARRAY_OFFSET,
-                vertexCount);
+                Objects.checkIndex(vertexCount, MAX_VERTEX_COUNT + 1));
         int groupCount = vertexCount / Long.BYTES;
         Arrays.fill(successes, 0, groupCount, 0);
         for (int lane = Long.BYTES - 1; lane >= 0; lane--) {

@@ -3,112 +3,156 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RandomWake;
-import io.tickgraph.engine.jit.VectorSupport;
+import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
-import io.tickgraph.engine.memory.NativeArena;
-import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.graph.GraphShard;
-import org.agrona.UnsafeApi;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
-/** Decides which recipients the signals of a type with a {@link RandomWake} wake. */
+/** Finds the vertices whose wake flag is on and whose draw of a {@link RandomWake} is below their sum of units. */
 final class WakeFilter {
     /** With more signals and more waking vertices than one per this many vertices, all vertices draw. */
     private static final int BULK_DRAW_RATIO = 6;
 
+    private static final int BLOCK_WORD_COUNT = WakeDraws.MAX_VERTEX_COUNT / Long.SIZE;
+
     private final GraphShard graph;
     private final RandomStream stream;
-    private final int unitsPerSignal;
+    private final SignalCounts counts;
+    private final IndexSet nonWaking;
+    private final int unitsPerCount;
+    private final boolean supportsBulkDraws;
 
-    /** The saturated sum of units per vertex. It stays unallocated while all signals have {@link #unitsPerSignal}. */
-    private final NativeArray unitSums;
+    /** After {@link #prepareDraws}, a superset of the vertices to find, in any order and with duplicates. */
+    private final SourceList candidates;
 
-    private long tickKey;
+    /** The tick that {@link #candidates} belongs to, or 0. */
+    private final CheckedLong preparedTick;
 
-    WakeFilter(RandomWake rule, GraphShard graph, NativeArena arena) {
+    /** Creates a filter in which a vertex has {@code unitsPerCount} times its element of {@code counts}. */
+    WakeFilter(
+            SignalProgram.Plan plan,
+            GraphShard graph,
+            SignalCounts counts,
+            int unitsPerCount,
+            IndexSet nonWaking,
+            CheckedParts parts) {
         this.graph = graph;
-        stream = rule.stream();
-        unitsPerSignal = RandomWake.convertToUnits(rule.probability());
-        unitSums = new NativeArray(graph.getVertexCount(), Character.BYTES, arena);
+        this.counts = counts;
+        this.unitsPerCount = unitsPerCount;
+        this.nonWaking = nonWaking;
+        stream = Objects.requireNonNull(plan.type().randomWake()).stream();
+        supportsBulkDraws = plan.hasWideVectors() && graph.hasContiguousIds();
+        candidates = parts.addPart(new SourceList(0));
+        preparedTick = parts.addPart(new CheckedLong());
     }
 
-    /** Adds the units that an edge function gave to each signal. The targets must be valid vertices. */
-    void addUnits(int[] targets, int[] units, int signalCount) {
-        unitSums.ensureAllocated();
-        for (int index = 0; index < signalCount; index++) {
-            long address = unitSums.getAddress(targets[index]);
-            UnsafeApi.putChar(
-                    address, (char) Math.min(RandomWake.UNIT_COUNT, UnsafeApi.getChar(address) + units[index]));
-        }
+    /** Draws before the counts are final. {@link #addCandidates} must then get each vertex whose count increases. */
+    void prepareDraws(int tick, long signalCount) {
+        discardDraws();
+        listVertices(tick, signalCount, candidates.getSources());
+        candidates.addToChecksum(0);
+        preparedTick.set(tick);
     }
 
-    void setTick(int tick) {
-        tickKey = stream.computeTickKey(tick, 0);
+    void discardDraws() {
+        candidates.clear();
+        preparedTick.set(0);
     }
 
-    /**
-     * Adds the vertices outside {@code nonWaking} whose draw succeeds to {@code activeVertices}, scanning all counts.
-     */
-    void wakeAllVertices(long signalCount, IndexSet nonWaking, SignalCounts counts, IndexSet activeVertices) {
-        if (prefersBulkDraws(signalCount, nonWaking)) {
-            drawInBulk(nonWaking, counts, activeVertices, Workspace.getCurrent().wakeDraws);
+    void addCandidates(int[] vertices, int count) {
+        if (preparedTick.get() == 0) {
             return;
         }
-        for (int word = 0; word < nonWaking.getWordCount(); word++) {
-            activeVertices.addWord(
-                    word, selectVertices(word, counts.findNonZero(word) & ~nonWaking.getWord(word), counts));
+        int first = candidates.getSize();
+        int size = first;
+        int[] values = candidates.getSources().resize(first + count);
+        for (int index = 0; index < count; index++) {
+            values[size] = vertices[index];
+            size += 1 - nonWaking.getBit(vertices[index]);
+        }
+        candidates.getSources().resize(size);
+        candidates.addToChecksum(first);
+    }
+
+    /** Replaces the content of {@code output} with the vertices of {@code tick}, in any order and with duplicates. */
+    void findVertices(int tick, long signalCount, IndexList output) {
+        output.resize(0);
+        if (preparedTick.get() == tick) {
+            candidates.appendSourcesTo(output);
+            retainSuccesses(computeTickKey(tick), output, 0);
+        } else {
+            listVertices(tick, signalCount, output);
+        }
+        discardDraws();
+    }
+
+    long computeTickKey(int tick) {
+        return stream.computeTickKey(tick, 0);
+    }
+
+    /** Returns the draw of {@code vertex} in units. A larger sum of units wakes it. */
+    long drawUnits(long tickKey, int vertex) {
+        return RandomStream.drawWithKey(tickKey, graph.getVertexId(vertex)) >>> (Long.SIZE - RandomWake.UNIT_BITS);
+    }
+
+    private void listVertices(int tick, long signalCount, IndexList output) {
+        long tickKey = computeTickKey(tick);
+        boolean drawsInBulk = prefersBulkDraws(signalCount);
+        int wordCount = nonWaking.getWordCount();
+        for (int word = counts.findNextWord(0); word < wordCount; word = counts.findNextWord(word + BLOCK_WORD_COUNT)) {
+            int first = output.getSize();
+            int endWord = Math.min(wordCount, word + BLOCK_WORD_COUNT);
+            if (drawsInBulk) {
+                drawInBulk(tickKey, word, endWord, output);
+            } else {
+                listRecipients(word, endWord, output);
+            }
+            retainSuccesses(tickKey, output, first);
         }
     }
 
     /** Returns whether {@link #drawInBulk} is possible, and cheaper than a draw for each waking recipient. */
-    private boolean prefersBulkDraws(long signalCount, IndexSet nonWaking) {
+    private boolean prefersBulkDraws(long signalCount) {
         int minCount = graph.getVertexCount() / BULK_DRAW_RATIO;
-        return graph.getVertexCount() >= IndexSet.REGION_SIZE
+        return supportsBulkDraws
+                && counts.isDense()
                 && signalCount > minCount
-                && !unitSums.isAllocated()
-                && graph.hasContiguousIds()
-                && graph.getVertexCount() - nonWaking.countMembers() > minCount
-                && VectorSupport.hasWideVectors();
+                && graph.getVertexCount() - nonWaking.countMembers() > minCount;
     }
 
-    private void drawInBulk(IndexSet nonWaking, SignalCounts counts, IndexSet activeVertices, WakeDraws draws) {
-        int paddedCount = nonWaking.getWordCount() * Long.SIZE;
-        for (int first = 0; first < paddedCount; first += WakeDraws.MAX_VERTEX_COUNT) {
-            int count = Math.min(WakeDraws.MAX_VERTEX_COUNT, paddedCount - first);
-            draws.drawRange(
-                    counts.getBytes(),
-                    first,
-                    count,
-                    tickKey + graph.getVertexId(first) * Hashing.GAMMA,
-                    unitsPerSignal);
-            for (int offset = 0; offset < count / Long.SIZE; offset++) {
-                int word = first / Long.SIZE + offset;
-                activeVertices.addWord(word, draws.getWord(offset) & ~nonWaking.getWord(word));
-            }
+    private void listRecipients(int firstWord, int endWord, IndexList output) {
+        for (int word = firstWord; word < endWord; word = counts.findNextWord(word + 1)) {
+            output.appendBits(word << IndexSet.WORD_SHIFT, counts.findPositive(word) & ~nonWaking.getWord(word));
         }
-        counts.forEachCarry(vertex -> {
-            int word = vertex >>> IndexSet.WORD_SHIFT;
-            activeVertices.addWord(word, selectVertices(word, (1L << vertex) & ~nonWaking.getWord(word), counts));
-        });
     }
 
-    void clearUnits(@Nullable IndexList vertices) {
-        unitSums.clear(vertices);
-    }
-
-    /** Returns the {@code candidates} in one word of an {@link IndexSet} whose draw succeeds. */
-    long selectVertices(int wordIndex, long candidates, SignalCounts counts) {
-        long selected = 0;
-        for (long bits = candidates; bits != 0; bits &= bits - 1) {
-            int vertex = (wordIndex << IndexSet.WORD_SHIFT) + Long.numberOfTrailingZeros(bits);
-            long units =
-                    unitSums.isAllocated() ? unitSums.get(vertex) : (long) counts.getCount(vertex) * unitsPerSignal;
-            if (RandomStream.drawWithKey(tickKey, graph.getVertexId(vertex)) >>> (Long.SIZE - RandomWake.UNIT_BITS)
-                    < units) {
-                selected |= Long.lowestOneBit(bits);
-            }
+    /** Appends the waking vertices whose draw succeeds by the low byte of their count, or whose count has more. */
+    private void drawInBulk(long tickKey, int firstWord, int endWord, IndexList output) {
+        WakeDraws draws = Workspace.getCurrent().wakeDraws;
+        int firstVertex = firstWord << IndexSet.WORD_SHIFT;
+        draws.drawRange(
+                counts.getAddress(firstVertex),
+                (endWord - firstWord) << IndexSet.WORD_SHIFT,
+                tickKey + graph.getVertexId(firstVertex) * Hashing.GAMMA,
+                unitsPerCount);
+        for (int word = firstWord; word < endWord; word++) {
+            long bits = draws.getWord(word - firstWord) | counts.getCarriers().getWord(word);
+            output.appendBits(word << IndexSet.WORD_SHIFT, bits & ~nonWaking.getWord(word));
         }
-        return selected;
+    }
+
+    /** Removes the vertices from index {@code first} whose draw fails. */
+    private void retainSuccesses(long tickKey, IndexList vertices, int first) {
+        int[] values = vertices.getValues();
+        int end = vertices.getSize();
+        int size = first;
+        for (int index = first; index < end; index++) {
+            int vertex = values[index];
+            long margin = drawUnits(tickKey, vertex) - counts.getTargetCount(vertex) * unitsPerCount;
+            values[size] = vertex;
+            size += (int) (margin >>> (Long.SIZE - 1));
+        }
+        vertices.resize(size);
     }
 }

@@ -3,20 +3,16 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.graph.GraphShard;
 
-/** The argument of a model's wake function while {@link WakeLevelCache} loads rows. */
+/** The argument of a model's wake function. */
 final class WakeLevelCursor extends ShardEdge {
-    private EdgeBatch batch = new EdgeBatch();
+    private final EdgeBatch batch;
     private int row;
     private int position;
-    private int edge;
+    private boolean hasReadId;
 
-    WakeLevelCursor(GraphShard graph) {
+    WakeLevelCursor(GraphShard graph, EdgeBatch batch) {
         super(graph);
-    }
-
-    void setBatch(EdgeBatch edges) {
-        batch = edges;
-        prefetchAttributes(edges);
+        this.batch = batch;
     }
 
     void moveTo(int rowIndex, int targetPosition, int edgeIndex) {
@@ -25,9 +21,9 @@ final class WakeLevelCursor extends ShardEdge {
         edge = edgeIndex;
     }
 
-    @Override
-    int getEdge() {
-        return edge;
+    /** Returns whether the function has read anything in which the edges of a row differ. */
+    boolean hasReadEdge() {
+        return hasReadId || readAttributes != 0;
     }
 
     @Override
@@ -37,6 +33,7 @@ final class WakeLevelCursor extends ShardEdge {
 
     @Override
     public long getTargetId() {
+        hasReadId = true;
         return graph.getVertexId(batch.targets[position]);
     }
 

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.signal;
 
+import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.NativeArena;
@@ -11,24 +12,26 @@ import java.util.List;
 final class Workspace {
     private static final ThreadLocal<Workspace> CURRENT = ThreadLocal.withInitial(Workspace::new);
 
+    /** The memory that one signal type uses from the start to the end of a tick. */
+    record TypeBuffers(
+            BroadcastSender.Buffers sender, SignalLists.Buffers lists, PullInbox.Slots slots, IndexList flagChanges) {}
+
     private final NativeArena arena = NativeArena.createWithHugePages();
 
-    final IndexList senders = new IndexList();
+    // These lists and batches hold no data between the steps of a tick.
+    final IndexList sources = new IndexList();
+    final IndexList positions = new IndexList();
     final IndexList senderWeights = new IndexList();
     final IndexList boundaryEntries = new IndexList();
     final IndexList boundarySenders = new IndexList();
-    final IndexList freeChunks = new IndexList();
-    final IndexList wakeUnits = new IndexList();
-    final IndexList selectedPositions = new IndexList();
-
-    final ChunkList addedChunks = new ChunkList(arena);
-    final WakeDraws wakeDraws = new WakeDraws();
     final EdgeBatch edges = new EdgeBatch();
-    final EdgeBatch evaluatedEdges = new EdgeBatch();
+    final EdgeBatch neighbors = new EdgeBatch();
+    final EdgeBatch evaluated = new EdgeBatch();
+    final long[] wakeUnits = new long[EdgeEvaluator.OUTPUT_ROW_COUNT];
+    final WakeDraws wakeDraws = new WakeDraws();
     final ByteWriter outbox = new ByteWriter();
 
-    private final List<SignalLists.Buffers> listBuffers = new ArrayList<>();
-    private final List<BroadcastSender.Buffers> senderBuffers = new ArrayList<>();
+    private final List<TypeBuffers> typeBuffers = new ArrayList<>();
     private final NativeBuffer operands = new NativeBuffer(arena);
 
     private Workspace() {}
@@ -42,17 +45,23 @@ final class Workspace {
         return operands.reserveBytes((long) count * Long.BYTES);
     }
 
-    SignalLists.Buffers getListBuffers(int typeIndex) {
-        while (listBuffers.size() <= typeIndex) {
-            listBuffers.add(new SignalLists.Buffers(arena));
+    /** Returns an array that starts with {@code 0..count-1}. */
+    int[] listAllPositions(int count) {
+        int[] values = positions.resize(count);
+        for (int index = 0; index < count; index++) {
+            values[index] = index;
         }
-        return listBuffers.get(typeIndex);
+        return values;
     }
 
-    BroadcastSender.Buffers getSenderBuffers(int typeIndex) {
-        while (senderBuffers.size() <= typeIndex) {
-            senderBuffers.add(new BroadcastSender.Buffers());
+    TypeBuffers getTypeBuffers(SignalType type) {
+        while (typeBuffers.size() <= type.index()) {
+            typeBuffers.add(new TypeBuffers(
+                    new BroadcastSender.Buffers(),
+                    new SignalLists.Buffers(arena),
+                    new PullInbox.Slots(),
+                    new IndexList()));
         }
-        return senderBuffers.get(typeIndex);
+        return typeBuffers.get(type.index());
     }
 }

@@ -1,0 +1,88 @@
+package io.tickgraph.engine.signal;
+
+import io.tickgraph.api.SignalType;
+import io.tickgraph.engine.memory.CheckedArray;
+import io.tickgraph.engine.memory.CheckedLong;
+import io.tickgraph.engine.memory.IndexList;
+
+/**
+ * The broadcasts to remove from an inbox and to add to it, so that it has those of the next tick. If more change than a
+ * limit allows, the record is incomplete, and the inbox must be rebuilt instead.
+ */
+final class BroadcastChanges {
+    /** The limit with which nothing is recorded. */
+    static final int NOT_RECORDED = -1;
+
+    private final boolean remote;
+    private final SourceList removed;
+    private final SourceList added;
+
+    /** One more than the number of changes that may still be recorded; not positive if the record is incomplete. */
+    private final CheckedLong capacity;
+
+    /** Creates an incomplete record of incoming groups if {@code remote}, otherwise of vertices. */
+    BroadcastChanges(SignalType type, boolean remote, CheckedParts parts) {
+        this.remote = remote;
+        removed = parts.addPart(new SourceList(type.getPayloadWordCount()));
+        added = parts.addPart(new SourceList(type.getPayloadWordCount()));
+        capacity = parts.addPart(new CheckedLong());
+    }
+
+    /** Discards the recorded changes, and accepts up to {@code maxChangeCount} new ones. */
+    void startRecording(long maxChangeCount) {
+        removed.clear();
+        added.clear();
+        capacity.set(maxChangeCount + 1);
+    }
+
+    boolean isComplete() {
+        return capacity.get() > 0;
+    }
+
+    /** Records that the broadcasts of {@code sources} end. {@code payloads} must still have their payloads. */
+    void recordRemovals(IndexList sources, CheckedArray[] payloads) {
+        appendSources(sources, payloads, removed);
+    }
+
+    void recordAdditions(IndexList sources, CheckedArray[] payloads) {
+        appendSources(sources, payloads, added);
+    }
+
+    /** Records that the broadcasts in the rows of {@code batch} end. */
+    void recordRemovedRows(EdgeBatch batch, int wordCount) {
+        if (reserveChanges(batch.rowCount)) {
+            int first = removed.getSize();
+            removed.getSources().appendAll(batch.sources, batch.rowCount);
+            System.arraycopy(batch.words, 0, removed.getWords(), first * wordCount, batch.rowCount * wordCount);
+            removed.addToChecksum(first);
+        }
+    }
+
+    /** Applies a complete record. */
+    void applyTo(Inbox inbox, Workspace workspace) {
+        applyList(removed, -1, inbox, workspace);
+        applyList(added, 1, inbox, workspace);
+    }
+
+    private void applyList(SourceList list, int sign, Inbox inbox, Workspace workspace) {
+        list.verifyChecksum();
+        for (int first = 0; first < list.getSize(); first += workspace.edges.rowCount) {
+            workspace.edges.selectSources(remote, list, first);
+            inbox.deliverRows(sign, workspace);
+        }
+    }
+
+    private void appendSources(IndexList sources, CheckedArray[] payloads, SourceList list) {
+        if (reserveChanges(sources.getSize())) {
+            int first = list.getSize();
+            list.getSources().appendAll(sources.getValues(), sources.getSize());
+            list.loadPayloads(first, payloads);
+            list.addToChecksum(first);
+        }
+    }
+
+    private boolean reserveChanges(int count) {
+        capacity.add(-count);
+        return count > 0 && isComplete();
+    }
+}

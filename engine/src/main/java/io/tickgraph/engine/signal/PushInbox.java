@@ -1,0 +1,173 @@
+package io.tickgraph.engine.signal;
+
+import io.tickgraph.api.Combiner;
+import io.tickgraph.api.RandomWake;
+import io.tickgraph.api.Reduction;
+import io.tickgraph.api.TickView;
+import io.tickgraph.engine.CorruptStateException;
+import io.tickgraph.engine.ModelException;
+import io.tickgraph.engine.memory.CheckedArray;
+import io.tickgraph.engine.memory.IndexList;
+import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.engine.memory.NativeArena;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An inbox in which a signal is stored or combined when it is delivered. A vertex is its own slot. */
+final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
+    private final @Nullable EdgeEvaluator evaluator;
+    private final @Nullable WakeFilter wakeFilter;
+
+    /** Whether an edge function gives each signal a wake probability. */
+    private final boolean sumsUnits;
+
+    /** The sum of those probabilities per vertex, in units. */
+    private final CombinedWords unitSums;
+
+    PushInbox(SignalProgram.Plan plan, ShardTopology topology, NativeArena arena, CheckedParts parts) {
+        super(plan.type(), topology, arena, parts);
+        evaluator = plan.edgeLoop() == null ? null : new EdgeEvaluator(plan, graph);
+        RandomWake randomWake = type.randomWake();
+        sumsUnits = randomWake != null && evaluator != null;
+        List<Combiner> unitCombiners =
+                sumsUnits ? List.of(Combiner.ofBounded(Reduction.SUM, RandomWake.UNIT_COUNT)) : List.of();
+        unitSums = parts.addPart(new CombinedWords(unitCombiners, topology.getMaxDegree(), counts, arena));
+        wakeFilter = randomWake == null
+                ? null
+                : new WakeFilter(
+                        plan,
+                        graph,
+                        counts,
+                        RandomWake.convertToUnits(sumsUnits ? 1 : randomWake.probability()),
+                        flags.getNonWaking(),
+                        parts);
+    }
+
+    @Override
+    int countSignals(int vertex) {
+        return (int) counts.getCount(vertex);
+    }
+
+    @Override
+    int getSlot(int vertex) {
+        return vertex;
+    }
+
+    @Override
+    void setSendingTick(TickView sendingTick) {
+        if (evaluator != null) {
+            evaluator.setSendingTick(sendingTick);
+        }
+    }
+
+    @Override
+    void applyEdges(int sign, Workspace workspace) {
+        EdgeBatch batch = workspace.edges;
+        if (evaluator == null) {
+            storeSignals(batch, sign);
+        } else {
+            evaluator.evaluateBatch(
+                    batch, batch.targets, type.wakingOnly() ? flags.getNonWaking() : null, this, workspace);
+        }
+    }
+
+    @Override
+    public void acceptSignals(EdgeBatch signals, long[] wakeUnits) {
+        storeSignals(signals, 1);
+        unitSums.combineBatch(signals, wakeUnits, 1);
+    }
+
+    @Override
+    public void acceptFailure(int slot, int wakeUnits, ModelException failure) {
+        throw failure;
+    }
+
+    /** Adds a batch in which each edge stands for {@code multiplicity} signals that the sender has combined. */
+    void deliverPartial(EdgeBatch batch, int multiplicity) {
+        signalCount.add((long) multiplicity * batch.targetCount);
+        storeSignals(batch, multiplicity);
+    }
+
+    /**
+     * Gives each vertex of an empty inbox the payloads of its local neighbors. Unlike a push, this only reads at random,
+     * and writes sequentially. The graph must be undirected.
+     *
+     * @param senders null if every vertex with an edge sends
+     */
+    void gatherFromNeighbors(@Nullable IndexSet senders, CheckedArray[] payloads, Workspace workspace) {
+        signalCount.add(counts.countNeighbors(graph, senders));
+        words.pullWords(graph, senders, payloads, workspace);
+    }
+
+    @Override
+    void clearSignals(Workspace workspace) {
+        words.clearWords(workspace.sources);
+        unitSums.clearWords(workspace.sources);
+        counts.clearCounts();
+        signalCount.set(0);
+        if (wakeFilter != null) {
+            wakeFilter.discardDraws();
+        }
+    }
+
+    @Override
+    void prepareWakes(int tick) {
+        if (wakeFilter != null) {
+            wakeFilter.prepareDraws(tick, signalCount.get());
+        }
+    }
+
+    @Override
+    void addWokenVertices(int tick, IndexSet activeVertices, Workspace workspace) {
+        words.markRead();
+        unitSums.markRead();
+        if (wakeFilter == null) {
+            IndexSet nonWaking = flags.getNonWaking();
+            for (int word = counts.findNextWord(0);
+                    word < nonWaking.getWordCount();
+                    word = counts.findNextWord(word + 1)) {
+                activeVertices.addWord(word, counts.findPositive(word) & ~nonWaking.getWord(word));
+            }
+            return;
+        }
+        IndexList vertices = workspace.sources;
+        wakeFilter.findVertices(tick, signalCount.get(), vertices);
+        long tickKey = wakeFilter.computeTickKey(tick);
+        for (int index = 0; index < vertices.getSize(); index++) {
+            int vertex = vertices.getValues()[index];
+            if (!sumsUnits || wakeFilter.drawUnits(tickKey, vertex) < unitSums.getCombined(vertex, 0)) {
+                activeVertices.add(vertex);
+            }
+        }
+    }
+
+    @Override
+    void setReaders(IndexSet activeVertices, Workspace workspace) {
+        if (type.combined() || signalCount.get() == 0) {
+            return;
+        }
+        if (!counts.isIntact()) {
+            // The lists are addressed by the counts, without a bounds check.
+            throw new CorruptStateException(graph.getShardIndex(), "signals " + type.name());
+        }
+        activeVertices.listMembers(workspace.sources);
+        int[] vertices = workspace.sources.getValues();
+        for (int index = 0; index < workspace.sources.getSize(); index++) {
+            lists.reserveSlot(vertices[index], countSignals(vertices[index]));
+        }
+        lists.groupSignals(activeVertices);
+    }
+
+    /** Stores the signals of {@code batch}, each of which adds {@code multiplicity}, or -1 for its removal, to a count. */
+    private void storeSignals(EdgeBatch batch, int multiplicity) {
+        // This also checks the bounds of the targets, which the off-heap structures rely on.
+        counts.addToAll(batch.targets, batch.targetCount, multiplicity);
+        words.combineBatch(batch, batch.words, Integer.signum(multiplicity));
+        if (!type.combined()) {
+            lists.appendBatch(batch);
+        }
+        if (wakeFilter != null && multiplicity > 0) {
+            wakeFilter.addCandidates(batch.targets, batch.targetCount);
+        }
+    }
+}

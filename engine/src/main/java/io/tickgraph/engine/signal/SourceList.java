@@ -1,0 +1,106 @@
+package io.tickgraph.engine.signal;
+
+import io.tickgraph.engine.memory.CheckedArray;
+import io.tickgraph.engine.memory.CheckedState;
+import io.tickgraph.engine.memory.IndexList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+
+/** A list of vertices or incoming groups, each with a payload. */
+final class SourceList implements CheckedState {
+    private static final int RETAINED_LENGTH = 1 << 15;
+
+    private final int wordCount;
+    private IndexList sources = new IndexList();
+    private long[] words = LongArrays.EMPTY_ARRAY;
+    private long checksum;
+    private boolean corrupt;
+
+    SourceList(int wordCount) {
+        this.wordCount = wordCount;
+    }
+
+    IndexList getSources() {
+        return sources;
+    }
+
+    int getWordCount() {
+        return wordCount;
+    }
+
+    int getSize() {
+        return sources.getSize();
+    }
+
+    /** Returns the payload words, source by source, with capacity for all current sources. */
+    long[] getWords() {
+        words = LongArrays.grow(words, Math.multiplyExact(getSize(), wordCount));
+        return words;
+    }
+
+    /** Sets the payloads of the sources from index {@code first} to their values in {@code payloads}. */
+    void loadPayloads(int first, CheckedArray[] payloads) {
+        PayloadFormat.loadPayloads(payloads, sources.getValues(), first, getSize(), getWords());
+    }
+
+    /** Must follow the appending of the sources from index {@code first} to a list that is kept between ticks. */
+    void addToChecksum(int first) {
+        checksum += computeChecksum(first);
+    }
+
+    /** Replaces the content of a kept list. {@code count} words may be fewer than the sources have capacity for. */
+    void copyFrom(IndexList newSources, long[] newWords, int count) {
+        clear();
+        sources.appendAll(newSources.getValues(), newSources.getSize());
+        System.arraycopy(newWords, 0, getWords(), 0, count);
+        addToChecksum(0);
+    }
+
+    /** Verifies a kept list and appends its sources to {@code output}. */
+    void appendSourcesTo(IndexList output) {
+        verifyChecksum();
+        output.appendAll(sources.getValues(), getSize());
+    }
+
+    /** Removes the sources, and frees the memory of an earlier peak. */
+    void clear() {
+        if (sources.getValues().length > RETAINED_LENGTH + 4L * getSize()) {
+            sources = new IndexList();
+            words = LongArrays.EMPTY_ARRAY;
+        }
+        sources.resize(0);
+        checksum = 0;
+    }
+
+    /** Must precede the use of a kept list. {@link #isIntact} reports a mismatch even after {@link #clear}. */
+    void verifyChecksum() {
+        corrupt = !isIntact();
+    }
+
+    @Override
+    public boolean isIntact() {
+        return !corrupt && checksum == computeChecksum(0);
+    }
+
+    @Override
+    public void flipBit(long bitIndex) {
+        if (getSize() > 0 && wordCount > 0 && bitIndex % 3 == 0) {
+            words[(int) (bitIndex / Long.SIZE % ((long) getSize() * wordCount))] ^= 1L << bitIndex;
+        } else if (getSize() > 0) {
+            sources.getValues()[(int) (bitIndex / Integer.SIZE % getSize())] ^= 1 << (int) (bitIndex % Integer.SIZE);
+        }
+    }
+
+    private long computeChecksum(int first) {
+        int[] values = sources.getValues();
+        int size = getSize();
+        int sourceSum = size - first;
+        for (int index = first; index < size; index++) {
+            sourceSum += values[index];
+        }
+        long wordSum = 0;
+        for (int index = first * wordCount; index < size * wordCount; index++) {
+            wordSum += words[index];
+        }
+        return sourceSum + wordSum;
+    }
+}

@@ -1,0 +1,56 @@
+package io.tickgraph.engine.signal;
+
+import io.tickgraph.engine.memory.IndexList;
+import io.tickgraph.engine.memory.IndexSet;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+
+/** The wake flags of one type. A model's changes are only listed, so the flags at delivery stay readable in a tick. */
+final class WakeFlags {
+    private final IndexSet nonWaking;
+
+    /** Each change is twice its vertex, plus 1 if the flag is turned off. */
+    private IndexList changes = new IndexList();
+
+    private final SourceList suspendedChanges;
+
+    WakeFlags(int vertexCount, CheckedParts parts) {
+        nonWaking = parts.addPart(new IndexSet(vertexCount));
+        suspendedChanges = parts.addPart(new SourceList(0));
+    }
+
+    IndexSet getNonWaking() {
+        return nonWaking;
+    }
+
+    /** Lists the changes of a tick in {@code buffer}. */
+    void beginTick(IndexList buffer) {
+        changes = buffer;
+        changes.resize(0);
+    }
+
+    void suspendTick() {
+        suspendedChanges.copyFrom(changes, LongArrays.EMPTY_ARRAY, 0);
+    }
+
+    void resumeTick() {
+        suspendedChanges.appendSourcesTo(changes);
+    }
+
+    boolean hasChanges() {
+        return changes.getSize() > 0;
+    }
+
+    void setFlag(int vertex, boolean wakes) {
+        changes.append(2 * vertex + (wakes ? 0 : 1));
+    }
+
+    void applyChanges() {
+        int[] values = changes.getValues();
+        for (int index = 0; index < changes.getSize(); index++) {
+            if (nonWaking.getBit(values[index] >>> 1) != (values[index] & 1)) {
+                nonWaking.toggle(values[index] >>> 1);
+            }
+        }
+        changes.resize(0);
+    }
+}
