@@ -93,7 +93,7 @@ final class SourceList implements CheckedState {
     private long computeChecksum(int first) {
         int[] values = sources.getValues();
         int size = getSize();
-        int sourceSum = size - first;
+        long sourceSum = (long) size - first;
         for (int index = first; index < size; index++) {
             sourceSum += values[index];
         }
