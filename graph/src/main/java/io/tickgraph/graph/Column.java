@@ -27,9 +27,15 @@ public final class Column {
         return Double.longBitsToDouble(getLong(index));
     }
 
-    /** Reads the memory of a value without decoding it. {@code index} may be the element count. */
-    int touchValue(int index) {
-        return data.getInt(((long) index * bitWidth) >>> 3);
+    /** Prefetches the values at {@code indexes[0..count)}. */
+    void touchValues(int[] indexes, int count) {
+        Section section = data;
+        long width = bitWidth;
+        long base = section.address();
+        long limit = section.maxOffset();
+        for (int position = 0; width > 0 && position < count; position++) {
+            CacheLines.touchLine(base + Math.min(limit, (Integer.toUnsignedLong(indexes[position]) * width) >>> 3));
+        }
     }
 
     boolean isConstant() {

@@ -60,12 +60,12 @@ public final class GraphShard {
     private final Section groupStarts;
     final Section groupEdgeStarts;
     final Section incomingTargets;
-    private final Column vertexIdOffsets;
+    final Column vertexIdOffsets;
 
     /** The id of vertex 0 if all ids are consecutive; otherwise -1. */
     private final long firstContiguousId;
 
-    private final Column groupSourceIds;
+    final Column groupSourceIds;
     private final Column outgoingTargetIds;
     private final Column outgoingEntryIndexes;
     private final Column outgoingGroupOffsets;

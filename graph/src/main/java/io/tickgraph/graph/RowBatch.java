@@ -4,21 +4,23 @@ import java.util.Objects;
 import org.agrona.UnsafeApi;
 
 /**
- * A reusable copy of the rows of many sources of a {@link GraphShard}, in exposed arrays.
+ * The rows of many sources of a {@link GraphShard}: their addresses, or a reusable copy in exposed arrays.
  *
- * <p>Loading rows is bound by cache misses, and Java has no prefetch instruction. So each load is preceded by a loop
- * that only touches the cache lines: with few instructions per miss, many misses are in flight at once. Rows are copied
- * in whole blocks, which makes the number of iterations predictable; the next row overwrites the surplus.
+ * <p>Loading rows is bound by cache misses. So each load is preceded by a loop that only touches the cache lines: with
+ * few instructions per miss, many misses are in flight at once. Rows are copied in whole blocks, which makes the number
+ * of iterations predictable; the next row overwrites the surplus.
  */
 public class RowBatch {
-    private static final int CACHE_LINE_SHIFT = 6;
-    private static final int LOCAL_BLOCK_LENGTH = 16;
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int LOCAL_BLOCK_LENGTH = 8;
     private static final int BOUNDARY_BLOCK_LENGTH = 4;
     private static final int INCOMING_BLOCK_LENGTH = 2;
-    private static final long RECORD_PAIR_SPAN_BYTES = 2 * GraphShard.VERTEX_RECORD_BYTES - Long.BYTES;
+    private static final long RECORD_PAIR_BYTES = 2 * GraphShard.VERTEX_RECORD_BYTES;
+    private static final int TARGET_MASK = GraphShard.MAX_VERTEX_COUNT - 1;
+    private static final long INT_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(int[].class);
 
     /** The rest of a longer row is left to the hardware prefetcher. */
-    private static final int MAX_TOUCHED_LINE_COUNT = 4;
+    private static final int MAX_TOUCHED_BYTES = 3 * CACHE_LINE_BYTES;
 
     public int rowCount;
     public int targetCount;
@@ -34,26 +36,28 @@ public class RowBatch {
     /** The position of each row's first target, followed by {@link #targetCount}. */
     public int[] rowStarts = new int[1];
 
+    /**
+     * The address of each row in the graph, within the bounds of its section. Other sections follow it, so 32 bytes past
+     * a row's end are readable too.
+     */
+    public long[] rowAddresses = new long[0];
+
     public int[] targets = new int[0];
 
     /** The row of each target. Only {@link #loadIncomingEdges} and {@link #loadBoundaryEntries} set it. */
     public int[] targetRows = new int[0];
 
-    /** The sum of the touched bytes. Storing it keeps the compiler from removing the loads. */
-    int touchChecksum;
-
-    private long[] rowOffsets = new long[0];
-    private int[] lines = new int[0];
+    private int[] lastEdges = new int[0];
 
     /** Ensures capacity for {@code rowCapacity} rows and as many targets. The content is lost if the arrays grow. */
     public final void reserveRows(int rowCapacity) {
         if (sources.length < rowCapacity) {
             sources = new int[rowCapacity];
             firstEdges = new int[rowCapacity];
+            lastEdges = new int[rowCapacity];
             outDegrees = new int[rowCapacity];
             rowStarts = new int[rowCapacity + 1];
-            rowOffsets = new long[rowCapacity];
-            lines = new int[rowCapacity * MAX_TOUCHED_LINE_COUNT];
+            rowAddresses = new long[rowCapacity];
         }
         reserveTargets(rowCapacity);
     }
@@ -72,37 +76,57 @@ public class RowBatch {
         rowCount += count;
     }
 
+    /** Like {@link #loadLocalEdges}, but only prefetches the 24-bit targets at {@link #rowAddresses}. */
+    public final void locateLocalEdges(GraphShard shard) {
+        touchRecords(shard);
+        long position = 0;
+        for (int row = 0; row < rowCount; row++) {
+            long record = getRecordAddress(shard, row);
+            int firstEdge = UnsafeApi.getInt(record);
+            long length = getRecordDifference(record, 0);
+            position += length;
+            firstEdges[row] = firstEdge;
+            long offset = GraphShard.computeRowOffset(firstEdge, UnsafeApi.getInt(record + GraphShard.ENTRY_START_OFFSET));
+            setRow(row, shard.rows, offset, length * GraphShard.TARGET_BYTES, position);
+        }
+        setTargetCount(shard.rows, position);
+        touchLongRows(rowAddresses, rowStarts, countScatteredRows());
+    }
+
     /** Loads the targets of the local edges of the sources, which are vertices. */
     public final void loadLocalEdges(GraphShard shard) {
-        locateLocalRows(shard, LOCAL_BLOCK_LENGTH);
+        locateLocalEdges(shard);
         reserveTargets(targetCount);
         for (int row = 0; row < rowCount; row++) {
-            shard.rows.copyElements(
-                    rowOffsets[row],
-                    GraphShard.TARGET_BYTES,
-                    getRowLength(row),
-                    LOCAL_BLOCK_LENGTH,
-                    targets,
-                    rowStarts[row]);
+            copyLongRow(rowAddresses[row], targets, getElementOffset(rowStarts[row]), getElementOffset(rowStarts[row + 1]));
         }
     }
 
     /** Loads the targets of the incoming cut edges of the sources, which are groups. */
     public final void loadIncomingEdges(GraphShard shard) {
         Section edgeStarts = shard.groupEdgeStarts;
-        touchChecksum = edgeStarts.touchElements(sources, countScatteredRows(), Integer.BYTES, 0);
+        edgeStarts.touchElements(sources, countScatteredRows(), Integer.BYTES, Integer.BYTES);
         long position = 0;
         for (int row = 0; row < rowCount; row++) {
             long bounds = edgeStarts.getLong((long) sources[row] * Integer.BYTES);
             int firstEdge = (int) bounds;
-            position += Integer.toUnsignedLong((int) (bounds >>> Integer.SIZE) - firstEdge);
+            long length = Integer.toUnsignedLong((int) (bounds >>> Integer.SIZE) - firstEdge);
+            position += length;
             firstEdges[row] = shard.getLocalEdgeCount() + firstEdge;
-            setRow(row, (long) firstEdge * GraphShard.TARGET_BYTES, position);
+            long offset = (long) firstEdge * GraphShard.TARGET_BYTES;
+            setRow(row, shard.incomingTargets, offset, length * GraphShard.TARGET_BYTES, position);
         }
-        Section section = shard.incomingTargets;
-        touchShortRows(section, position, INCOMING_BLOCK_LENGTH * GraphShard.TARGET_BYTES);
+        prepareShortRows(shard.incomingTargets, position, Long.BYTES);
         for (int row = 0; row < rowCount; row++) {
-            copyShortRow(section, row, GraphShard.TARGET_BYTES, INCOMING_BLOCK_LENGTH);
+            long source = rowAddresses[row];
+            long offset = getElementOffset(rowStarts[row]);
+            long endOffset = getElementOffset(rowStarts[row + 1]);
+            do {
+                copyTwoTargets(source, targets, offset);
+                putTwice(targetRows, offset, row);
+                source += INCOMING_BLOCK_LENGTH * GraphShard.TARGET_BYTES;
+                offset += INCOMING_BLOCK_LENGTH * Integer.BYTES;
+            } while (isBefore(offset, endOffset));
         }
     }
 
@@ -120,61 +144,83 @@ public class RowBatch {
                     UnsafeApi.getInt(record + GraphShard.VERTEX_RECORD_BYTES),
                     UnsafeApi.getInt(record + GraphShard.ENTRY_START_OFFSET));
             // An empty row gets offset 0, which spares its cache miss.
-            setRow(row, offset & (-entryCount >> (Long.SIZE - 1)), position);
+            offset &= -entryCount >> (Long.SIZE - 1);
+            setRow(row, shard.rows, offset, entryCount * GraphShard.BOUNDARY_ENTRY_BYTES, position);
         }
-        Section section = shard.rows;
-        touchShortRows(section, position, BOUNDARY_BLOCK_LENGTH * GraphShard.BOUNDARY_ENTRY_BYTES);
+        int blockBytes = BOUNDARY_BLOCK_LENGTH * GraphShard.BOUNDARY_ENTRY_BYTES;
+        prepareShortRows(shard.rows, position, blockBytes);
         for (int row = 0; row < rowCount; row++) {
-            copyShortRow(section, row, GraphShard.BOUNDARY_ENTRY_BYTES, BOUNDARY_BLOCK_LENGTH);
+            long source = rowAddresses[row];
+            long offset = getElementOffset(rowStarts[row]);
+            long endOffset = getElementOffset(rowStarts[row + 1]);
+            do {
+                UnsafeApi.putLong(targets, offset, UnsafeApi.getLong(source));
+                UnsafeApi.putLong(targets, offset + Long.BYTES, UnsafeApi.getLong(source + Long.BYTES));
+                putTwice(targetRows, offset, row);
+                putTwice(targetRows, offset + Long.BYTES, row);
+                source += blockBytes;
+                offset += blockBytes;
+            } while (isBefore(offset, endOffset));
         }
     }
 
     /** Prefetches the first and the last value of each row in the edge attributes with a bit in {@code attributeMask}. */
     public final void touchEdgeValues(GraphShard shard, long attributeMask) {
+        int longRowCount = attributeMask != 0 && targetCount > 2 * rowCount ? rowCount : 0;
+        for (int row = 0; row < longRowCount; row++) {
+            lastEdges[row] = firstEdges[row] + getRowLength(row);
+        }
         for (long bits = attributeMask; bits != 0; bits &= bits - 1) {
             int attributeIndex = Long.numberOfTrailingZeros(bits);
             if (attributeIndex < shard.getEdgeAttributeCount()) {
-                touchColumn(shard.getEdgeAttribute(attributeIndex));
+                shard.getEdgeAttribute(attributeIndex).touchValues(firstEdges, rowCount);
+                shard.getEdgeAttribute(attributeIndex).touchValues(lastEdges, longRowCount);
             }
         }
     }
 
-    private void touchColumn(Column column) {
-        int checksum = 0;
-        for (int row = 0; row < rowCount; row++) {
-            checksum += column.touchValue(firstEdges[row]) + column.touchValue(firstEdges[row] + getRowLength(row));
-        }
-        touchChecksum = checksum;
+    /** Prefetches the ids of the sources, which are groups if {@code remote} and otherwise vertices. */
+    public final void touchSourceIds(GraphShard shard, boolean remote) {
+        (remote ? shard.groupSourceIds : shard.vertexIdOffsets).touchValues(sources, rowCount);
     }
 
     public final int getRowLength(int row) {
         return rowStarts[row + 1] - rowStarts[row];
     }
 
-    /** Returns the row count, or 0 if the ascending sources are so dense that the hardware prefetcher suffices. */
+    /** Returns {@code left < right}, in a form that keeps the compiler from splitting and unrolling a short loop. */
+    public static boolean isBefore(long left, long right) {
+        return left - right < 0;
+    }
+
+    /** Returns the row count, or 0 if the sources are so dense that the hardware prefetcher suffices. */
     private int countScatteredRows() {
         return rowCount == 0 || Math.abs(sources[rowCount - 1] - sources[0]) < 2 * rowCount ? 0 : rowCount;
     }
 
     private void touchRecords(GraphShard shard) {
-        touchChecksum = shard.vertexRecords.touchElements(
-                sources, countScatteredRows(), GraphShard.VERTEX_RECORD_BYTES, RECORD_PAIR_SPAN_BYTES);
+        shard.vertexRecords.touchElements(
+                sources, countScatteredRows(), GraphShard.VERTEX_RECORD_BYTES, RECORD_PAIR_BYTES - 1);
     }
 
     /** Returns the address of the vertex record of a row's source, after one bounds check for it and the next record. */
     private long getRecordAddress(GraphShard shard, int row) {
+        long spanBytes = RECORD_PAIR_BYTES - Long.BYTES;
         long offset = Integer.toUnsignedLong(sources[row]) * GraphShard.VERTEX_RECORD_BYTES;
-        return shard.vertexRecords.getAddress(offset + RECORD_PAIR_SPAN_BYTES) - RECORD_PAIR_SPAN_BYTES;
+        return shard.vertexRecords.getAddress(offset + spanBytes) - spanBytes;
     }
 
-    /** Returns the increase of a counter to the next record. It is unsigned, so a decrease fails {@link #setTargetCount}. */
+    /** Returns the increase of a counter to the next record. It is unsigned, so a decrease fails {@link #setRow}. */
     private static long getRecordDifference(long record, int counterOffset) {
         return Integer.toUnsignedLong(UnsafeApi.getInt(record + counterOffset + GraphShard.VERTEX_RECORD_BYTES)
                 - UnsafeApi.getInt(record + counterOffset));
     }
 
-    private void setRow(int row, long offset, long endPosition) {
-        rowOffsets[row] = offset;
+    private void setRow(int row, Section section, long offset, long sizeBytes, long endPosition) {
+        if (offset < 0 || offset + sizeBytes > section.maxOffset()) {
+            throw new IndexOutOfBoundsException(offset + sizeBytes);
+        }
+        rowAddresses[row] = section.address() + offset;
         rowStarts[row + 1] = (int) endPosition;
     }
 
@@ -182,61 +228,53 @@ public class RowBatch {
         targetCount = (int) Objects.checkIndex(count, Math.min(section.maxOffset(), GraphShard.MAX_EDGE_COUNT) + 1);
     }
 
-    /** Finds the local rows and touches the lines that a copy in blocks of {@code blockLength} targets will read. */
-    private void locateLocalRows(GraphShard shard, int blockLength) {
-        touchRecords(shard);
-        long position = 0;
-        for (int row = 0; row < rowCount; row++) {
-            long record = getRecordAddress(shard, row);
-            int firstEdge = UnsafeApi.getInt(record);
-            position += getRecordDifference(record, 0);
-            firstEdges[row] = firstEdge;
-            setRow(
-                    row,
-                    GraphShard.computeRowOffset(firstEdge, UnsafeApi.getInt(record + GraphShard.ENTRY_START_OFFSET)),
-                    position);
-        }
-        setTargetCount(shard.rows, position);
-        int lastLine = (int) (shard.rows.maxOffset() >>> CACHE_LINE_SHIFT);
-        int lineCount = 0;
-        int scatteredCount = countScatteredRows();
-        for (int row = 0; row < scatteredCount; row++) {
-            long copiedBytes = (long) ((getRowLength(row) + blockLength - 1) & -blockLength) * GraphShard.TARGET_BYTES;
-            int firstLine = (int) (rowOffsets[row] >>> CACHE_LINE_SHIFT);
-            for (int line = 0; line < MAX_TOUCHED_LINE_COUNT; line++) {
-                lines[lineCount + line] = firstLine + line;
-            }
-            int endLine = Math.min(lastLine, (int) ((rowOffsets[row] + copiedBytes) >>> CACHE_LINE_SHIFT)) + 1;
-            lineCount += Math.min(MAX_TOUCHED_LINE_COUNT, endLine - firstLine);
-        }
-        touchChecksum += shard.rows.touchElements(lines, lineCount, 1L << CACHE_LINE_SHIFT, 0);
-    }
-
     /** Ensures capacity for {@code count} targets and touches the first {@code blockBytes} of each row. */
-    private void touchShortRows(Section section, long count, int blockBytes) {
+    private void prepareShortRows(Section section, long count, int blockBytes) {
         setTargetCount(section, count);
         reserveTargets(targetCount);
-        touchChecksum += section.touchRanges(rowOffsets, countScatteredRows(), blockBytes);
+        long[] addresses = rowAddresses;
+        for (int row = 0, end = countScatteredRows(); row < end; row++) {
+            long address = addresses[row];
+            CacheLines.touchLine(address);
+            CacheLines.touchLine(address + blockBytes - 1);
+        }
     }
 
-    private void copyShortRow(Section section, int row, int elementBytes, int blockLength) {
-        int start = rowStarts[row];
-        int end = rowStarts[row + 1];
-        long offset = rowOffsets[row];
-        int mask = -1 >>> (Integer.SIZE - elementBytes * Byte.SIZE);
-        int copiedCount = 0;
-        if (offset + (long) blockLength * elementBytes <= section.maxOffset()) {
-            long address = section.getAddress(offset);
-            for (int lane = 0; lane < blockLength; lane++) {
-                targets[start + lane] = UnsafeApi.getInt(address + (long) lane * elementBytes) & mask;
-                targetRows[start + lane] = row;
-            }
-            copiedCount = blockLength;
+    private static void touchLongRows(long[] addresses, int[] starts, int count) {
+        for (int row = 0; row < count; row++) {
+            long address = addresses[row];
+            // A third of the row, with the surplus of a block, is at most one line.
+            long step = Math.min(MAX_TOUCHED_BYTES / 3, starts[row + 1] - starts[row] + LOCAL_BLOCK_LENGTH / 2);
+            CacheLines.touchLine(address);
+            CacheLines.touchLine(address + step);
+            CacheLines.touchLine(address + 2 * step);
+            CacheLines.touchLine(address + 3 * step);
         }
-        // An unsigned comparison keeps the compiler from splitting and unrolling this short loop.
-        for (long index = copiedCount; Long.compareUnsigned(index, (long) end - start) < 0; index++) {
-            targets[start + (int) index] = section.getInt(offset + index * elementBytes) & mask;
-            targetRows[start + (int) index] = row;
-        }
+    }
+
+    private static void copyLongRow(long address, int[] output, long startOffset, long endOffset) {
+        long source = address;
+        long offset = startOffset;
+        do {
+            copyTwoTargets(source, output, offset);
+            copyTwoTargets(source + 6, output, offset + 8);
+            copyTwoTargets(source + 12, output, offset + 16);
+            copyTwoTargets(source + 18, output, offset + 24);
+            source += LOCAL_BLOCK_LENGTH * GraphShard.TARGET_BYTES;
+            offset += LOCAL_BLOCK_LENGTH * Integer.BYTES;
+        } while (isBefore(offset, endOffset));
+    }
+
+    private static void copyTwoTargets(long source, int[] output, long offset) {
+        UnsafeApi.putInt(output, offset, UnsafeApi.getInt(source) & TARGET_MASK);
+        UnsafeApi.putInt(output, offset + Integer.BYTES, UnsafeApi.getInt(source + GraphShard.TARGET_BYTES) & TARGET_MASK);
+    }
+
+    private static void putTwice(int[] output, long offset, long value) {
+        UnsafeApi.putLong(output, offset, (value << Integer.SIZE) | value);
+    }
+
+    private static long getElementOffset(int index) {
+        return INT_ARRAY_OFFSET + (long) index * Integer.BYTES;
     }
 }

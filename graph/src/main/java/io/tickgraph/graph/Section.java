@@ -37,65 +37,15 @@ record Section(MemorySegment segment, long address, long maxOffset) {
         return UnsafeApi.getLong(getAddress(offset));
     }
 
-    /**
-     * Copies {@code count} unsigned integers of {@code elementBytes} to {@code output}. It copies whole blocks of
-     * {@code blockLength} elements, and at least one, so that the number of iterations is predictable.
-     */
-    void copyElements(long offset, int elementBytes, int count, int blockLength, int[] output, int position) {
-        int mask = -1 >>> (Integer.SIZE - elementBytes * Byte.SIZE);
-        long blockBytes = (long) blockLength * elementBytes;
-        if (offset < 0 || count < 0 || offset + (long) count * elementBytes + blockBytes > maxOffset) {
-            for (int index = 0; index < count; index++) {
-                output[position + index] = getInt(offset + (long) index * elementBytes) & mask;
-            }
-            return;
-        }
-        long source = address + offset;
-        long end = source + (long) count * elementBytes;
-        int target = position;
-        do {
-            for (int lane = 0; lane < blockLength; lane++) {
-                output[target + lane] = UnsafeApi.getInt(source + (long) lane * elementBytes) & mask;
-            }
-            source += blockBytes;
-            target += blockLength;
-            // An unsigned comparison keeps the compiler from splitting and unrolling this short loop.
-        } while (Long.compareUnsigned(source, end) < 0);
-    }
-
-    /** Reads 8 bytes at each offset {@code indexes[i] * strideBytes} and {@code spanBytes} later, and returns a checksum. */
-    int touchElements(int[] indexes, int count, long strideBytes, long spanBytes) {
-        long checksum = 0;
+    /** Touches the offsets {@code indexes[i] * strideBytes}, and those {@code spanBytes} later. */
+    void touchElements(int[] indexes, int count, long strideBytes, long spanBytes) {
+        long base = address;
+        long limit = maxOffset + Long.BYTES - spanBytes;
         for (int position = 0; position < count; position++) {
-            long last = getAddress(Integer.toUnsignedLong(indexes[position]) * strideBytes + spanBytes);
-            checksum += UnsafeApi.getLong(last - spanBytes) + UnsafeApi.getLong(last);
-        }
-        return (int) checksum;
-    }
-
-    /** Reads the first and last of {@code sizeBytes} at each of {@code count} offsets, and returns a checksum. */
-    int touchRanges(long[] offsets, int count, int sizeBytes) {
-        long limit = Math.max(0, maxOffset - sizeBytes);
-        int checksum = 0;
-        for (int position = 0; position < count; position++) {
-            long offset = offsets[position];
-            if (Long.compareUnsigned(offset, limit) < 0) {
-                checksum += UnsafeApi.getByte(address + offset) + UnsafeApi.getByte(address + offset + sizeBytes - 1);
-            }
-        }
-        return checksum;
-    }
-
-    /** Copies {@code sizeBytes}, which is not negative, in whole blocks of {@code blockBytes}, a multiple of 8. */
-    void copyBytes(long offset, long sizeBytes, int blockBytes, long destination) {
-        long source = getAddress(offset);
-        if (offset + sizeBytes + blockBytes > maxOffset) {
-            UnsafeApi.copyMemory(source, destination, getAddress(offset + sizeBytes) - source);
-            return;
-        }
-        for (long block = 0; Long.compareUnsigned(block, sizeBytes) < 0; block += blockBytes) {
-            for (int word = 0; word < blockBytes; word += Long.BYTES) {
-                UnsafeApi.putLong(destination + block + word, UnsafeApi.getLong(source + block + word));
+            long offset = Integer.toUnsignedLong(indexes[position]) * strideBytes;
+            if (offset < limit) {
+                CacheLines.touchLine(base + offset);
+                CacheLines.touchLine(base + offset + spanBytes);
             }
         }
     }

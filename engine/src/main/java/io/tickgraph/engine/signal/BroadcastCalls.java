@@ -3,6 +3,7 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.state.StateColumn;
+import io.tickgraph.graph.CacheLines;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
@@ -19,9 +20,6 @@ final class BroadcastCalls {
 
     /** The payload words of the calls whose mode is not {@link #NONE}. */
     private final LongArrayList payloadWords = new LongArrayList();
-
-    /** The sum of the prefetched payloads. Storing it keeps the compiler from removing the loads. */
-    long prefetchChecksum;
 
     void clear() {
         calls.resize(0);
@@ -59,11 +57,9 @@ final class BroadcastCalls {
     /** Lists each member of {@code senders} that a call gives another payload than it has in {@code payloads}. */
     void selectNewPayloads(IndexSet senders, StateColumn[] payloads, IndexList vertices) {
         int[] values = calls.getValues();
-        long checksum = 0;
         for (int index = 0; index < getSize(); index++) {
-            checksum += payloads[0].get(values[index] >>> FLAG_BITS);
+            CacheLines.touchLine(payloads[0].getAddress(values[index] >>> FLAG_BITS));
         }
-        prefetchChecksum = checksum;
         vertices.resize(0);
         long[] words = payloadWords.elements();
         for (int index = 0, position = 0; index < getSize(); index++) {

@@ -60,6 +60,7 @@ final class BroadcastChanges {
 
     /** Applies a complete record. */
     void applyTo(Inbox inbox, Workspace workspace) {
+        inbox.counts.prefetchIfDense((long) (removed.getSize() + added.getSize()) * (remote ? 1 : Long.BYTES));
         applyList(removed, -1, inbox, workspace);
         applyList(added, 1, inbox, workspace);
     }

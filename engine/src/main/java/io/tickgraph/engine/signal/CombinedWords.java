@@ -43,9 +43,6 @@ final class CombinedWords implements CheckedState {
     private boolean unverified;
     private boolean corrupt;
 
-    /** The sum of the prefetched bytes. Storing it keeps the compiler from removing the loads. */
-    int prefetchChecksum;
-
     CombinedWords(List<Combiner> combiners, long maxDegree, SignalCounts counts, NativeArena arena) {
         this.arena = arena;
         this.counts = counts;
@@ -85,6 +82,10 @@ final class CombinedWords implements CheckedState {
      * @param sign -1 to subtract the words, which requires sums; otherwise 1
      */
     void combineBatch(EdgeBatch batch, long[] words, int sign) {
+        if (reductions.length > 1 || (reductions.length == 1 && reductions[0] != Reduction.SUM)) {
+            // The loop for one sum is short enough to overlap its cache misses without this.
+            Prefetcher.touchElements(getAddress(0, 0), strideBytes, batch.targets, 0, batch.targetCount);
+        }
         for (int word = 0; word < reductions.length; word++) {
             long base = getAddress(0, word);
             if (reductions[word] != Reduction.SUM) {
@@ -170,7 +171,6 @@ final class CombinedWords implements CheckedState {
         }
     }
 
-    // The two loops for sums are short enough to overlap their cache misses without a prefetch.
     private long addShortRows(EdgeBatch batch, long[] words, int wordIndex, long sign, long base) {
         int[] targets = batch.targets;
         int[] rows = batch.targetRows;
@@ -208,11 +208,6 @@ final class CombinedWords implements CheckedState {
 
     private void reduceBatch(EdgeBatch batch, long[] words, int wordIndex, long base) {
         int[] targets = batch.targets;
-        int sum = 0;
-        for (int position = 0; wordIndex == 0 && position < batch.targetCount; position++) {
-            sum += UnsafeApi.getByte(base + targets[position] * strideBytes);
-        }
-        prefetchChecksum = sum;
         int[] rows = batch.findTargetRows();
         Reduction reduction = reductions[wordIndex];
         long difference = 0;

@@ -29,9 +29,6 @@ final class EdgeBatch extends RowBatch {
 
     private boolean hasTargetRows;
 
-    /** The sum of the prefetched ids. Storing it keeps the compiler from removing the loads. */
-    long prefetchChecksum;
-
     /** Removes all rows and ensures capacity for {@code rowCapacity} rows of {@code wordCount} words. */
     void resetRows(boolean remoteSources, int rowCapacity, int wordCount) {
         remote = remoteSources;
@@ -133,14 +130,6 @@ final class EdgeBatch extends RowBatch {
 
     long getSourceId(GraphShard graph, int row) {
         return remote ? graph.getGroupSourceId(sources[row]) : graph.getVertexId(sources[row]);
-    }
-
-    void touchSourceIds(GraphShard graph) {
-        long checksum = 0;
-        for (int row = 0; row < rowCount; row++) {
-            checksum += getSourceId(graph, row);
-        }
-        prefetchChecksum = checksum;
     }
 
     private void copySources(boolean remoteSources, IndexList senders, int first, int wordCount) {

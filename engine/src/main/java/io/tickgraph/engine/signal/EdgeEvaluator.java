@@ -45,6 +45,7 @@ final class EdgeEvaluator {
     // What each function has read before, as in ShardEdge.readAttributes.
     private long edgeFunctionAttributes;
     private long wakeFunctionAttributes;
+    private boolean wakeFunctionReadsEdge;
 
     private @Nullable TickView sendingTick;
 
@@ -75,6 +76,12 @@ final class EdgeEvaluator {
         return Objects.requireNonNull(sendingTick);
     }
 
+    /** Like {@link #computeLevels} with one level per row. Returns false if the wake function depends on the edge. */
+    boolean computeRowLevels(EdgeBatch batch, int sign, int[] levels) {
+        wakeFunctionReadsEdge = wakeFunctionReadsEdge || !loop.computeRowLevels(this, batch, sign, levels);
+        return !wakeFunctionReadsEdge;
+    }
+
     /** Stores {@code sign} times the level of each edge of {@code batch}; see {@link PullInbox}. */
     void computeLevels(EdgeBatch batch, int sign, int[] levels) {
         batch.touchEdgeValues(graph, wakeFunctionAttributes);
@@ -91,7 +98,7 @@ final class EdgeEvaluator {
         currentSink = sink;
         currentSlots = slots;
         batch.touchEdgeValues(graph, edgeFunctionAttributes);
-        batch.touchSourceIds(graph);
+        batch.touchSourceIds(graph, batch.remote);
         int count = skippedTargets == null
                 ? batch.targetCount
                 : batch.selectTargets(skippedTargets, 0, workspace.positions);

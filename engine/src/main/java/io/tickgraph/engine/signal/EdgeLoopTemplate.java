@@ -1,11 +1,12 @@
 package io.tickgraph.engine.signal;
 
+import io.tickgraph.api.Edge;
 import io.tickgraph.api.EdgeFunction;
 import io.tickgraph.api.StaticWakeEdgeFunction;
 import io.tickgraph.api.WakeFunction;
 import io.tickgraph.engine.jit.Specializer;
+import io.tickgraph.graph.RowBatch;
 import java.lang.invoke.MethodHandles;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The edge loop, which {@link Specializer} may clone for one function. */
@@ -54,25 +55,30 @@ final class EdgeLoopTemplate implements EdgeLoop {
     @Override
     public long computeLevels(EdgeEvaluator evaluator, EdgeBatch batch, int sign, int[] levels) {
         var cursor = new WakeLevelCursor(evaluator.graph, batch);
-        for (int row = 0; row < batch.rowCount; row++) {
-            long payload = evaluator.payloadWordCount == 0 ? 0 : batch.words[row * evaluator.payloadWordCount];
-            int edgeOffset = batch.firstEdges[row] - batch.rowStarts[row];
+        int wordCount = evaluator.payloadWordCount;
+        for (int row = 0, position = 0; row < batch.rowCount; row++) {
+            long payload = wordCount == 0 ? 0 : batch.words[row * wordCount];
+            int edgeOffset = batch.firstEdges[row] - position;
             int end = batch.rowStarts[row + 1];
-            // An unsigned comparison keeps the compiler from splitting and unrolling this short loop.
-            for (int position = batch.rowStarts[row]; Integer.compareUnsigned(position, end) < 0; position++) {
+            for (; RowBatch.isBefore(position, end); position++) {
                 cursor.moveTo(row, position, edgeOffset + position);
-                int level = computeLevel(cursor, payload, sign);
-                levels[position] = level;
-                if (!cursor.hasReadEdge() && position + 1 < end) {
-                    Arrays.fill(levels, position, end, level);
-                    break;
-                }
+                levels[position] = computeLevel(cursor, payload, sign);
             }
         }
         return cursor.readAttributes;
     }
 
-    private int computeLevel(WakeLevelCursor cursor, long payload, int sign) {
+    @Override
+    public boolean computeRowLevels(EdgeEvaluator evaluator, EdgeBatch batch, int sign, int[] levels) {
+        var edge = new UnknownEdge();
+        int wordCount = evaluator.payloadWordCount;
+        for (int row = 0; row < batch.rowCount && !edge.wasRead(); row++) {
+            levels[row] = computeLevel(edge, wordCount == 0 ? 0 : batch.words[row * wordCount], sign);
+        }
+        return !edge.wasRead();
+    }
+
+    private int computeLevel(Edge cursor, long payload, int sign) {
         WakeFunction wakeFunction = ((StaticWakeEdgeFunction) (CONSTANT == null ? function : CONSTANT)).wakeFunction();
         try {
             return sign * PullInbox.convertToLevel(wakeFunction.computeProbability(cursor, payload));

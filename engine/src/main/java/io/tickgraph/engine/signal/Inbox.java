@@ -76,6 +76,12 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
     /** Adds ({@code sign} 1) or removes (-1) the signals of {@code workspace.edges}, whose words are payloads. */
     abstract void applyEdges(int sign, Workspace workspace);
 
+    /**
+     * Returns whether the signals of each row do nothing but add one number to their targets' counts. If so, it stores
+     * {@code sign} times that number in {@code addends}. The edges of {@code batch} are not loaded.
+     */
+    abstract boolean computeRowAddends(EdgeBatch batch, int sign, int[] addends);
+
     /** Does the part of {@link #wakeRecipients} that later changes of a few broadcasts do not invalidate. */
     abstract void prepareWakes(int tick);
 
@@ -90,8 +96,16 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
 
     /** Like {@link #deliverEdges}, for broadcasts whose edges are not loaded yet. */
     final void deliverRows(int sign, Workspace workspace) {
-        workspace.edges.loadEdges(graph);
-        deliverEdges(sign, workspace);
+        EdgeBatch batch = workspace.edges;
+        int[] addends = workspace.positions.resize(batch.rowCount);
+        if (!batch.remote && counts.isDense() && computeRowAddends(batch, sign, addends)) {
+            batch.locateLocalEdges(graph);
+            signalCount.add((long) sign * batch.targetCount);
+            counts.addToRows(batch, addends);
+        } else {
+            batch.loadEdges(graph);
+            deliverEdges(sign, workspace);
+        }
     }
 
     /** Adds the broadcasts of {@code senders}, which are incoming groups if {@code remote} and otherwise vertices. */

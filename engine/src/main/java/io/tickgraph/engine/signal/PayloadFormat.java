@@ -37,6 +37,7 @@ final class PayloadFormat {
     static void loadPayloads(CheckedArray[] payloads, int[] sources, int start, int end, long[] words) {
         for (int word = 0; word < payloads.length; word++) {
             CheckedArray values = payloads[word];
+            Prefetcher.touchElements(values, sources, start, end);
             for (int index = start; index < end; index++) {
                 words[index * payloads.length + word] = values.getAndMark(sources[index]);
             }

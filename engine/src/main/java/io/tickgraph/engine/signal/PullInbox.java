@@ -120,6 +120,11 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
     }
 
     @Override
+    boolean computeRowAddends(EdgeBatch batch, int sign, int[] addends) {
+        return evaluator.computeRowLevels(batch, sign, addends);
+    }
+
+    @Override
     void applyEdges(int sign, Workspace workspace) {
         EdgeBatch batch = workspace.edges;
         int[] levels = workspace.positions.resize(batch.targetCount);

@@ -10,6 +10,7 @@ import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,12 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
         if (evaluator != null) {
             evaluator.setSendingTick(sendingTick);
         }
+    }
+
+    @Override
+    boolean computeRowAddends(EdgeBatch batch, int sign, int[] addends) {
+        Arrays.fill(addends, 0, batch.rowCount, sign);
+        return PayloadFormat.combinesPayloads(type) && type.wordCount() == 0;
     }
 
     @Override

@@ -23,9 +23,6 @@ final class ReverseIndex implements CheckedState {
     private final NativeArray sources;
     private boolean corrupt;
 
-    /** The sum of the prefetched bytes. Storing it keeps the compiler from removing the loads. */
-    int prefetchChecksum;
-
     /** Creates an index of incoming groups if {@code remote}, otherwise of vertices. */
     ReverseIndex(GraphShard graph, boolean remote, NativeArena arena) {
         this.graph = graph;
@@ -40,7 +37,7 @@ final class ReverseIndex implements CheckedState {
         if (!sources.isAllocated()) {
             buildIndex();
         }
-        prefetchChecksum = starts.prefetchElements(batch.sources, batch.rowCount);
+        Prefetcher.touchElements(starts, batch.sources, 0, batch.rowCount);
         int count = 0;
         for (int row = 0; row < batch.rowCount; row++) {
             int start = readElement(starts, batch.sources[row]);
@@ -48,7 +45,7 @@ final class ReverseIndex implements CheckedState {
             count += readElement(starts, batch.sources[row] + 1) - start;
             batch.rowStarts[row + 1] = count;
         }
-        prefetchChecksum += sources.prefetchElements(batch.firstEdges, batch.rowCount);
+        Prefetcher.touchElements(sources, batch.firstEdges, 0, batch.rowCount);
         batch.reserveTargets(count);
         batch.targetCount = count;
         int[] rows = batch.findTargetRows();
@@ -64,11 +61,6 @@ final class ReverseIndex implements CheckedState {
         for (int row = 0; row < batch.rowCount; row++) {
             firstEdges[row] = getEdgeStart(batch.sources[row]);
         }
-        int checksum = 0;
-        for (int row = 0; row < batch.rowCount; row++) {
-            checksum += getTarget(batch.sources[row], firstEdges[row]);
-        }
-        prefetchChecksum = checksum;
         for (int row = 0; row < batch.rowCount; row++) {
             int source = batch.sources[row];
             int low = firstEdges[row];

@@ -7,7 +7,9 @@ import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.GraphShard;
+import io.tickgraph.graph.RowBatch;
 import java.util.Objects;
+import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,7 @@ final class SignalCounts implements CheckedState {
     private static final int STALE_RATIO = 4;
 
     private static final long LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
-    private static final long EVEN_BYTES = 0x00FF00FF00FF00FFL;
+    static final long EVEN_BYTES = 0x00FF00FF00FF00FFL;
 
     /** Multiplication by this moves the high bit of byte {@code i} to bit {@code 56 + i}. */
     private static final long GATHER_FACTOR = 0x0002040810204081L;
@@ -32,6 +34,10 @@ final class SignalCounts implements CheckedState {
     private static final int SUM_BLOCK_BYTES = 1024;
 
     private final int vertexCount;
+
+    /** Extracts a 24-bit target from a word, and also bounds it by the length of {@link #lowBytes}. */
+    private final int targetMask;
+
     private final NativeArray lowBytes;
 
     /** For each member of {@link #carriers}, its count divided by 256. */
@@ -50,16 +56,19 @@ final class SignalCounts implements CheckedState {
     private boolean unverified;
     private boolean corrupt;
 
-    /** The sum of the prefetched bytes. Storing it keeps the compiler from removing the loads. */
-    int prefetchChecksum;
-
     SignalCounts(int vertexCount, NativeArena arena, CheckedParts parts) {
         this.vertexCount = vertexCount;
-        lowBytes = new NativeArray(vertexCount, 1, arena);
+        targetMask = BitUtil.findNextPositivePowerOfTwo(vertexCount) - 1;
+        lowBytes = new NativeArray(targetMask + 1, 1, arena);
         carries = parts.addPart(new CheckedArray(vertexCount, Integer.BYTES, arena));
         carries.enableAccessTracking();
         carriers = parts.addPart(new IndexSet(vertexCount));
         targets = parts.addPart(new IndexSet(vertexCount));
+    }
+
+    /** Returns the high bit of each byte of a word whose other bits are zero. */
+    static long gatherHighBits(long word) {
+        return (word * GATHER_FACTOR) >>> (Long.SIZE - Byte.SIZE);
     }
 
     int getVertexCount() {
@@ -112,7 +121,7 @@ final class SignalCounts implements CheckedState {
         for (int offset = 0; offset < Long.SIZE; offset += Long.BYTES) {
             long bytes = UnsafeApi.getLong(address + offset);
             long highBits = (((bytes & LOW_BITS) + LOW_BITS) | bytes) & ~LOW_BITS;
-            bits |= ((highBits * GATHER_FACTOR) >>> (Long.SIZE - Byte.SIZE)) << offset;
+            bits |= gatherHighBits(highBits) << offset;
         }
         return isDense() ? bits : bits & targets.getWord(wordIndex);
     }
@@ -120,7 +129,7 @@ final class SignalCounts implements CheckedState {
     /** Prefetches all counts if {@code signalCount} signals would read most of their cache lines anyway. */
     void prefetchIfDense(long signalCount) {
         if (lowBytes.isAllocated() && signalCount > vertexCount / NativeMemory.CACHE_LINE_BYTES) {
-            prefetchChecksum = NativeMemory.prefetchRange(getAddress(0), vertexCount);
+            Prefetcher.touchRange(getAddress(0), vertexCount);
         }
     }
 
@@ -134,6 +143,23 @@ final class SignalCounts implements CheckedState {
                 addWithCarry(vertices[index], addend);
             }
         }
+    }
+
+    /**
+     * Adds one of {@code addends} per row to the targets that {@link RowBatch#locateLocalEdges} has found, without
+     * copying them. Requires {@link #isDense}.
+     */
+    void addToRows(RowBatch batch, int[] addends) {
+        long address = getAddress(0);
+        long sum = 0;
+        for (int row = 0; row < batch.rowCount; row++) {
+            int length = batch.getRowLength(row);
+            sum += (long) length * addends[row];
+            if ((addToRow(address, targetMask, batch.rowAddresses[row], length, addends[row]) & ~0xFF) != 0) {
+                repairRow(batch.rowAddresses[row], length, addends[row]);
+            }
+        }
+        checksum += sum;
     }
 
     /** Like {@link #addToAll}, with one of {@code addends} per vertex. They all have the same sign. */
@@ -240,6 +266,43 @@ final class SignalCounts implements CheckedState {
             }
         }
         return end;
+    }
+
+    /** Adds to the bytes of a row's targets, and returns the bitwise or of the sums, which may have wrapped. */
+    private static int addToRow(long address, long mask, long rowAddress, int length, int addend) {
+        int usedBits = 0;
+        long targets = rowAddress;
+        long end = targets + (length & -4L) * GraphShard.TARGET_BYTES;
+        for (; RowBatch.isBefore(targets, end); targets += 4 * GraphShard.TARGET_BYTES) {
+            usedBits |= addToTarget(address, mask, targets, 0, addend)
+                    | addToTarget(address, mask, targets, 1, addend)
+                    | addToTarget(address, mask, targets, 2, addend)
+                    | addToTarget(address, mask, targets, 3, addend);
+        }
+        // Adding zero to the targets past the end is cheaper than a branch that cannot be predicted.
+        int remainder = length & 3;
+        return usedBits
+                | addToTarget(address, mask, targets, 0, addend & (-remainder >> 2))
+                | addToTarget(address, mask, targets, 1, addend & ((1 - remainder) >> 2))
+                | addToTarget(address, mask, targets, 2, addend & ((2 - remainder) >> 2));
+    }
+
+    private static int addToTarget(long address, long mask, long targets, long index, int addend) {
+        long element = address + (UnsafeApi.getLong(targets + index * GraphShard.TARGET_BYTES) & mask);
+        int sum = Byte.toUnsignedInt(UnsafeApi.getByte(element)) + addend;
+        UnsafeApi.putByte(element, (byte) sum);
+        return sum;
+    }
+
+    /** Undoes the wrapping additions to a row and repeats them with carries. */
+    private void repairRow(long rowAddress, int length, int addend) {
+        addToRow(getAddress(0), targetMask, rowAddress, length, -addend);
+        for (long index = 0; index < length; index++) {
+            int vertex = UnsafeApi.getInt(rowAddress + index * GraphShard.TARGET_BYTES) & targetMask;
+            if (!tryAddToByte(getAddress(vertex), addend)) {
+                addWithCarry(vertex, addend);
+            }
+        }
     }
 
     private static boolean tryAddToByte(long address, int addend) {

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.signal;
 
+import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.engine.memory.IndexList;
@@ -13,7 +14,6 @@ final class SourceList implements CheckedState {
     private IndexList sources = new IndexList();
     private long[] words = LongArrays.EMPTY_ARRAY;
     private long checksum;
-    private boolean corrupt;
 
     SourceList(int wordCount) {
         this.wordCount = wordCount;
@@ -71,14 +71,16 @@ final class SourceList implements CheckedState {
         checksum = 0;
     }
 
-    /** Must precede the use of a kept list. {@link #isIntact} reports a mismatch even after {@link #clear}. */
+    /** Must precede the use of a kept list. */
     void verifyChecksum() {
-        corrupt = !isIntact();
+        if (!isIntact()) {
+            throw new CorruptStateException("A list of size=" + getSize() + " does not match its checksum");
+        }
     }
 
     @Override
     public boolean isIntact() {
-        return !corrupt && checksum == computeChecksum(0);
+        return checksum == computeChecksum(0);
     }
 
     @Override

@@ -4,69 +4,74 @@ import io.tickgraph.api.Hashing;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeMemory;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.agrona.UnsafeApi;
 
 /**
- * Evaluates the wake draws of all vertices of a range with consecutive ids. Each loop applies 64-bit operations to
- * arrays at one index, so the JIT compiler vectorizes it. An element stands for a group of 8 vertices.
+ * Rules out most wake draws of a range of vertices with consecutive ids, by their highest byte. Each loop applies 64-bit
+ * operations to arrays at one index, so the JIT compiler vectorizes it. An element has one byte for each of 8 vertices.
  */
 final class WakeDraws {
     static final int MAX_VERTEX_COUNT = 2 * IndexSet.REGION_SIZE;
 
+    /** Above this, a count times its probability would overflow a 16-bit lane. */
+    static final int MAX_UNITS_PER_COUNT = RandomWake.UNIT_COUNT / 2;
+
     private static final int MAX_GROUP_COUNT = MAX_VERTEX_COUNT / Long.BYTES;
+    private static final long HIGH_BYTE = 0xFFL << (Long.SIZE - Byte.SIZE);
+    private static final long LANE_SIGNS = 0x8000800080008000L;
     private static final long[] GROUP_OFFSETS = LongStream.range(0, MAX_GROUP_COUNT)
             .map(group -> group * Long.BYTES * Hashing.GAMMA)
             .toArray();
 
-    private final long[] countGroups = new long[MAX_GROUP_COUNT];
+    private final long[] counts = new long[MAX_GROUP_COUNT];
     private final long[] draws = new long[MAX_GROUP_COUNT];
-    private final long[] successes = new long[MAX_GROUP_COUNT];
 
     /**
      * Draws for {@code vertexCount} vertices, a multiple of 64, whose 8-bit counts start at {@code countsAddress}.
      *
      * @param firstState the input of the mixing function for the first vertex
      */
-    void drawRange(long countsAddress, int vertexCount, long firstState, int unitsPerSignal) {
-        UnsafeApi.copyMemory(
-                null,
-                countsAddress,
-                countGroups,
-                NativeMemory.LONG_ARRAY_OFFSET,
-                Objects.checkIndex(vertexCount, MAX_VERTEX_COUNT + 1));
-        int groupCount = vertexCount / Long.BYTES;
-        Arrays.fill(successes, 0, groupCount, 0);
-        for (int lane = Long.BYTES - 1; lane >= 0; lane--) {
+    void drawRange(long countsAddress, int vertexCount, long firstState, int unitsPerCount) {
+        int groupCount = Objects.checkIndex(vertexCount, MAX_VERTEX_COUNT + 1) / Long.BYTES;
+        UnsafeApi.copyMemory(null, countsAddress, counts, NativeMemory.LONG_ARRAY_OFFSET, vertexCount);
+        for (int lane = 0; lane < Long.BYTES; lane++) {
             drawLane(draws, groupCount, firstState + lane * Hashing.GAMMA);
-            compareLane(countGroups, draws, successes, groupCount, lane * Byte.SIZE, unitsPerSignal);
         }
+        compareDraws(counts, draws, groupCount, Math.ceilDiv(unitsPerCount, RandomWake.UNIT_COUNT >> Byte.SIZE));
     }
 
-    /** Returns a bit for each of 64 vertices whose draw succeeded. */
+    /** Returns a bit for each of 64 vertices whose draw may have succeeded. */
     long getWord(int wordIndex) {
         long bits = 0;
         for (int group = 0; group < Long.BYTES; group++) {
-            bits |= successes[wordIndex * Long.BYTES + group] << (group * Byte.SIZE);
+            bits |= draws[wordIndex * Long.BYTES + group] << (group * Byte.SIZE);
         }
         return bits;
     }
 
-    // These two loops are separate because the compiler does not vectorize a larger body.
+    /** Shifts the draw of one vertex of each group into {@code draws}. The compiler does not vectorize a larger body. */
     private static void drawLane(long[] draws, int groupCount, long state) {
         for (int group = 0; group < groupCount; group++) {
-            draws[group] = Hashing.mix64(state + GROUP_OFFSETS[group]) >>> (Long.SIZE - RandomWake.UNIT_BITS);
+            draws[group] = (draws[group] >>> Byte.SIZE) | (Hashing.mix64(state + GROUP_OFFSETS[group]) & HIGH_BYTE);
         }
     }
 
-    /** Shifts the result for one vertex of each group into {@code successes}. */
-    private static void compareLane(
-            long[] countGroups, long[] draws, long[] successes, int groupCount, int countShift, long units) {
+    /** Replaces each element of {@code draws} with a bit for each byte that is below its count times {@code factor}. */
+    private static void compareDraws(long[] counts, long[] draws, int groupCount, long factor) {
         for (int group = 0; group < groupCount; group++) {
-            long margin = draws[group] - ((countGroups[group] >>> countShift) & 0xFF) * units;
-            successes[group] = (successes[group] << 1) | (margin >>> (Long.SIZE - 1));
+            long even = compareEvenBytes(counts[group], draws[group], factor);
+            long odd = compareEvenBytes(counts[group] >>> Byte.SIZE, draws[group] >>> Byte.SIZE, factor);
+            draws[group] = (even >>> Byte.SIZE) | odd;
         }
+        for (int group = 0; group < groupCount; group++) {
+            draws[group] = SignalCounts.gatherHighBits(draws[group]);
+        }
+    }
+
+    private static long compareEvenBytes(long counts, long draws, long factor) {
+        long bytes = SignalCounts.EVEN_BYTES;
+        return ((counts & bytes) * factor + ((draws & bytes) ^ ~LANE_SIGNS)) & LANE_SIGNS;
     }
 }

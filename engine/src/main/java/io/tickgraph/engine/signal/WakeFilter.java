@@ -42,7 +42,7 @@ final class WakeFilter {
         this.unitsPerCount = unitsPerCount;
         this.nonWaking = nonWaking;
         stream = Objects.requireNonNull(plan.type().randomWake()).stream();
-        supportsBulkDraws = plan.hasWideVectors() && graph.hasContiguousIds();
+        supportsBulkDraws = plan.hasWideVectors() && graph.hasContiguousIds() && unitsPerCount <= WakeDraws.MAX_UNITS_PER_COUNT;
         candidates = parts.addPart(new SourceList(0));
         preparedTick = parts.addPart(new CheckedLong());
     }
@@ -127,7 +127,7 @@ final class WakeFilter {
         }
     }
 
-    /** Appends the waking vertices whose draw succeeds by the low byte of their count, or whose count has more. */
+    /** Appends the waking vertices whose draw may succeed by the low byte of their count, or whose count has more. */
     private void drawInBulk(long tickKey, int firstWord, int endWord, IndexList output) {
         WakeDraws draws = Workspace.getCurrent().wakeDraws;
         int firstVertex = firstWord << IndexSet.WORD_SHIFT;

@@ -8,7 +8,6 @@ final class WakeLevelCursor extends ShardEdge {
     private final EdgeBatch batch;
     private int row;
     private int position;
-    private boolean hasReadId;
 
     WakeLevelCursor(GraphShard graph, EdgeBatch batch) {
         super(graph);
@@ -21,11 +20,6 @@ final class WakeLevelCursor extends ShardEdge {
         edge = edgeIndex;
     }
 
-    /** Returns whether the function has read anything in which the edges of a row differ. */
-    boolean hasReadEdge() {
-        return hasReadId || readAttributes != 0;
-    }
-
     @Override
     public long getSourceId() {
         return batch.getSourceId(graph, row);
@@ -33,7 +27,6 @@ final class WakeLevelCursor extends ShardEdge {
 
     @Override
     public long getTargetId() {
-        hasReadId = true;
         return graph.getVertexId(batch.targets[position]);
     }
 
