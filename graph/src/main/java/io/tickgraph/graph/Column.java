@@ -29,13 +29,15 @@ public final class Column {
 
     /** Prefetches the values at {@code indexes[0..count)}. */
     void touchValues(int[] indexes, int count) {
-        Section section = data;
-        long width = bitWidth;
-        long base = section.address();
-        long limit = section.maxOffset();
-        for (int position = 0; width > 0 && position < count; position++) {
-            CacheLines.touchLine(base + Math.min(limit, (Integer.toUnsignedLong(indexes[position]) * width) >>> 3));
+        if (isConstant()) {
+            return;
         }
+        Prefetcher prefetcher = Prefetcher.getCurrent();
+        long[] addresses = prefetcher.reserveLines(count);
+        for (int position = 0; position < count; position++) {
+            addresses[position] = data.getAddress(((long) indexes[position] * bitWidth) >>> 3);
+        }
+        prefetcher.touchWords(addresses, count);
     }
 
     boolean isConstant() {

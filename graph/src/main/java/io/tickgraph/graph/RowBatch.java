@@ -11,16 +11,12 @@ import org.agrona.UnsafeApi;
  * of iterations predictable; the next row overwrites the surplus.
  */
 public class RowBatch {
-    private static final int CACHE_LINE_BYTES = 64;
     private static final int LOCAL_BLOCK_LENGTH = 8;
     private static final int BOUNDARY_BLOCK_LENGTH = 4;
     private static final int INCOMING_BLOCK_LENGTH = 2;
     private static final long RECORD_PAIR_BYTES = 2 * GraphShard.VERTEX_RECORD_BYTES;
     private static final int TARGET_MASK = GraphShard.MAX_VERTEX_COUNT - 1;
     private static final long INT_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(int[].class);
-
-    /** The rest of a longer row is left to the hardware prefetcher. */
-    private static final int MAX_TOUCHED_BYTES = 3 * CACHE_LINE_BYTES;
 
     public int rowCount;
     public int targetCount;
@@ -76,39 +72,41 @@ public class RowBatch {
         rowCount += count;
     }
 
-    /** Like {@link #loadLocalEdges}, but only prefetches the 24-bit targets at {@link #rowAddresses}. */
-    public final void locateLocalEdges(GraphShard shard) {
-        touchRecords(shard);
+    /** Like {@link #loadLocalEdges}, but only prefetches the 24-bit targets at {@link #rowAddresses}, with {@code surplusBytes} after each row. */
+    public final void locateLocalEdges(GraphShard shard, int surplusBytes) {
+        locateRecords(shard);
         long position = 0;
         for (int row = 0; row < rowCount; row++) {
-            long record = getRecordAddress(shard, row);
+            long record = rowAddresses[row];
             int firstEdge = UnsafeApi.getInt(record);
             long length = getRecordDifference(record, 0);
             position += length;
             firstEdges[row] = firstEdge;
-            long offset = GraphShard.computeRowOffset(firstEdge, UnsafeApi.getInt(record + GraphShard.ENTRY_START_OFFSET));
+            long offset =
+                    GraphShard.computeRowOffset(firstEdge, UnsafeApi.getInt(record + GraphShard.ENTRY_START_OFFSET));
             setRow(row, shard.rows, offset, length * GraphShard.TARGET_BYTES, position);
         }
         setTargetCount(shard.rows, position);
-        touchLongRows(rowAddresses, rowStarts, countScatteredRows());
+        Prefetcher.getCurrent().touchRows(rowAddresses, rowStarts, countScatteredRows(), surplusBytes);
     }
 
     /** Loads the targets of the local edges of the sources, which are vertices. */
     public final void loadLocalEdges(GraphShard shard) {
-        locateLocalEdges(shard);
+        locateLocalEdges(shard, (LOCAL_BLOCK_LENGTH - 1) * GraphShard.TARGET_BYTES);
         reserveTargets(targetCount);
         for (int row = 0; row < rowCount; row++) {
-            copyLongRow(rowAddresses[row], targets, getElementOffset(rowStarts[row]), getElementOffset(rowStarts[row + 1]));
+            copyLongRow(
+                    rowAddresses[row], targets, getElementOffset(rowStarts[row]), getElementOffset(rowStarts[row + 1]));
         }
     }
 
     /** Loads the targets of the incoming cut edges of the sources, which are groups. */
     public final void loadIncomingEdges(GraphShard shard) {
-        Section edgeStarts = shard.groupEdgeStarts;
-        edgeStarts.touchElements(sources, countScatteredRows(), Integer.BYTES, Integer.BYTES);
+        locateElements(shard.groupEdgeStarts, Integer.BYTES, Long.BYTES);
+        Prefetcher.getCurrent().touchWords(rowAddresses, countScatteredRows());
         long position = 0;
         for (int row = 0; row < rowCount; row++) {
-            long bounds = edgeStarts.getLong((long) sources[row] * Integer.BYTES);
+            long bounds = UnsafeApi.getLong(rowAddresses[row]);
             int firstEdge = (int) bounds;
             long length = Integer.toUnsignedLong((int) (bounds >>> Integer.SIZE) - firstEdge);
             position += length;
@@ -116,7 +114,9 @@ public class RowBatch {
             long offset = (long) firstEdge * GraphShard.TARGET_BYTES;
             setRow(row, shard.incomingTargets, offset, length * GraphShard.TARGET_BYTES, position);
         }
-        prepareShortRows(shard.incomingTargets, position, Long.BYTES);
+        setTargetCount(shard.incomingTargets, position);
+        reserveTargets(targetCount);
+        Prefetcher.getCurrent().touchWords(rowAddresses, countScatteredRows());
         for (int row = 0; row < rowCount; row++) {
             long source = rowAddresses[row];
             long offset = getElementOffset(rowStarts[row]);
@@ -132,10 +132,10 @@ public class RowBatch {
 
     /** Loads the boundary entries of the sources, which are vertices, instead of targets. */
     public final void loadBoundaryEntries(GraphShard shard) {
-        touchRecords(shard);
+        locateRecords(shard);
         long position = 0;
         for (int row = 0; row < rowCount; row++) {
-            long record = getRecordAddress(shard, row);
+            long record = rowAddresses[row];
             long entryCount = getRecordDifference(record, GraphShard.ENTRY_START_OFFSET);
             position += entryCount;
             outDegrees[row] = (int)
@@ -148,7 +148,9 @@ public class RowBatch {
             setRow(row, shard.rows, offset, entryCount * GraphShard.BOUNDARY_ENTRY_BYTES, position);
         }
         int blockBytes = BOUNDARY_BLOCK_LENGTH * GraphShard.BOUNDARY_ENTRY_BYTES;
-        prepareShortRows(shard.rows, position, blockBytes);
+        setTargetCount(shard.rows, position);
+        reserveTargets(targetCount);
+        Prefetcher.getCurrent().touchShortRanges(rowAddresses, countScatteredRows(), blockBytes);
         for (int row = 0; row < rowCount; row++) {
             long source = rowAddresses[row];
             long offset = getElementOffset(rowStarts[row]);
@@ -198,16 +200,19 @@ public class RowBatch {
         return rowCount == 0 || Math.abs(sources[rowCount - 1] - sources[0]) < 2 * rowCount ? 0 : rowCount;
     }
 
-    private void touchRecords(GraphShard shard) {
-        shard.vertexRecords.touchElements(
-                sources, countScatteredRows(), GraphShard.VERTEX_RECORD_BYTES, RECORD_PAIR_BYTES - 1);
+    /** Stores the address of each source's element of {@code section} in {@link #rowAddresses}, with a bounds check. */
+    private void locateElements(Section section, long strideBytes, long sizeBytes) {
+        long spanBytes = sizeBytes - Long.BYTES;
+        for (int row = 0; row < rowCount; row++) {
+            rowAddresses[row] =
+                    section.getAddress(Integer.toUnsignedLong(sources[row]) * strideBytes + spanBytes) - spanBytes;
+        }
     }
 
-    /** Returns the address of the vertex record of a row's source, after one bounds check for it and the next record. */
-    private long getRecordAddress(GraphShard shard, int row) {
-        long spanBytes = RECORD_PAIR_BYTES - Long.BYTES;
-        long offset = Integer.toUnsignedLong(sources[row]) * GraphShard.VERTEX_RECORD_BYTES;
-        return shard.vertexRecords.getAddress(offset + spanBytes) - spanBytes;
+    /** Locates and prefetches the vertex record of each source and the next record. */
+    private void locateRecords(GraphShard shard) {
+        locateElements(shard.vertexRecords, GraphShard.VERTEX_RECORD_BYTES, RECORD_PAIR_BYTES);
+        Prefetcher.getCurrent().touchShortRanges(rowAddresses, countScatteredRows(), (int) RECORD_PAIR_BYTES);
     }
 
     /** Returns the increase of a counter to the next record. It is unsigned, so a decrease fails {@link #setRow}. */
@@ -228,30 +233,6 @@ public class RowBatch {
         targetCount = (int) Objects.checkIndex(count, Math.min(section.maxOffset(), GraphShard.MAX_EDGE_COUNT) + 1);
     }
 
-    /** Ensures capacity for {@code count} targets and touches the first {@code blockBytes} of each row. */
-    private void prepareShortRows(Section section, long count, int blockBytes) {
-        setTargetCount(section, count);
-        reserveTargets(targetCount);
-        long[] addresses = rowAddresses;
-        for (int row = 0, end = countScatteredRows(); row < end; row++) {
-            long address = addresses[row];
-            CacheLines.touchLine(address);
-            CacheLines.touchLine(address + blockBytes - 1);
-        }
-    }
-
-    private static void touchLongRows(long[] addresses, int[] starts, int count) {
-        for (int row = 0; row < count; row++) {
-            long address = addresses[row];
-            // A third of the row, with the surplus of a block, is at most one line.
-            long step = Math.min(MAX_TOUCHED_BYTES / 3, starts[row + 1] - starts[row] + LOCAL_BLOCK_LENGTH / 2);
-            CacheLines.touchLine(address);
-            CacheLines.touchLine(address + step);
-            CacheLines.touchLine(address + 2 * step);
-            CacheLines.touchLine(address + 3 * step);
-        }
-    }
-
     private static void copyLongRow(long address, int[] output, long startOffset, long endOffset) {
         long source = address;
         long offset = startOffset;
@@ -267,7 +248,8 @@ public class RowBatch {
 
     private static void copyTwoTargets(long source, int[] output, long offset) {
         UnsafeApi.putInt(output, offset, UnsafeApi.getInt(source) & TARGET_MASK);
-        UnsafeApi.putInt(output, offset + Integer.BYTES, UnsafeApi.getInt(source + GraphShard.TARGET_BYTES) & TARGET_MASK);
+        UnsafeApi.putInt(
+                output, offset + Integer.BYTES, UnsafeApi.getInt(source + GraphShard.TARGET_BYTES) & TARGET_MASK);
     }
 
     private static void putTwice(int[] output, long offset, long value) {

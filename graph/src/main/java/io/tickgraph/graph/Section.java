@@ -37,19 +37,6 @@ record Section(MemorySegment segment, long address, long maxOffset) {
         return UnsafeApi.getLong(getAddress(offset));
     }
 
-    /** Touches the offsets {@code indexes[i] * strideBytes}, and those {@code spanBytes} later. */
-    void touchElements(int[] indexes, int count, long strideBytes, long spanBytes) {
-        long base = address;
-        long limit = maxOffset + Long.BYTES - spanBytes;
-        for (int position = 0; position < count; position++) {
-            long offset = Integer.toUnsignedLong(indexes[position]) * strideBytes;
-            if (offset < limit) {
-                CacheLines.touchLine(base + offset);
-                CacheLines.touchLine(base + offset + spanBytes);
-            }
-        }
-    }
-
     /** Implements {@link GraphShard#sumOverLocalTargets} for the {@code count} 24-bit indexes from {@code offset}. */
     long sumIndexedValues(long offset, int count, long valuesAddress, long indexMask) {
         long source = getAddress(offset);

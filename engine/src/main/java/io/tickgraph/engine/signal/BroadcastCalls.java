@@ -3,7 +3,6 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.state.StateColumn;
-import io.tickgraph.graph.CacheLines;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
@@ -57,9 +56,11 @@ final class BroadcastCalls {
     /** Lists each member of {@code senders} that a call gives another payload than it has in {@code payloads}. */
     void selectNewPayloads(IndexSet senders, StateColumn[] payloads, IndexList vertices) {
         int[] values = calls.getValues();
+        int[] callers = vertices.resize(getSize());
         for (int index = 0; index < getSize(); index++) {
-            CacheLines.touchLine(payloads[0].getAddress(values[index] >>> FLAG_BITS));
+            callers[index] = values[index] >>> FLAG_BITS;
         }
+        PayloadFormat.prefetchPayloads(payloads[0], callers, 0, getSize());
         vertices.resize(0);
         long[] words = payloadWords.elements();
         for (int index = 0, position = 0; index < getSize(); index++) {

@@ -30,7 +30,7 @@ record Broadcasts(boolean remote, IndexSet sources, CheckedArray[] payloads) {
         for (int word = 0; count > 0 && word < payloads.length; word++) {
             CheckedArray values = payloads[word];
             values.ensureAllocated();
-            Prefetcher.touchElements(values, addedSources, 0, count);
+            PayloadFormat.prefetchPayloads(values, addedSources, 0, count);
             for (int index = 0; index < count; index++) {
                 values.set(addedSources[index], words[index * payloads.length + word]);
             }

@@ -9,6 +9,7 @@ import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.GraphShard;
+import io.tickgraph.graph.Prefetcher;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.BitUtil;
@@ -84,7 +85,7 @@ final class CombinedWords implements CheckedState {
     void combineBatch(EdgeBatch batch, long[] words, int sign) {
         if (reductions.length > 1 || (reductions.length == 1 && reductions[0] != Reduction.SUM)) {
             // The loop for one sum is short enough to overlap its cache misses without this.
-            Prefetcher.touchElements(getAddress(0, 0), strideBytes, batch.targets, 0, batch.targetCount);
+            prefetchTargets(batch.targets, 0, batch.targetCount);
         }
         for (int word = 0; word < reductions.length; word++) {
             long base = getAddress(0, word);
@@ -118,6 +119,12 @@ final class CombinedWords implements CheckedState {
                 sum += value;
             }
             checksum += sum;
+        }
+    }
+
+    void prefetchTargets(int[] targets, int start, int end) {
+        if (address != 0) {
+            Prefetcher.getCurrent().touchElements(address, strideBytes, targets, start, end);
         }
     }
 

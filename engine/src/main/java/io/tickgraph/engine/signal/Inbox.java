@@ -99,7 +99,7 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
         EdgeBatch batch = workspace.edges;
         int[] addends = workspace.positions.resize(batch.rowCount);
         if (!batch.remote && counts.isDense() && computeRowAddends(batch, sign, addends)) {
-            batch.locateLocalEdges(graph);
+            batch.locateLocalEdges(graph, SignalCounts.ROW_SURPLUS_BYTES);
             signalCount.add((long) sign * batch.targetCount);
             counts.addToRows(batch, addends);
         } else {
@@ -134,6 +134,9 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
             addWokenVertices(tick, activeVertices, workspace);
         }
     }
+
+    /** Prefetches the signals of {@code vertices[start..end)}. */
+    void prefetchVertices(int[] vertices, int start, int end) {}
 
     /** Makes the individual signals readable for {@code activeVertices}, which must be final. */
     abstract void setReaders(IndexSet activeVertices, Workspace workspace);

@@ -6,6 +6,7 @@ import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.NativeArray;
+import io.tickgraph.graph.Prefetcher;
 
 /** The size and the valid range of each payload word of a signal type. */
 final class PayloadFormat {
@@ -37,10 +38,17 @@ final class PayloadFormat {
     static void loadPayloads(CheckedArray[] payloads, int[] sources, int start, int end, long[] words) {
         for (int word = 0; word < payloads.length; word++) {
             CheckedArray values = payloads[word];
-            Prefetcher.touchElements(values, sources, start, end);
+            prefetchPayloads(values, sources, start, end);
             for (int index = start; index < end; index++) {
                 words[index * payloads.length + word] = values.getAndMark(sources[index]);
             }
+        }
+    }
+
+    static void prefetchPayloads(NativeArray values, int[] sources, int start, int end) {
+        if (values.isAllocated()) {
+            Prefetcher.getCurrent()
+                    .touchElements(values.getAddress(0), 1L << values.getSizeShift(), sources, start, end);
         }
     }
 

@@ -10,6 +10,7 @@ import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.graph.Prefetcher;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -145,6 +146,15 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
             if (!sumsUnits || wakeFilter.drawUnits(tickKey, vertex) < unitSums.getCombined(vertex, 0)) {
                 activeVertices.add(vertex);
             }
+        }
+    }
+
+    @Override
+    void prefetchVertices(int[] vertices, int start, int end) {
+        // In the other case, the wake draws have just loaded all that a vertex can read.
+        if (signalCount.get() > 0 && (wakeFilter == null || !type.wakingOnly() || type.wordCount() > 0)) {
+            Prefetcher.getCurrent().touchElements(counts.getAddress(0), 1, vertices, start, end);
+            words.prefetchTargets(vertices, start, end);
         }
     }
 

@@ -5,6 +5,7 @@ import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.graph.GraphShard;
+import io.tickgraph.graph.Prefetcher;
 import java.util.Objects;
 import org.agrona.UnsafeApi;
 
@@ -37,7 +38,7 @@ final class ReverseIndex implements CheckedState {
         if (!sources.isAllocated()) {
             buildIndex();
         }
-        Prefetcher.touchElements(starts, batch.sources, 0, batch.rowCount);
+        Prefetcher.getCurrent().touchElements(starts.getAddress(0), Integer.BYTES, batch.sources, 0, batch.rowCount);
         int count = 0;
         for (int row = 0; row < batch.rowCount; row++) {
             int start = readElement(starts, batch.sources[row]);
@@ -45,7 +46,8 @@ final class ReverseIndex implements CheckedState {
             count += readElement(starts, batch.sources[row] + 1) - start;
             batch.rowStarts[row + 1] = count;
         }
-        Prefetcher.touchElements(sources, batch.firstEdges, 0, batch.rowCount);
+        Prefetcher.getCurrent()
+                .touchElements(sources.getAddress(0), Integer.BYTES, batch.firstEdges, 0, batch.rowCount);
         batch.reserveTargets(count);
         batch.targetCount = count;
         int[] rows = batch.findTargetRows();

@@ -126,6 +126,13 @@ public final class ShardSignals {
         }
     }
 
+    /** Prefetches the signals of {@code count} of {@code vertices} from index {@code start}. */
+    public void prefetchVertices(int[] vertices, int start, int count) {
+        for (SignalChannel channel : channels) {
+            channel.getInbox().prefetchVertices(vertices, start, start + count);
+        }
+    }
+
     /** Returns the number of signals sent in this tick. */
     public long finishTick() {
         Workspace workspace = Workspace.getCurrent();

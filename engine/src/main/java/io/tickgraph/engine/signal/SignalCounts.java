@@ -7,6 +7,7 @@ import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.GraphShard;
+import io.tickgraph.graph.Prefetcher;
 import io.tickgraph.graph.RowBatch;
 import java.util.Objects;
 import org.agrona.BitUtil;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * vertices that need more have the rest in a second array. The checksum of the bytes is their sum.
  */
 final class SignalCounts implements CheckedState {
+    /** How far {@link #addToRows} reads past the end of a row. */
+    static final int ROW_SURPLUS_BYTES = 2 * GraphShard.TARGET_BYTES + Long.BYTES;
+
     /** After more than one signal per this many vertices, scanning all counts is cheaper than recording the targets. */
     private static final int DENSE_RATIO = 32;
 
@@ -129,7 +133,7 @@ final class SignalCounts implements CheckedState {
     /** Prefetches all counts if {@code signalCount} signals would read most of their cache lines anyway. */
     void prefetchIfDense(long signalCount) {
         if (lowBytes.isAllocated() && signalCount > vertexCount / NativeMemory.CACHE_LINE_BYTES) {
-            Prefetcher.touchRange(getAddress(0), vertexCount);
+            Prefetcher.getCurrent().touchRange(getAddress(0), targetMask + 1);
         }
     }
 
@@ -198,6 +202,7 @@ final class SignalCounts implements CheckedState {
 
     /** Must accompany every tick that reads the counts. */
     void markRead() {
+        lowBytes.ensureAllocated();
         unverified = true;
     }
 

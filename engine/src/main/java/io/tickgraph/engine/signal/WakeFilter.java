@@ -42,7 +42,8 @@ final class WakeFilter {
         this.unitsPerCount = unitsPerCount;
         this.nonWaking = nonWaking;
         stream = Objects.requireNonNull(plan.type().randomWake()).stream();
-        supportsBulkDraws = plan.hasWideVectors() && graph.hasContiguousIds() && unitsPerCount <= WakeDraws.MAX_UNITS_PER_COUNT;
+        supportsBulkDraws =
+                plan.hasWideVectors() && graph.hasContiguousIds() && unitsPerCount <= WakeDraws.MAX_UNITS_PER_COUNT;
         candidates = parts.addPart(new SourceList(0));
         preparedTick = parts.addPart(new CheckedLong());
     }

@@ -1,0 +1,99 @@
+package io.tickgraph.graph;
+
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import org.agrona.UnsafeApi;
+
+/**
+ * A substitute for the prefetch instruction, which Java lacks: minimal loops that load each cache line once, so that many
+ * misses overlap. All addresses must be readable native memory.
+ */
+public final class Prefetcher {
+    private static final int LINE_BYTES = 64;
+
+    /** The rest of a longer row is left to the hardware prefetcher. */
+    private static final int MAX_ROW_LINES = 4;
+
+    private static final ThreadLocal<Prefetcher> CURRENT = ThreadLocal.withInitial(Prefetcher::new);
+
+    /** Copying through floating-point registers takes two thirds of the time of summing integers (journal/incremental-signals.md). */
+    private final double[] loadedValues = new double[512];
+
+    private long[] lines = LongArrays.EMPTY_ARRAY;
+
+    private Prefetcher() {}
+
+    /** Returns the instance of the calling thread. */
+    public static Prefetcher getCurrent() {
+        return CURRENT.get();
+    }
+
+    /** Loads 8 bytes at each of the elements {@code indexes[start..end)} of the array at {@code address}. */
+    public void touchElements(long address, long strideBytes, int[] indexes, int start, int end) {
+        double[] values = loadedValues;
+        for (int first = start; first < end; first += values.length) {
+            int count = Math.min(values.length, end - first);
+            for (int index = 0; index < count; index++) {
+                values[index] = UnsafeApi.getDouble(address + indexes[first + index] * strideBytes);
+            }
+        }
+    }
+
+    /** Loads the lines of {@code sizeBytes} from {@code address}, which is a multiple of 8. */
+    public void touchRange(long address, int sizeBytes) {
+        double[] values = loadedValues;
+        for (int line = 0; line < sizeBytes / LINE_BYTES; line++) {
+            values[line & (values.length - 1)] = UnsafeApi.getDouble(address + (long) line * LINE_BYTES);
+        }
+    }
+
+    /** Loads 8 bytes, which may span two lines, at each of {@code addresses[0..count)}. */
+    void touchWords(long[] addresses, int count) {
+        double[] values = loadedValues;
+        for (int first = 0; first < count; first += values.length) {
+            int blockLength = Math.min(values.length, count - first);
+            for (int index = 0; index < blockLength; index++) {
+                values[index] = UnsafeApi.getDouble(addresses[first + index]);
+            }
+        }
+    }
+
+    /** Loads the one or two lines of {@code sizeBytes}, at most 64, from each of {@code addresses[0..count)}. */
+    void touchShortRanges(long[] addresses, int count, int sizeBytes) {
+        long[] output = reserveLines(2 * count);
+        int lineCount = 0;
+        for (int index = 0; index < count; index++) {
+            long address = addresses[index];
+            output[lineCount] = address & -LINE_BYTES;
+            output[lineCount + 1] = (address & -LINE_BYTES) + LINE_BYTES;
+            lineCount += countLines(address, sizeBytes);
+        }
+        touchWords(output, lineCount);
+    }
+
+    /** Loads the first lines of {@code count} rows of 24-bit targets, and {@code surplusBytes} after each. */
+    void touchRows(long[] addresses, int[] rowStarts, int count, int surplusBytes) {
+        long[] output = reserveLines(MAX_ROW_LINES * count);
+        int lineCount = 0;
+        for (int row = 0; row < count; row++) {
+            long line = addresses[row] & -LINE_BYTES;
+            output[lineCount] = line;
+            output[lineCount + 1] = line + LINE_BYTES;
+            output[lineCount + 2] = line + 2 * LINE_BYTES;
+            output[lineCount + 3] = line + 3 * LINE_BYTES;
+            int length = Math.min(MAX_ROW_LINES * LINE_BYTES, rowStarts[row + 1] - rowStarts[row]);
+            lineCount += Math.min(
+                    MAX_ROW_LINES, countLines(addresses[row], length * GraphShard.TARGET_BYTES + surplusBytes));
+        }
+        touchWords(output, lineCount);
+    }
+
+    /** Returns a scratch array of at least {@code count} elements, which is valid until the next call. */
+    long[] reserveLines(int count) {
+        lines = LongArrays.grow(lines, count, 0);
+        return lines;
+    }
+
+    private static int countLines(long address, int sizeBytes) {
+        return (((int) address & (LINE_BYTES - 1)) + sizeBytes + LINE_BYTES - 1) >>> 6;
+    }
+}
