@@ -36,17 +36,7 @@ class CompatibilityTest extends SystemTestBase {
     @ParameterizedTest
     @MethodSource("listFixtures")
     void resumesStoredRun(Path archive) throws Exception {
-        Path fixture = createPath("fixture");
-        try (FileSystem zip = FileSystems.newFileSystem(archive)) {
-            Directories.copyTree(zip.getPath("/fixture"), fixture);
-        }
-        cluster.createCluster(1, 1);
-        cluster.destroyProcesses(PROCESS_NAMES);
-        cluster.setClusterId(Files.readString(fixture.resolve("cluster-id")));
-        for (String name : PROCESS_NAMES) {
-            Directories.copyTree(fixture.resolve(name), cluster.getDataDirectory(name));
-        }
-        cluster.startProcesses(PROCESS_NAMES);
+        Path fixture = startFixture(archive);
         var workload = new Workload(fixture.resolve("scenario.toml"), fixture.resolve("graph"), List.of());
         TestRun fork = observeRun("2", workload.withOverrides(UNREACHABLE_TICK_COUNT));
         int storedTick = Integer.parseInt(Files.readString(fixture.resolve("committed-tick")));

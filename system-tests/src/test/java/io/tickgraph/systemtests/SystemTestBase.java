@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tickgraph.server.api.ApiJson;
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -127,6 +129,23 @@ abstract class SystemTestBase {
         TestRun run = submitRun(createAuditWorkload());
         run.waitForProgress();
         return run;
+    }
+
+    /** Starts a cluster on the data directories in {@code archive}, and returns the directory of its content. */
+    final Path startFixture(Path archive) throws Exception {
+        List<String> processNames = List.of("coordinator-1", "worker-1");
+        Path fixture = createPath("fixture");
+        try (FileSystem zip = FileSystems.newFileSystem(archive)) {
+            Directories.copyTree(zip.getPath("/fixture"), fixture);
+        }
+        cluster.createCluster(1, 1);
+        cluster.destroyProcesses(processNames);
+        cluster.setClusterId(Files.readString(fixture.resolve("cluster-id")));
+        for (String name : processNames) {
+            Directories.copyTree(fixture.resolve(name), cluster.getDataDirectory(name));
+        }
+        cluster.startProcesses(processNames);
+        return fixture;
     }
 
     final TestRun submitRun(Workload workload) throws Exception {

@@ -82,6 +82,7 @@ public final class ReferenceEngine implements AutoCloseable {
         if (state.globals().getTickValues().tick() < 0) {
             throw new IllegalStateException("A fork requires that tick 0 has been executed");
         }
+        forkModel.checkExecutable();
         forkModel.checkForkOf(state.model());
         state = RunState.createState(state.graph(), forkModel, state, ranges, arena);
         digest = computeFullDigest();
