@@ -14,6 +14,9 @@ final class Host {
 
     double diskSlowness = 1;
     long wallClockOffsetMillis;
+
+    /** Applies from the next start. */
+    String rack = "";
     /** Applies from the next start of a worker. */
     long heapBytes = SimulatedCluster.AMPLE_MEMORY_BYTES;
 

@@ -39,7 +39,7 @@ final class SimulatedProcess implements Environment {
         this.world = world;
         this.network = network;
         this.host = host;
-        identity = new NodeIdentity(host.name, host.machine, host.name, world.random.nextLong());
+        identity = new NodeIdentity(host.name, host.machine, host.name, world.random.nextLong(), host.rack);
         clockOriginNanos = world.random.nextLong() >> 2;
         node = nodeFactory.apply(this);
         schedule(0, node::start);

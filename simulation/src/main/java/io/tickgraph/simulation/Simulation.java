@@ -63,9 +63,10 @@ public final class Simulation {
         long memoryBytes = world.drawChance(0.2) && !spec.verifiesAll()
                 ? Math.ceilDiv(spec.getShardCount(), machineCount) * shardBytes
                 : SimulatedCluster.AMPLE_MEMORY_BYTES;
+        int rackCount = world.random.nextInt(1, 5);
         for (int machine = 0; machine < machineCount; machine++) {
             do {
-                cluster.addWorker("machine-" + machine, memoryBytes);
+                cluster.addWorker("machine-" + machine, memoryBytes).rack = "rack-" + machine % rackCount;
             } while (world.drawChance(0.15));
         }
         world.recordPath(

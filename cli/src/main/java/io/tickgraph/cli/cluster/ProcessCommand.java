@@ -71,8 +71,19 @@ abstract class ProcessCommand implements Callable<Integer> {
         return machineLabel != null ? machineLabel : LocalHost.getName();
     }
 
+    String getRackLabel() {
+        return "";
+    }
+
     final ProcessOptions createOptions(ClusterConfig config, String name, String host, int port) throws IOException {
         return new ProcessOptions(
-                config, getDataDirectory(), name, getMachineLabel(), host, Optional.ofNullable(bindHost), port);
+                config,
+                getDataDirectory(),
+                name,
+                getMachineLabel(),
+                getRackLabel(),
+                host,
+                Optional.ofNullable(bindHost),
+                port);
     }
 }

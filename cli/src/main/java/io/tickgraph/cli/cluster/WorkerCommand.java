@@ -33,6 +33,12 @@ public final class WorkerCommand extends ProcessCommand {
     @Option(names = "--port", paramLabel = "PORT", description = "The port to listen on. Default: any free port.")
     private int port;
 
+    @Option(
+            names = "--rack",
+            paramLabel = "LABEL",
+            description = "The group of machines that may fail together. A shard's replicas are spread over racks.")
+    private String rackLabel = "";
+
     @Option(names = "--threads", paramLabel = "N", description = "Compute threads. Default: one per core.")
     private @Nullable Integer threadCount;
 
@@ -76,6 +82,11 @@ public final class WorkerCommand extends ProcessCommand {
                 "--disk=" + limits.diskBytes() + "B",
                 "--checkpoint-budget=" + limits.checkpointBytesPerSecond() + "B",
                 "--allow-fault-injection=" + limits.allowsFaultInjection());
+    }
+
+    @Override
+    String getRackLabel() {
+        return rackLabel;
     }
 
     @Override

@@ -117,7 +117,7 @@ public final class WorkerSelector {
                 .limit(RECENT_RUN_COUNT)
                 .forEach(run -> run.activity().workerNames().forEach(name -> lastRunIds.putIfAbsent(name, run.id())));
         var chosenMachines = new HashSet<String>();
-        return workers.stream()
+        List<Candidate> ranked = workers.stream()
                 .map(worker -> new Candidate(
                         worker,
                         getLoad(worker.machine()),
@@ -126,10 +126,18 @@ public final class WorkerSelector {
                 .sorted(Comparator.comparingDouble(Candidate::machineLoad)
                         .thenComparingLong(candidate -> -candidate.lastRunId())
                         .thenComparingLong(candidate -> -candidate.storedShardCount()))
-                .map(Candidate::worker)
-                .filter(worker -> chosenMachines.add(worker.machine()))
+                .filter(candidate -> chosenMachines.add(candidate.worker().machine()))
+                .toList();
+        // Among equally busy machines, the racks take turns.
+        var countsByRack = new HashMap<String, Integer>();
+        var ranksInRack = new HashMap<Candidate, Integer>();
+        ranked.forEach(candidate ->
+                ranksInRack.put(candidate, countsByRack.merge(candidate.worker().rack(), 1, Integer::sum)));
+        return ranked.stream()
+                .sorted(Comparator.comparingDouble(Candidate::machineLoad)
+                        .thenComparingInt(candidate -> ranksInRack.getOrDefault(candidate, 0)))
                 .limit(count)
-                .map(NodeIdentity::name)
+                .map(candidate -> candidate.worker().name())
                 .toList();
     }
 

@@ -60,7 +60,6 @@ public sealed interface Order extends Message {
      * @param sourceIndex the worker from which the others replicate, which is the primary if there is one; or -1
      * @param committed every valid replica that reaches this position's tick contains the position
      * @param isFullyReplicated whether a worker that is no member may delete its replica
-     * @param defersTopology whether a member without an executor need not fetch the shard's graph file
      * @param snapshot a blob with the state at {@code committed}, for a source without a replica
      */
     record ShardPlacement(
@@ -68,7 +67,7 @@ public sealed interface Order extends Message {
             int sourceIndex,
             LogPosition committed,
             boolean isFullyReplicated,
-            boolean defersTopology,
+
             Optional<BlobRef> snapshot) {}
 
     /** A worker that keeps a replica. */

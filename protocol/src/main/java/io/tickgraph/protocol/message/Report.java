@@ -43,7 +43,11 @@ public sealed interface Report extends Message {
             int outputBytes,
             long workUnits,
             long earlyNanos,
-            long lateNanos) {}
+            long lateNanos) {
+        public long getBusyNanos() {
+            return earlyNanos + lateNanos;
+        }
+    }
 
     /** The signals that a shard sent or consumed in one tick, and the sum of the hashes of their batches. */
     record Flow(long signalCount, long batchHash) {}
@@ -89,10 +93,9 @@ public sealed interface Report extends Message {
      * One executor.
      *
      * @param loadedTick the tick of the checkpoint from which it started
-     * @param busyNanos its execution time since the previous status
-     * @param workUnits the work done in that time
+     *
      */
-    record ExecutorStatus(int loadedTick, int tick, long busyNanos, long workUnits) {}
+    record ExecutorStatus(int loadedTick, int tick) {}
 
     /**
      * A reason to stop releases and commits. Every later status of the generation repeats it.

@@ -3,14 +3,36 @@ package io.tickgraph.protocol.run;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 
 import io.tickgraph.engine.GlobalPlan;
+import io.tickgraph.protocol.PlacementTiming;
+import io.tickgraph.protocol.TaskScope;
+import io.tickgraph.protocol.message.Job;
+import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Report;
-import io.tickgraph.protocol.state.Activity;
+import io.tickgraph.protocol.message.RunEpoch;
+import io.tickgraph.protocol.run.archive.Archiver;
+import io.tickgraph.protocol.run.archive.Auditor;
+import io.tickgraph.protocol.run.health.FailureDetector;
+import io.tickgraph.protocol.run.health.WorkerHealth;
+import io.tickgraph.protocol.run.health.WorkerPoller;
+import io.tickgraph.protocol.run.health.WorkerReports;
+import io.tickgraph.protocol.run.placement.ShardMember;
+import io.tickgraph.protocol.run.placement.ShardSize;
+import io.tickgraph.protocol.run.tick.Barrier;
+import io.tickgraph.protocol.run.tick.CommitRule;
+import io.tickgraph.protocol.run.tick.CommitTracker;
+import io.tickgraph.protocol.run.tick.Jobs;
+import io.tickgraph.protocol.run.tick.ReleaseGate;
+import io.tickgraph.protocol.run.tick.Routing;
+import io.tickgraph.protocol.run.tick.RunUpdateProposer;
+import io.tickgraph.protocol.run.tick.TickMeasurement;
+import io.tickgraph.protocol.run.tick.TickWindow;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Frontier;
-import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
-import io.tickgraph.protocol.state.Submission;
+import io.tickgraph.protocol.state.RunSpec;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -18,190 +40,333 @@ import java.util.List;
  * what the workers report.
  */
 public final class RunCoordinator {
-    private static final long STEP_INTERVAL_NANOS = 10 * MILLISECOND_NANOS;
+    /** Bounds the time for which ticks in which all shards sleep occupy the event loop. */
+    private static final int MAX_TICKS_PER_CALL = 512;
 
-    private static final long LAYOUT_INTERVAL_NANOS = 500 * MILLISECOND_NANOS;
-
-    private final RunLedger ledger;
-    private final Planning planning;
-    private final PlacementPlanner planner;
-    private final Jobs jobs;
+    private final TaskScope scope;
+    private final RunSpec spec;
+    private final RunEpoch epoch;
+    private final RunUpdateProposer proposer;
+    private final TickWindow window;
     private final Barrier barrier;
+    private final Jobs jobs;
+    private final ReleaseGate gate;
+    private final CommitRule commitRule;
     private final CommitTracker commits;
+    private final FailureDetector detector;
+    private final WorkerPoller poller;
+    private final PlacementDriver placements;
+    private final StallMonitor stalls;
+    private final Auditor auditor;
     private final Archiver archiver;
-    private final LogThrottle logThrottle;
-    private long lastCommitNanos;
-    private long nextLayoutNanos;
+    private final TickTimes tickTimes;
+    private final TickTrace trace;
+    private RunPhase phase = RunPhase.DISCOVERING;
     private boolean isPlanScheduled;
+    private boolean hasNewStatus;
+    private long lastPlanNanos;
 
-    public RunCoordinator(RunServices services, ClusterState cluster, RunRecord run) {
-        ledger = new RunLedger(services, cluster, run);
-        GlobalPlan plan = services.engine().decodeGlobalPlan(ledger.spec.globalPlan());
+    public RunCoordinator(RunServices processServices, ClusterState cluster, RunRecord run) {
+        scope = new TaskScope(processServices.environment());
+        RunServices services = processServices.withEnvironment(scope);
+        spec = run.getSpec();
+        epoch = new RunEpoch(run.id(), run.ownership().epoch());
+        var descriptor = new Order.Descriptor(
+                epoch,
+                spec,
+                cluster.findGraph(spec.graphId()).orElseThrow(),
+                run.progress().discards());
+        GlobalPlan plan = services.engine().decodeGlobalPlan(spec.globalPlan());
         Frontier committed = run.progress()
                 .frontier()
-                .orElseGet(() -> Frontier.createInitial(ledger.spec.getShardCount(), plan.createInitialGlobals()));
-        planning = Planning.create(ledger, committed, this::schedulePlan);
-        jobs = new Jobs(planning);
-        planner = new PlacementPlanner(planning, jobs);
-        barrier = new Barrier(planning, jobs, plan, this::tryRelease);
-        commits = new CommitTracker(planning);
-        logThrottle = new LogThrottle(planning);
-        archiver = new Archiver(planning, jobs, planner);
-        lastCommitNanos = ledger.getNanos();
-        nextLayoutNanos = lastCommitNanos;
+                .orElseGet(() -> Frontier.createInitial(spec.getShardCount(), plan.createInitialGlobals()));
+        long[] globals = spec.origin()
+                .filter(origin -> origin.tick() == committed.tick())
+                .map(origin -> services.engine().decodeGlobalPlan(origin.spec().globalPlan()))
+                .map(parentPlan -> plan.inheritGlobals(parentPlan, committed.globals(), committed.tick()))
+                .orElse(committed.globals());
+        proposer = new RunUpdateProposer(scope, services.commitLog(), cluster, run);
+        window = new TickWindow(committed);
+        barrier = new Barrier(scope, epoch, plan, window, globals, new BarrierHost());
+        jobs = new Jobs(scope, epoch);
+        gate = new ReleaseGate(window, scope.getNanos());
+        commitRule = new CommitRule(window, spec.verifiesAll());
+        commits = new CommitTracker(scope, window);
+        detector = new FailureDetector(scope, run.id(), this::blockUntilPlanned);
+        poller = new WorkerPoller(scope, services.directory(), detector, descriptor);
+        stalls = new StallMonitor(services, proposer);
+        placements = new PlacementDriver(services, descriptor, proposer, window, poller, detector, stalls);
+        auditor = new Auditor(scope, this::startPrimaryReplay);
+        archiver = new Archiver(scope, proposer, window, jobs, services.blobs(), services.directory());
+        tickTimes = new TickTimes(scope);
+        trace = new TickTrace(processServices.environment(), run.id());
+        lastPlanNanos = scope.getNanos();
     }
 
     public int getEpoch() {
-        return ledger.epoch.epoch();
+        return epoch.epoch();
     }
 
     public List<TickTime> listTickTimes(long firstTick) {
-        return barrier.tickTimes.listTimesFrom(firstTick);
+        return tickTimes.listTimesFrom(firstTick);
     }
 
     public void start() {
-        planning.links().pollWorkers();
-        ledger.scope.scheduleRepeatedly(WorkerLinks.POLL_INTERVAL_NANOS, () -> {
-            planning.links().pollWorkers();
-            logThrottle.updateRate();
-            planPlacement();
-        });
-        ledger.scope.scheduleRepeatedly(STEP_INTERVAL_NANOS, this::advanceRun);
+        sendDuePolls(false);
+        scope.scheduleRepeatedly(scope.getSettings().run().stepIntervalNanos(), this::runStep);
     }
 
     public void stop() {
-        ledger.scope.close(() -> {});
+        trace.flushLines();
+        scope.close(() -> {});
     }
 
     /** Handles a newer state in which this epoch is still current. */
     public void handleState(ClusterState cluster, RunRecord run) {
-        ledger.cluster = cluster;
-        ledger.run = run;
-        if (ledger.isIdle()) {
-            commits.handleApplied();
+        if (run.getCommittedTick() > proposer.getRun().getCommittedTick()) {
+            trace.recordCommit(run.getCommittedTick());
         }
-        barrier.releaseTicks();
+        proposer.handleState(cluster, run);
+        if (proposer.isIdle()) {
+            commits.handleApplied(run.getCommittedTick());
+        }
+        releaseTicks();
     }
 
     public void handleReport(Report report) {
-        WorkerLink link =
-                report.sender().run().equals(ledger.epoch) ? planning.links().acceptReport(report) : null;
-        if (link == null) {
+        if (!poller.acceptReport(report)) {
             return;
         }
         switch (report) {
             case Report.DescriptorRequest _ -> {}
-            case Report.TickReport tickReport -> barrier.handleReport(link, tickReport);
-            case Report.Status status -> handleStatus(link, status);
+            case Report.TickReport tickReport -> barrier.handleReport(tickReport);
+            case Report.Status status -> checkStatus(status);
             case Report.JobResult result -> jobs.handleResult(result);
             case Report.Corruption corruption ->
-                ledger.addEvent(
+                proposer.addEvent(
                         RunEvent.Type.CORRUPTION,
                         corruption.shard(),
                         corruption.tick(),
                         corruption.tick(),
-                        link.name,
+                        report.sender().workerName(),
                         corruption.detail());
         }
+        releaseTicks();
     }
 
     public void handleDisconnect(String address) {
-        planning.links().handleDisconnect(address);
+        poller.handleDisconnect(address);
     }
 
-    private void handleStatus(WorkerLink link, Report.Status status) {
-        if (planning.links().recordStatus(link, status)) {
-            commits.recordStatus(status);
-            status.replicas().forEach(replica -> barrier.checkPosition(link, replica.shard(), replica.durable()));
-            status.fault()
-                    .filter(fault ->
-                            fault.kind() != Report.Fault.Kind.UNCONFIRMED || concernsCommittedHistory(link, fault))
-                    .ifPresent(fault -> ledger.reportFault(fault, planning.describeExecutors(link, fault.shard())));
+    private RunPhase getPhase() {
+        return proposer.hasFault() ? RunPhase.FAULTED : phase;
+    }
+
+    private boolean mayAdvance() {
+        return getPhase() == RunPhase.OPERATIONAL
+                && proposer.getRun().lifecycle().acceptsCommits();
+    }
+
+    private void runStep() {
+        poller.detectRestarts();
+        int poolSize = Math.max(1, proposer.getRun().activity().workerNames().size());
+        detector.checkTimeouts(
+                window.getCompleted().tick() < 1,
+                window.getLastTickLogBytes() / poolSize * ShardSize.TRANSFER_NANOS_PER_BYTE);
+        sendDuePolls(false);
+        PlacementTiming timing = scope.getSettings().placement();
+        boolean awaitsTick = !barrier.isIdle() && phase == RunPhase.OPERATIONAL;
+        if (isPlanDue(awaitsTick ? timing.planIntervalNanos() * 5 / 4 : timing.idlePlanIntervalNanos())) {
+            planPlacement();
         }
+        releaseTicks();
+        barrier.resendOverdueReleases();
+        jobs.resendOverdueRequests();
+        if (proposer.isIdle()) {
+            proposeUpdate();
+        }
+    }
+
+    private void releaseTicks() {
+        for (int count = 0; count < MAX_TICKS_PER_CALL && canRelease() && gate.tryRelease(scope.getNanos()); count++) {
+            barrier.releaseNextTick(jobs);
+            if (!barrier.isIdle()) {
+                sendDuePolls(true);
+                if (isPlanDue(scope.getSettings().placement().planIntervalNanos())) {
+                    // Once the releases have left, this thread is idle until the first report.
+                    schedulePlan(MILLISECOND_NANOS);
+                }
+            }
+        }
+    }
+
+    private boolean canRelease() {
+        return barrier.isIdle()
+                && window.getCompleted().tick() < spec.finalTick()
+                && mayAdvance()
+                && !archiver.blocksRelease();
+    }
+
+    private void proposeUpdate() {
+        boolean isCommitDue = commits.isCommitDue()
+                || gate.isWindowHalfFull()
+                || window.getCompleted().tick() == spec.finalTick();
+        if (!isCommitDue && commits.isRateLimited()) {
+            return;
+        }
+        boolean raisesReplicaCount = false;
+        if (getPhase() == RunPhase.OPERATIONAL || getPhase() == RunPhase.BLOCKED) {
+            raisesReplicaCount = placements.recordLayoutIfDue();
+            archiver.startDueJobs(auditor.isFinished(), stalls.getStalledNanos());
+        }
+        if (isCommitDue && hasNewStatus && !raisesReplicaCount && mayAdvance()) {
+            hasNewStatus = false;
+            int copyCount = proposer.getRun().submission().getRequiredCopyCount();
+            int tick = commitRule.findCommittableTick(
+                    this::listConfirmations, copyCount, detector.getTimeoutNanos(), scope.getNanos());
+            if (tick > window.getCommitted().tick()) {
+                proposer.addChange(commits.startCommit(tick, proposer.getLiveRunCount()));
+            }
+        }
+        proposer.proposeChanges();
+    }
+
+    private List<CommitRule.Confirmation> listConfirmations(int shard) {
+        var confirmations = new ArrayList<CommitRule.Confirmation>();
+        for (ShardMember member : placements.getPlacement().shards().get(shard).members()) {
+            WorkerReports worker = poller.getWorker(member.workerName());
+            WorkerHealth health = detector.getHealth(member.workerName());
+            Report.ReplicaStatus replica = worker.findReplica(shard);
+            if (replica != null && health.isAvailable() && worker.getPlacementVersion() >= member.firstVersion()) {
+                int executorTick =
+                        replica.executor().map(Report.ExecutorStatus::tick).orElse(Integer.MIN_VALUE);
+                confirmations.add(new CommitRule.Confirmation(
+                        worker.getIdentity().machine(),
+                        replica.durable(),
+                        executorTick,
+                        !health.hasImpairment(WorkerHealth.Impairment.DISK)));
+            }
+        }
+        return confirmations;
+    }
+
+    private void sendDuePolls(boolean followsRelease) {
+        poller.sendDuePolls(
+                followsRelease,
+                proposer.getLiveRunCount(),
+                pollId -> new Order.Poll(
+                        epoch,
+                        pollId,
+                        window.getCommitted().tick(),
+                        window.getCompleted().tick(),
+                        proposer.getRun().archive().sealedTick()));
+    }
+
+    private void checkStatus(Report.Status status) {
+        hasNewStatus = true;
+        WorkerReports worker = poller.getWorker(status.sender().workerName());
+        status.replicas()
+                .forEach(replica -> barrier.checkPosition(worker.getName(), replica.shard(), replica.durable()));
+        status.fault()
+                .filter(fault ->
+                        fault.kind() != Report.Fault.Kind.UNCONFIRMED || concernsCommittedHistory(worker, fault))
+                .ifPresent(fault -> reportFault(fault, worker.getName()));
     }
 
     /** A former primary may hold its own version of a tick that others have committed. That replica gets replaced. */
-    private boolean concernsCommittedHistory(WorkerLink link, Report.Fault fault) {
-        Report.ReplicaStatus replica = link.findReplica(fault.shard());
+    private boolean concernsCommittedHistory(WorkerReports worker, Report.Fault fault) {
+        Report.ReplicaStatus replica = worker.findReplica(fault.shard());
         return replica == null
-                || fault.tick() > planning.window().getRequired().tick()
-                || planning.window().contains(fault.shard(), replica.durable());
+                || fault.tick() > window.getRequired().tick()
+                || window.contains(fault.shard(), replica.durable());
     }
 
-    private boolean mayCommit() {
-        return planner.isOperational()
-                && !isPlanScheduled
-                && !ledger.hasFault()
-                && ledger.run.lifecycle().acceptsCommits();
+    private void reportFault(Report.Fault fault, String workerName) {
+        String primaryName = fault.shard() < 0 ? "" : placements.getPlacement().getPrimaryName(fault.shard());
+        proposer.reportFault(
+                fault,
+                primaryName.isEmpty() || primaryName.equals(workerName)
+                        ? workerName
+                        : workerName + " and " + primaryName);
     }
 
-    private boolean tryRelease() {
-        if (!mayCommit() || archiver.blocksRelease()) {
-            return false;
-        }
-        boolean hasLogCapacity = getWindowFill() < 1 && logThrottle.tryRelease();
-        if (!hasLogCapacity) {
-            planning.window().recordDelayedRelease();
-        }
-        return hasLogCapacity;
+    private void startPrimaryReplay(int shard, Runnable onDone) {
+        var shards = new BitSet();
+        shards.set(shard);
+        jobs.startJob(new Job.Replay(), window.getRequired(), shards, _ -> onDone.run());
     }
 
-    private double getWindowFill() {
-        return planning.window().getFillFraction(planning.links().getAll().size());
+    private boolean isPlanDue(long intervalNanos) {
+        return scope.getNanos() - lastPlanNanos >= intervalNanos;
     }
 
-    private void schedulePlan() {
+    private void blockUntilPlanned() {
+        phase = phase == RunPhase.DISCOVERING ? phase : RunPhase.BLOCKED;
+        schedulePlan(0);
+    }
+
+    private void schedulePlan(long delayNanos) {
         if (!isPlanScheduled) {
             isPlanScheduled = true;
-            ledger.scope.schedule(0, this::planPlacement);
+            scope.schedule(delayNanos, () -> {
+                isPlanScheduled = false;
+                planPlacement();
+                releaseTicks();
+            });
         }
     }
 
     private void planPlacement() {
-        isPlanScheduled = false;
-        if (!ledger.hasFault() && planner.planRound()) {
-            barrier.resendReleases();
-            nextLayoutNanos = ledger.getNanos();
-        }
-        barrier.releaseTicks();
-    }
+        lastPlanNanos = scope.getNanos();
 
-    private void advanceRun() {
-        barrier.releaseTicks();
-        barrier.resendOverdueReleases();
-        jobs.resendOverdueRequests();
-        long nowNanos = ledger.getNanos();
-        boolean isUrgent =
-                getWindowFill() > 0.5 || planning.window().getCompleted().tick() == ledger.spec.finalTick();
-        boolean isCommitDue = isUrgent || nowNanos - lastCommitNanos >= commits.getIntervalNanos();
-        if (!ledger.isIdle() || (!isCommitDue && commits.isRateLimited())) {
+        if (getPhase() == RunPhase.FAULTED) {
             return;
         }
-        boolean raisesReplicaCount = false;
-        if (planner.hasStarted() && !ledger.hasFault()) {
-            if (nowNanos - nextLayoutNanos >= 0) {
-                nextLayoutNanos = nowNanos + LAYOUT_INTERVAL_NANOS;
-                raisesReplicaCount = recordLayout();
-            }
-            archiver.startDueJobs();
-        }
-
-        if (isCommitDue && !raisesReplicaCount && mayCommit() && commits.addCommit()) {
-            lastCommitNanos = nowNanos;
-        }
-        ledger.proposeChanges();
+        placements
+                .planRound(
+                        auditor.getAudit(),
+                        !gate.isLogBound() && window.getCompleted().tick() < spec.finalTick())
+                .ifPresent(round -> {
+                    phase = round.plan().isOperational() && !stalls.isCommitLogFull()
+                            ? RunPhase.OPERATIONAL
+                            : RunPhase.BLOCKED;
+                    Routing routing = placements.createRouting();
+                    barrier.setRouting(routing);
+                    jobs.setRouting(routing);
+                    gate.setHeadrooms(poller.getWorkers().stream()
+                            .filter(worker ->
+                                    detector.getHealth(worker.getName()).isHealthy()
+                                            && !worker.getReplicas().isEmpty())
+                            .mapToLong(
+                                    worker -> worker.getStatus().orElseThrow().logHeadroomBytes()));
+                    if (mayAdvance()) {
+                        auditor.advanceAudit(
+                                round.view(),
+                                round.plan().placement(),
+                                window.getCommitted().tick() == spec.finalTick());
+                    }
+                    trace.recordPlan(round.view(), round.plan().placement(), scope.getNanos() - lastPlanNanos);
+                });
     }
 
-    /** Returns whether the change raises the replica count, which a commit in the same update would not meet. */
-    private boolean recordLayout() {
-        Activity recorded = ledger.run.activity();
-        var layout = new RunChange.SetLayout(
-                planner.pool.getPoolNames(), planning.assignments().createLayout());
-        if (layout.equals(new RunChange.SetLayout(recorded.workerNames(), recorded.shards()))) {
-            return false;
+    private final class BarrierHost implements Barrier.Host {
+        @Override
+        public int getLastTick(String workerName, int shard) {
+            return poller.getWorker(workerName).getLastTick(shard);
         }
-        ledger.addChange(layout);
-        return Math.min(layout.workerNames().size(), Submission.FULL_REPLICA_COUNT)
-                > ledger.run.submission().replicaCount();
+
+        @Override
+        public void handleCompletedTick(TickMeasurement measurement) {
+            tickTimes.recordTick(measurement.tick());
+            trace.recordTick(measurement);
+            if (placements.recordTick(measurement)) {
+                blockUntilPlanned();
+            }
+        }
+
+        @Override
+        public void handleMismatch(int shard, int tick, String workerName, String cause) {
+            reportFault(new Report.Fault(shard, tick, cause, Report.Fault.Kind.UNCONFIRMED), workerName);
+        }
     }
 }

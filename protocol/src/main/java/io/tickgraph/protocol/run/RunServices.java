@@ -14,4 +14,8 @@ public record RunServices(
         Engine engine,
         NodeDirectory directory,
         BlobLocations blobs,
-        CommitLog<ClusterState, Command> commitLog) {}
+        CommitLog<ClusterState, Command> commitLog) {
+    RunServices withEnvironment(Environment value) {
+        return new RunServices(value, engine, directory, blobs, commitLog);
+    }
+}

@@ -2,10 +2,15 @@ package io.tickgraph.protocol.run;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
+import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.directory.WorkerView;
+import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.run.tick.RunUpdateProposer;
 import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.Frontier;
+import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
@@ -18,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -27,66 +33,74 @@ import org.slf4j.LoggerFactory;
 final class StallMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(StallMonitor.class);
 
-    /** A shorter shortage stops releases and commits too, but is not shown as a pause. */
-    private static final long REPORT_DELAY_NANOS = SECOND_NANOS;
-
-    private static final long RECOMPUTE_DELAY_NANOS = 5 * SECOND_NANOS;
     private static final long YIELD_DELAY_NANOS = 5 * SECOND_NANOS;
     private static final int MAX_NAMED_SHARDS = 32;
 
-    private final RunLedger ledger;
-    private final ToLongFunction<Integer> heapBytesOfShard;
+    private final RunServices services;
+    private final Environment environment;
+    private final RunUpdateProposer proposer;
     private Optional<Stall> reported;
     private long lastHealthyNanos;
     private long lastReplicatedNanos;
     private long nextCommandNanos;
     private long nextSizeCheckNanos;
     private boolean exceedsSizeLimit;
+    private long yieldEndNanos;
 
-    StallMonitor(RunLedger ledger, ToLongFunction<Integer> heapBytesOfShard) {
-        this.heapBytesOfShard = heapBytesOfShard;
-        this.ledger = ledger;
-        reported = ledger.run.lifecycle().stall();
-        lastHealthyNanos = ledger.getNanos();
+    StallMonitor(RunServices services, RunUpdateProposer proposer) {
+        this.services = services;
+        this.proposer = proposer;
+        environment = services.environment();
+        reported = proposer.getRun().lifecycle().stall();
+        lastHealthyNanos = environment.getNanos();
         lastReplicatedNanos = lastHealthyNanos;
         nextCommandNanos = lastHealthyNanos;
         nextSizeCheckNanos = lastHealthyNanos;
+        yieldEndNanos = lastHealthyNanos;
     }
 
     long getStalledNanos() {
-        return reported.isPresent() ? ledger.getNanos() - lastHealthyNanos : 0;
+        return reported.isPresent() ? environment.getNanos() - lastHealthyNanos : 0;
     }
 
     /** Returns whether the run must commit no further tick. A recomputation is bounded by its target. */
     boolean isCommitLogFull() {
-        RunRecord run = ledger.run;
-        if (ledger.getNanos() - nextSizeCheckNanos >= 0) {
-            nextSizeCheckNanos = ledger.getNanos() + SECOND_NANOS / 2;
+        RunRecord run = proposer.getRun();
+        if (environment.getNanos() - nextSizeCheckNanos >= 0) {
+            nextSizeCheckNanos = environment.getNanos() + SECOND_NANOS / 2;
             exceedsSizeLimit = run.estimateSizeBytes() > RunRecord.MAX_SIZE_BYTES
-                    || ledger.cluster.estimateSizeBytes() > ClusterState.MAX_SIZE_BYTES;
+                    || proposer.getCluster().estimateSizeBytes() > ClusterState.MAX_SIZE_BYTES;
         }
         return exceedsSizeLimit
                 && !run.isInternal()
                 && run.lifecycle().acceptsCommits()
-                && run.getCommittedTick() < ledger.spec.finalTick();
+                && run.getCommittedTick() < proposer.getRun().getSpec().finalTick();
+    }
+
+    /** Keeps yielding for a while after the other run has resumed, until heartbeats show the memory that it took. */
+    boolean isYieldingMemory() {
+        if (shouldYieldMemory()) {
+            yieldEndNanos = environment.getNanos() + YIELD_DELAY_NANOS;
+        }
+        return environment.getNanos() - yieldEndNanos < 0;
     }
 
     /**
      * Returns whether this paused run should free its executors for another that lacks memory. Runs that fit in the
      * cluster precede those that do not, then older runs, and a recomputation precedes its target.
      */
-    boolean shouldYieldMemory() {
+    private boolean shouldYieldMemory() {
         Comparator<RunRecord> precedence = Comparator.comparing(this::exceedsClusterMemory)
                 .thenComparingLong(this::findUserRunId)
                 .thenComparingLong(run -> -run.id());
         return getStalledNanos() > YIELD_DELAY_NANOS
-                && ledger.cluster.getLiveRuns().stream()
-                        .filter(other -> other.id() != ledger.run.id()
+                && proposer.getCluster().getLiveRuns().stream()
+                        .filter(other -> other.id() != proposer.getRun().id()
                                 && other.lifecycle()
                                         .stall()
                                         .filter(stall -> stall.resource() == Stall.Resource.MEMORY)
                                         .isPresent())
-                        .anyMatch(other -> precedence.compare(other, ledger.run) < 0);
+                        .anyMatch(other -> precedence.compare(other, proposer.getRun()) < 0);
     }
 
     /** Returns whether the usable workers, even if idle, have room for fewer executors than {@code run} needs. */
@@ -94,7 +108,7 @@ final class StallMonitor {
         RunSpec spec = run.getSpec();
         long meanShardBytes = Math.max(1, Arrays.stream(spec.memoryBytes()).sum() / spec.getShardCount());
         var slotCountsByMachine = new HashMap<String, Long>();
-        for (WorkerView worker : ledger.services.directory().getUsableWorkers()) {
+        for (WorkerView worker : services.directory().getUsableWorkers()) {
             long machineSlotCount = worker.capacity().machineMemoryBytes() / meanShardBytes;
             String machine = worker.identity().machine();
             slotCountsByMachine.put(
@@ -112,54 +126,79 @@ final class StallMonitor {
     private long findUserRunId(RunRecord run) {
         return run.submission()
                 .recomputation()
-                .flatMap(purpose -> ledger.cluster.findRun(purpose.targetRunId()))
+                .flatMap(purpose -> proposer.getCluster().findRun(purpose.targetRunId()))
                 .map(this::findUserRunId)
                 .orElse(run.id());
     }
 
     /** Records the shards that lack each resource now. */
-    void recordShortages(Map<Stall.Resource, List<Integer>> shortages) {
-        long nowNanos = ledger.getNanos();
+    void recordShortages(Map<Stall.Resource, List<Integer>> planned, ToLongFunction<Integer> heapBytesOfShard) {
+        var shortages = new TreeMap<>(planned);
+        if (isCommitLogFull()) {
+            shortages.put(Stall.Resource.COMMIT_LOG, List.of());
+        }
+        long nowNanos = environment.getNanos();
         if (shortages.isEmpty()) {
             lastHealthyNanos = nowNanos;
             reportStall(Optional.empty());
-        } else if (nowNanos - lastHealthyNanos >= REPORT_DELAY_NANOS) {
+        } else if (nowNanos - lastHealthyNanos
+                >= environment.getSettings().run().stallDelayNanos()) {
             String reason = shortages.entrySet().stream()
-                    .map(entry -> describeShortage(entry.getKey(), entry.getValue()))
+                    .map(entry -> describeShortage(entry.getKey(), entry.getValue(), heapBytesOfShard))
                     .collect(Collectors.joining(" "));
             reportStall(Optional.of(new Stall(shortages.keySet().iterator().next(), reason)));
         }
         boolean isLost = shortages.containsKey(Stall.Resource.REPLICA);
-        if (!isLost) {
+        if (isLost) {
+            shortages.getOrDefault(Stall.Resource.REPLICA, List.of()).forEach(this::checkRecomputation);
+        } else {
             lastReplicatedNanos = nowNanos;
         }
-        if (nowNanos - nextCommandNanos >= 0 && ledger.isIdle()) {
+        if (nowNanos - nextCommandNanos >= 0 && proposer.isIdle()) {
             nextCommandNanos = nowNanos + SECOND_NANOS;
-            if (nowNanos - lastReplicatedNanos > RECOMPUTE_DELAY_NANOS) {
+            if (nowNanos - lastReplicatedNanos > environment.getSettings().run().recomputeDelayNanos()) {
                 requestRecomputation();
             } else if (shortages.isEmpty()) {
-                ledger.cluster.getRecomputations(ledger.run.id()).stream()
+                proposer.getCluster().getRecomputations(proposer.getRun().id()).stream()
                         .filter(run -> run.submission().hasGoal(Submission.Goal.RECOVERY))
                         .forEach(run -> proposeCommand(new Command.DeleteRun(run.id())));
             }
         }
     }
 
+    private void checkRecomputation(int shard) {
+        Frontier committed = proposer.getRun().progress().frontier().orElse(null);
+        if (committed != null
+                && proposer.getRun()
+                        .archive()
+                        .findSnapshot(committed.tick())
+                        .filter(snapshot ->
+                                !snapshot.frontier().getPosition(shard).equals(committed.getPosition(shard)))
+                        .isPresent()) {
+            String cause = "a recomputation differs from the committed history; the model is not deterministic";
+            proposer.reportFault(
+                    new Report.Fault(shard, committed.getPosition(shard).tick(), cause, Report.Fault.Kind.UNCONFIRMED),
+                    "");
+        }
+    }
+
     /** First drops the snapshots that were lost with the replicas, since a recomputation would start from them. */
     private void requestRecomputation() {
-        long runId = ledger.run.id();
-        for (Archive.Snapshot snapshot : ledger.run.archive().snapshots()) {
-            if (snapshot.shards().stream().anyMatch(ledger::isBlobLost)) {
+        long runId = proposer.getRun().id();
+        for (Archive.Snapshot snapshot : proposer.getRun().archive().snapshots()) {
+            if (snapshot.shards().stream()
+                    .anyMatch(blob -> services.blobs().getHolderNames(blob).isEmpty())) {
                 proposeCommand(new Command.DropSnapshot(runId, snapshot.getTick()));
                 return;
             }
         }
         proposeCommand(new Command.Recompute(
-                new Submission.Recomputation(runId, Submission.Goal.RECOVERY, 0), ledger.run.getCommittedTick()));
+                new Submission.Recomputation(runId, Submission.Goal.RECOVERY, 0),
+                proposer.getRun().getCommittedTick()));
     }
 
     private void proposeCommand(Command command) {
-        ledger.services.commitLog().propose(command, _ -> {});
+        services.commitLog().propose(command, _ -> {});
     }
 
     private void reportStall(Optional<Stall> stall) {
@@ -167,20 +206,23 @@ final class StallMonitor {
             return;
         }
         if (stall.isPresent() != reported.isPresent()) {
-            int tick = ledger.run.getCommittedTick();
+            int tick = proposer.getRun().getCommittedTick();
             String reason = stall.map(Stall::reason).orElse("");
-            LOGGER.info("runId={} is {}. {}", ledger.run.id(), stall.isPresent() ? "paused" : "resumed", reason);
-            ledger.addEvent(stall.isPresent() ? RunEvent.Type.PAUSE : RunEvent.Type.RESUME, -1, tick, tick, "", reason);
+            LOGGER.info("runId={} is {}. {}", proposer.getRun().id(), stall.isPresent() ? "paused" : "resumed", reason);
+            proposer.addEvent(
+                    stall.isPresent() ? RunEvent.Type.PAUSE : RunEvent.Type.RESUME, -1, tick, tick, "", reason);
         }
         reported = stall;
-        ledger.addChange(new RunChange.SetStall(stall));
+        proposer.addChange(new RunChange.SetStall(stall));
     }
 
-    private String describeShortage(Stall.Resource resource, List<Integer> shards) {
+    private String describeShortage(
+            Stall.Resource resource, List<Integer> shards, ToLongFunction<Integer> heapBytesOfShard) {
         String names = (shards.size() == 1 ? "shard " : "shards ")
                 + shards.stream().limit(MAX_NAMED_SHARDS).map(String::valueOf).collect(Collectors.joining(", "))
                 + (shards.size() > MAX_NAMED_SHARDS ? " and " + (shards.size() - MAX_NAMED_SHARDS) + " more" : "");
-        RunSpec spec = ledger.spec;
+        RunSpec spec = proposer.getRun().getSpec();
+        GraphRecord graph = proposer.getCluster().findGraph(spec.graphId()).orElseThrow();
         return switch (resource) {
             case REPLICA ->
                 "No reachable worker has a current replica of " + names
@@ -200,10 +242,10 @@ final class StallMonitor {
                         + formatSize(
                                 shards,
                                 shard -> spec.getReplicaDiskBytes(shard)
-                                        + ledger.graph.shards().get(shard).sizeBytes())
+                                        + graph.shards().get(shard).sizeBytes())
                         + "). Add a worker or free disk space.";
             case COMMIT_LOG ->
-                ledger.run.estimateSizeBytes() > RunRecord.MAX_SIZE_BYTES
+                proposer.getRun().estimateSizeBytes() > RunRecord.MAX_SIZE_BYTES
                         ? "The run's tick summaries exceed the limit of " + (RunRecord.MAX_SIZE_BYTES >> 20)
                                 + " MiB in the commit log. Cancel it; its committed ticks remain available."
                         : "The commit log exceeds the limit of " + (ClusterState.MAX_SIZE_BYTES >> 20)

@@ -241,7 +241,7 @@ final class WorkerRun implements ReplicaStore.Listener {
                 Math.max(replica.getLastPosition().tick(), unverifiedTick),
                 replica.getCheckpoint().tick(),
                 inputs.hasInputs(shard),
-                Optional.ofNullable(loaded).map(LoadedShard::takeStatus),
+                Optional.ofNullable(loaded).map(LoadedShard::getStatus),
                 getRunner(shard).lacksMemory());
     }
 

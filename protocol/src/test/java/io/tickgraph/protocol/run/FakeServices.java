@@ -1,6 +1,5 @@
 package io.tickgraph.protocol.run;
 
-import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.protocol.CommitLog;
 import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.NodeIdentity;
@@ -9,29 +8,56 @@ import io.tickgraph.protocol.WorkerCapacity;
 import io.tickgraph.protocol.blob.BlobCatalog;
 import io.tickgraph.protocol.directory.NodeDirectory;
 import io.tickgraph.protocol.message.ClusterMessage;
+import io.tickgraph.protocol.message.Order;
+import io.tickgraph.protocol.message.RunEpoch;
+import io.tickgraph.protocol.run.health.FailureDetector;
+import io.tickgraph.protocol.run.health.WorkerPoller;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.StateFixture;
 import io.tickgraph.protocol.worker.Worker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 
-/** A run coordinator's services, with a clock that the test advances. Proposals are recorded, other effects dropped. */
+/** A run coordinator's services, with a clock that the test advances. Proposals and messages are recorded. */
 public final class FakeServices implements TestEnvironment, CommitLog<ClusterState, Command> {
     public final List<Command> proposals = new ArrayList<>();
-    long nowNanos;
+    public final List<Map.Entry<String, Message>> messages = new ArrayList<>();
+    public long nowNanos;
+    private final TreeMap<Long, List<Runnable>> timers = new TreeMap<>();
     private final NodeDirectory directory = new NodeDirectory(this, StateFixture.COORDINATOR);
 
     public RunServices createRunServices() {
         return new RunServices(
-                this, new ShardedEngine(), directory, new BlobCatalog(this, StateFixture.COORDINATOR, directory), this);
+                this,
+                new CountingEngine(),
+                directory,
+                new BlobCatalog(this, StateFixture.COORDINATOR, directory),
+                this);
     }
 
-    RunLedger createLedger(StateFixture fixture, long runId) {
-        return new RunLedger(createRunServices(), fixture.state, fixture.getRun(runId));
+    public WorkerPoller createPoller(StateFixture fixture, long runId, FailureDetector detector) {
+        var descriptor = new Order.Descriptor(
+                new RunEpoch(runId, 1),
+                fixture.getRun(runId).getSpec(),
+                fixture.state.graphs().getFirst(),
+                List.of());
+        return new WorkerPoller(this, directory, detector, descriptor);
+    }
+
+    /** Advances the clock, and runs the timers that expire. */
+    public void runFor(long durationNanos) {
+        long endNanos = nowNanos + durationNanos;
+        while (!timers.isEmpty() && timers.firstKey() <= endNanos) {
+            nowNanos = Math.max(nowNanos, timers.firstKey());
+            timers.pollFirstEntry().getValue().forEach(Runnable::run);
+        }
+        nowNanos = endNanos;
     }
 
     public void sendHeartbeat(NodeIdentity worker) {
@@ -46,10 +72,14 @@ public final class FakeServices implements TestEnvironment, CommitLog<ClusterSta
     }
 
     @Override
-    public void schedule(long delayNanos, Runnable callback) {}
+    public void schedule(long delayNanos, Runnable callback) {
+        timers.computeIfAbsent(nowNanos + delayNanos, _ -> new ArrayList<>()).add(callback);
+    }
 
     @Override
-    public void send(String address, Message message) {}
+    public void send(String address, Message message) {
+        messages.add(Map.entry(address, message));
+    }
 
     @Override
     public long getQueuedBytes(String address) {

@@ -6,15 +6,20 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.run.health.FailureDetector;
+import io.tickgraph.protocol.run.placement.Placement;
+import io.tickgraph.protocol.run.placement.Planner;
+import io.tickgraph.protocol.run.tick.RunUpdateProposer;
 import io.tickgraph.protocol.state.Command;
-import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.Stall;
 import io.tickgraph.protocol.state.StateFixture;
 import io.tickgraph.protocol.state.Submission;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Planning bugs that the simulation found. */
@@ -27,11 +32,13 @@ class PlanningRegressionTest {
     void doesNotExtendPoolWhileMachineOfMemberIsUnknown() {
         long runId = fixture.startNewRun();
         fixture.updateRun(runId, new RunChange.SetLayout(List.of("first"), List.of()));
-        var pool = new PoolPlanner(Planning.create(
-                services.createLedger(fixture, runId), Frontier.createInitial(1, new long[0]), () -> {}));
+        RunServices runServices = services.createRunServices();
+        var detector = new FailureDetector(services, runId, () -> {});
+        var pool = new WorkerPool(
+                runServices, createProposer(runId), services.createPoller(fixture, runId, detector), detector);
         services.sendHeartbeat(new NodeIdentity("second", "a", "second", 1));
-        pool.adjustPool(false, false);
-        assertEquals(List.of("first"), pool.getPoolNames());
+        pool.adjustPool(new Planner.Plan(Placement.createEmpty(1), Map.of(), true, false, new BitSet()));
+        assertEquals(Set.of("first"), pool.getNames());
     }
 
     @Test
@@ -53,6 +60,10 @@ class PlanningRegressionTest {
         assertEquals("reason", fixture.getRun(runId).lifecycle().getReason());
     }
 
+    private RunUpdateProposer createProposer(long runId) {
+        return new RunUpdateProposer(services, services, fixture.state, fixture.getRun(runId));
+    }
+
     private long startRecovery(long targetRunId) {
         fixture.updateRun(targetRunId, StateFixture.createCommit(0, 3));
         long recoveryId = fixture.state.nextRunId();
@@ -62,9 +73,9 @@ class PlanningRegressionTest {
     }
 
     private boolean shouldYieldMemory(long runId) {
-        var monitor = new StallMonitor(services.createLedger(fixture, runId), _ -> 0);
+        var monitor = new StallMonitor(services.createRunServices(), createProposer(runId));
         services.nowNanos += 60 * SECOND_NANOS;
-        monitor.recordShortages(Map.of(Stall.Resource.REPLICA, List.of(0)));
-        return monitor.shouldYieldMemory();
+        monitor.recordShortages(Map.of(Stall.Resource.REPLICA, List.of(0)), _ -> 0);
+        return monitor.isYieldingMemory();
     }
 }

@@ -66,7 +66,7 @@ final class ReplicaNode implements ReplicaStore.Listener, AutoCloseable {
         session = new CoordinatorSession(
                 environment, run.spec(), new NodeIdentity(name, name, name, 1), EPOCH, "coordinator");
         var members = List.of(new Order.Member(0, Role.PRIMARY), new Order.Member(1, Role.STORAGE));
-        var shard = new Order.ShardPlacement(members, 0, LogPosition.INITIAL, false, false, Optional.empty());
+        var shard = new Order.ShardPlacement(members, 0, LogPosition.INITIAL, false, Optional.empty());
         session.acceptPlacement(new Order.Placement(EPOCH, 1, 1, -1, WORKERS, List.of(shard)));
         var directory = new RunDirectory(environment, new LocalDisk(root.resolve(name)), resources, () -> 1L << 40, 1);
         var transfers = new TransferScheduler(1L << 30, environment::getNanos);

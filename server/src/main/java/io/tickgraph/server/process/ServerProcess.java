@@ -55,7 +55,7 @@ public final class ServerProcess {
                 new NodeRuntime.Options(options.host(), bindHost, options.port(), credentials, computeThreadCount),
                 Messages.CODEC));
         identity = new NodeIdentity(
-                options.name(), options.machine(), runtime.getAddress(), new SecureRandom().nextLong());
+                options.name(), options.machine(), runtime.getAddress(), new SecureRandom().nextLong(), options.rack());
     }
 
     /** Runs a worker until the JVM exits. */

@@ -63,7 +63,7 @@ public final class LocalPlacement {
 
     /** Creates the placement in which no shard has a member. */
     public static LocalPlacement createEmpty(RunEpoch epoch, int shardCount, NodeIdentity identity) {
-        var unplaced = new Order.ShardPlacement(List.of(), -1, LogPosition.INITIAL, false, false, Optional.empty());
+        var unplaced = new Order.ShardPlacement(List.of(), -1, LogPosition.INITIAL, false, Optional.empty());
         return new LocalPlacement(
                 new Order.Placement(epoch, 0, 0, -1, List.of(identity), Collections.nCopies(shardCount, unplaced)), 0);
     }
@@ -95,8 +95,7 @@ public final class LocalPlacement {
     }
 
     public boolean needsTopology(int shard) {
-        return needsExecutor(shard)
-                || (roles[shard] != Role.SUBSTITUTE && !shards.get(shard).defersTopology());
+        return roles[shard] != Role.SUBSTITUTE;
     }
 
     /** Returns whether the executor of {@code shard} follows the log continuously. */

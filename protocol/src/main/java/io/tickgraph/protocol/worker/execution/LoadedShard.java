@@ -46,8 +46,7 @@ public final class LoadedShard implements AutoCloseable {
     private long earlyNanos = -1;
 
     private long busyNanosSinceCheckpoint;
-    private long busyNanos;
-    private long workUnits;
+
     private volatile @Nullable StateCapture capture;
 
     LoadedShard(ShardExecutor executor, ResidentBlobs.Copy topology, CheckpointFile.Header header) {
@@ -80,11 +79,8 @@ public final class LoadedShard implements AutoCloseable {
         return !unverifiedRecords.isEmpty();
     }
 
-    public Report.ExecutorStatus takeStatus() {
-        var status = new Report.ExecutorStatus(loadedTick, position.tick(), busyNanos, workUnits);
-        busyNanos = 0;
-        workUnits = 0;
-        return status;
+    public Report.ExecutorStatus getStatus() {
+        return new Report.ExecutorStatus(loadedTick, position.tick());
     }
 
     LogPosition getVerifiedPosition() {
@@ -131,8 +127,7 @@ public final class LoadedShard implements AutoCloseable {
             unsealedRows.add(executed.output());
         }
         earlyNanos = -1;
-        workUnits += report.workUnits();
-        busyNanos += executed.getBusyNanos();
+
         busyNanosSinceCheckpoint += executed.getBusyNanos();
     }
 

@@ -243,10 +243,7 @@ public final class ShardRunner {
                     records.release().run();
                     if (isReproduced) {
                         replay.getReproducedTicks().forEach(executed -> acceptTick(executed, true));
-                        if (!isPrimary()) {
-                            // The elapsed time of a low-priority thread does not measure the worker's speed.
-                            loaded.takeStatus();
-                        }
+
                     } else {
                         slot.discardExecutor();
                         faults.handleMismatch(

@@ -1,0 +1,118 @@
+package io.tickgraph.protocol.run;
+
+import io.tickgraph.protocol.run.placement.ClusterView;
+import io.tickgraph.protocol.run.placement.Placement;
+import io.tickgraph.protocol.run.placement.Planner;
+import io.tickgraph.protocol.run.placement.ReplicaRole;
+import io.tickgraph.protocol.run.placement.ShardAssignment;
+import io.tickgraph.protocol.run.placement.WorkerState;
+import io.tickgraph.protocol.run.tick.RunUpdateProposer;
+import io.tickgraph.protocol.state.Activity;
+import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.RunEvent;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.Submission;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Records for clients what the planner has done: takeovers, replays and migrations, and the current layout. */
+final class ActivityRecorder {
+    private final RunUpdateProposer proposer;
+    private final List<Activity.ShardLayout> inheritedLayout;
+
+    /** The last primary of each shard in this epoch. */
+    private final Map<Integer, String> lastPrimaryNames = new HashMap<>();
+
+    ActivityRecorder(RunUpdateProposer proposer) {
+        this.proposer = proposer;
+        inheritedLayout = proposer.getRun().activity().shards();
+    }
+
+    /** Returns the shard's primary under the previous coordinator, or an empty string. */
+    String getInheritedPrimaryName(int shard) {
+        return inheritedLayout.isEmpty() ? "" : inheritedLayout.get(shard).worker();
+    }
+
+    /** Returns whether there were any. */
+    boolean recordPromotions(ClusterView view, Placement previous, Planner.Plan plan, int completedTick) {
+        boolean hasPromotion = false;
+        for (ShardAssignment assignment : plan.placement().shards()) {
+            int shard = assignment.shard();
+            WorkerState primary = assignment.findPrimary().map(view::getWorker).orElse(null);
+            if (primary == null || primary.name().equals(previous.getPrimaryName(shard))) {
+                continue;
+            }
+            hasPromotion = true;
+            String lastName = lastPrimaryNames.put(shard, primary.name());
+            String previousName = lastName == null ? getInheritedPrimaryName(shard) : lastName;
+            if (plan.migratedShards().get(shard)) {
+                proposer.addEvent(
+                        RunEvent.Type.MIGRATION,
+                        shard,
+                        completedTick,
+                        completedTick,
+                        primary.name(),
+                        "from " + previousName);
+            } else if (!previousName.isEmpty()) {
+                WorkerState.ReplicaState replica = primary.getReplica(shard);
+                int toTick = Math.max(view.shards().get(shard).completedTick(), replica.lastTick());
+                int fromTick = Math.min(toTick, Math.max(replica.executorTick(), replica.checkpointTick()) + 1);
+                if (lastName != null || !previousName.equals(primary.name())) {
+                    proposer.addEvent(
+                            RunEvent.Type.TAKEOVER, shard, fromTick, toTick, primary.name(), "from " + previousName);
+                }
+                if (toTick >= 0 && (lastName != null || !replica.hasExecutor())) {
+                    boolean wasCandidate = previous.shards()
+                            .get(shard)
+                            .findMemberOn(primary.name())
+                            .filter(member -> member.role() == ReplicaRole.CANDIDATE)
+                            .isPresent();
+                    boolean isStandby = replica.hasExecutor() && !wasCandidate;
+                    proposer.addEvent(
+                            RunEvent.Type.REPLAY,
+                            shard,
+                            isStandby ? fromTick : Math.min(toTick, replica.checkpointTick() + 1),
+                            toTick,
+                            primary.name(),
+                            isStandby ? "by a standby" : "from a checkpoint");
+                }
+            }
+        }
+        return hasPromotion;
+    }
+
+    /** Returns whether the change raises the replica count, which a commit in the same update would not meet. */
+    boolean recordLayout(ClusterView view, Placement placement, Collection<String> poolNames) {
+        RunRecord run = proposer.getRun();
+        List<Activity.ShardLayout> shards = placement.shards().stream()
+                .map(assignment -> describeShard(view, assignment))
+                .toList();
+        var layout = new RunChange.SetLayout(List.copyOf(poolNames), shards);
+        if (layout.equals(new RunChange.SetLayout(
+                run.activity().workerNames(), run.activity().shards()))) {
+            return false;
+        }
+        proposer.addChange(layout);
+        return Math.min(poolNames.size(), Submission.FULL_REPLICA_COUNT)
+                > run.submission().replicaCount();
+    }
+
+    private Activity.ShardLayout describeShard(ClusterView view, ShardAssignment assignment) {
+        int shard = assignment.shard();
+        Optional<WorkerState> primary = assignment.findPrimary().map(view::getWorker);
+        List<String> replicas = assignment.members().stream()
+                .map(view::getWorker)
+                .filter(worker -> worker.health().isAvailable()
+                        && (worker.getReplica(shard).lastTick() >= 0
+                                || view.shards().get(shard).committedTick() < 0))
+                .map(WorkerState::name)
+                .toList();
+        return new Activity.ShardLayout(
+                primary.map(WorkerState::name).orElse(""),
+                replicas,
+                primary.map(worker -> worker.getReplica(shard).checkpointTick()).orElse(-1));
+    }
+}

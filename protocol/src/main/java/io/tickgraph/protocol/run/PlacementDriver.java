@@ -1,0 +1,159 @@
+package io.tickgraph.protocol.run;
+
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.message.Order;
+import io.tickgraph.protocol.run.health.FailureDetector;
+import io.tickgraph.protocol.run.health.WorkerPoller;
+import io.tickgraph.protocol.run.placement.ClusterView;
+import io.tickgraph.protocol.run.placement.LoadMonitor;
+import io.tickgraph.protocol.run.placement.MigrationPolicy;
+import io.tickgraph.protocol.run.placement.Placement;
+import io.tickgraph.protocol.run.placement.Planner;
+import io.tickgraph.protocol.run.placement.ShardSize;
+import io.tickgraph.protocol.run.tick.Routing;
+import io.tickgraph.protocol.run.tick.RunUpdateProposer;
+import io.tickgraph.protocol.run.tick.TickMeasurement;
+import io.tickgraph.protocol.run.tick.TickWindow;
+import io.tickgraph.protocol.state.RunRecord;
+import java.util.Optional;
+
+/** Gives the {@link Planner} its inputs, and carries out each plan. */
+final class PlacementDriver {
+    private final Environment environment;
+    private final RunServices services;
+    private final RunUpdateProposer proposer;
+    private final TickWindow window;
+    private final WorkerPoller poller;
+    private final FailureDetector detector;
+    private final ClusterObserver observer;
+    private final WorkerPool pool;
+    private final LoadMonitor loads;
+    private final PlacementPublisher publisher;
+    private final ActivityRecorder activity;
+    private final StallMonitor stalls;
+    private Optional<Round> lastRound = Optional.empty();
+    private long nextMaintenanceNanos;
+    private long nextExhaustiveNanos;
+    private long nextLayoutNanos;
+
+    /** A plan, and the view from which it was derived. */
+    record Round(ClusterView view, Planner.Plan plan) {}
+
+    PlacementDriver(
+            RunServices services,
+            Order.Descriptor descriptor,
+            RunUpdateProposer proposer,
+            TickWindow window,
+            WorkerPoller poller,
+            FailureDetector detector,
+            StallMonitor stalls) {
+        this.services = services;
+        this.proposer = proposer;
+        this.window = window;
+        this.poller = poller;
+        this.detector = detector;
+        this.stalls = stalls;
+        environment = services.environment();
+        nextMaintenanceNanos = environment.getNanos();
+        nextExhaustiveNanos = nextMaintenanceNanos;
+        nextLayoutNanos = nextMaintenanceNanos;
+        observer = new ClusterObserver(services, descriptor, window, poller, detector);
+        pool = new WorkerPool(services, proposer, poller, detector);
+        loads = new LoadMonitor(ShardSize.listSizes(descriptor.spec(), descriptor.graph()), environment.getNanos());
+        publisher = new PlacementPublisher(
+                environment, descriptor.run(), descriptor.spec().getShardCount());
+        activity = new ActivityRecorder(proposer);
+    }
+
+    Placement getPlacement() {
+        return publisher.getPlacement();
+    }
+
+    Routing createRouting() {
+        return publisher.createRouting(this::isAvailable);
+    }
+
+    /** Returns whether a worker's primaries have outgrown its heap, so that a plan must precede the next release. */
+    boolean recordTick(TickMeasurement measurement) {
+        loads.recordTick(measurement);
+        return measurement.arrivals().stream()
+                .anyMatch(arrival -> lastRound
+                        .map(round -> round.view().workersByName().get(arrival.getWorkerName()))
+                        .filter(worker -> LoadMonitor.estimateHeapBytes(arrival.report())
+                                > worker.resources().heapBytes())
+                        .isPresent());
+    }
+
+    /** Plans and publishes the next placement, unless the workers have yet to say what they hold. */
+    Optional<Round> planRound(Optional<Planner.Audit> audit, boolean mayBalance) {
+        if (lastRound.isEmpty() && pool.awaitsWorkers()) {
+            return Optional.empty();
+        }
+        boolean wasStalled =
+                lastRound.filter(round -> !round.plan().shortages().isEmpty()).isPresent();
+        detector.checkImpairments(
+                poller.getWorkers(),
+                pool.getNames(),
+                services.directory().getDrainedNames(),
+                wasStalled,
+                !wasStalled
+                        && lastRound
+                                .filter(round -> round.view().hasRebuildingPrimary(getPlacement()))
+                                .isPresent());
+        long nowNanos = environment.getNanos();
+        RunRecord run = proposer.getRun();
+        boolean isMaintenanceDue = nowNanos - nextMaintenanceNanos >= 0;
+        boolean isExhaustive = (isMaintenanceDue && nowNanos - nextExhaustiveNanos >= 0)
+                || lastRound.filter(round -> round.plan().isOperational()).isEmpty();
+        if (isExhaustive) {
+            nextExhaustiveNanos =
+                    nowNanos + environment.getSettings().placement().exhaustiveIntervalNanos();
+        }
+        boolean hasNewLoads = isMaintenanceDue
+                && loads.updateEstimate(
+                        name -> observer.getResources(name, run.id()).coreCount(), nowNanos);
+        ClusterView view = observer.createView(run, pool.getNames(), loads.getEstimate(), publisher.getVersion() + 1);
+        Placement previous = publisher.getPlacement();
+        Planner.Plan plan = Planner.planPlacement(
+                view,
+                lastRound.isEmpty() ? Planner.adoptReplicas(view, activity::getInheritedPrimaryName) : previous,
+                new Planner.Options(
+                        audit,
+                        isExhaustive,
+                        isMaintenanceDue,
+                        Optional.of(MigrationPolicy.DEFAULT).filter(_ -> hasNewLoads && mayBalance)));
+        lastRound = Optional.of(new Round(view, plan));
+
+        stalls.recordShortages(plan.shortages(), view.load()::getHeapBytes);
+        publisher.publishPlacement(
+                plan.placement(),
+                !plan.shortages().isEmpty() && stalls.isYieldingMemory(),
+                poller.getWorkers(),
+                this::isAvailable,
+                window.getCommitted());
+        if (activity.recordPromotions(
+                view, previous, plan, window.getCompleted().tick())) {
+            nextLayoutNanos = nowNanos;
+        }
+        if (isMaintenanceDue) {
+            nextMaintenanceNanos = nowNanos + view.timing().maintenanceIntervalNanos();
+            pool.adjustPool(plan);
+        }
+        return lastRound;
+    }
+
+    /** Returns whether the change raises the replica count, which a commit in the same update would not meet. */
+    boolean recordLayoutIfDue() {
+        if (lastRound.isEmpty() || environment.getNanos() - nextLayoutNanos < 0) {
+            return false;
+        }
+        ClusterView view = lastRound.get().view();
+        nextLayoutNanos = environment.getNanos() + view.timing().maintenanceIntervalNanos();
+        return activity.recordLayout(view, getPlacement(), pool.getNames());
+    }
+
+    private boolean isAvailable(String workerName) {
+        return poller.containsWorker(workerName)
+                && detector.getHealth(workerName).isAvailable();
+    }
+}

@@ -1,0 +1,146 @@
+package io.tickgraph.protocol.run;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.protocol.PlacementTiming;
+import io.tickgraph.protocol.directory.WorkerSelector;
+import io.tickgraph.protocol.run.health.FailureDetector;
+import io.tickgraph.protocol.run.health.WorkerPoller;
+import io.tickgraph.protocol.run.health.WorkerReports;
+import io.tickgraph.protocol.run.placement.Planner;
+import io.tickgraph.protocol.run.tick.RunUpdateProposer;
+import io.tickgraph.protocol.state.Activity;
+import io.tickgraph.protocol.state.GraphRecord;
+import io.tickgraph.protocol.state.RunRecord;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Decides which of the cluster's workers the run polls and uses. */
+final class WorkerPool {
+    private static final long RESERVE_RETENTION_NANOS = 10 * SECOND_NANOS;
+    private static final int RESERVES_PER_ROUND = 32;
+    private static final int MAX_DISCOVERY_FACTOR = 4;
+
+    private final RunServices services;
+    private final RunUpdateProposer proposer;
+    private final WorkerPoller poller;
+    private final FailureDetector detector;
+    private final PlacementTiming timing;
+    private final GraphRecord graph;
+    private final Set<String> poolNames;
+    private final long startNanos;
+    private long lastShortageNanos;
+
+    WorkerPool(RunServices services, RunUpdateProposer proposer, WorkerPoller poller, FailureDetector detector) {
+        this.services = services;
+        this.proposer = proposer;
+        this.poller = poller;
+        this.detector = detector;
+        timing = services.environment().getSettings().placement();
+        graph = getGraph(proposer.getRun());
+        Activity activity = proposer.getRun().activity();
+        poolNames = new TreeSet<>(activity.workerNames());
+        startNanos = services.environment().getNanos();
+        lastShortageNanos = startNanos;
+        activity.shards().forEach(shard -> shard.replicas().forEach(poller::addWorker));
+        poolNames.forEach(poller::addWorker);
+    }
+
+    Set<String> getNames() {
+        return Collections.unmodifiableSet(poolNames);
+    }
+
+    /** Returns whether the first plan should wait for workers that have sent heartbeats but not answered a poll. */
+    boolean awaitsWorkers() {
+        long nowNanos = services.environment().getNanos();
+        List<WorkerReports> workers = poller.getWorkers();
+        long silentCount = workers.stream()
+                .filter(worker -> worker.getStatus().isEmpty()
+                        && services.directory()
+                                .findWorker(worker.getName())
+                                .orElseThrow()
+                                .isLive())
+                .count();
+        if (silentCount == 0 || nowNanos - startNanos >= MAX_DISCOVERY_FACTOR * timing.discoveryNanos()) {
+            return false;
+        }
+        if (!proposer.getRun().activity().shards().isEmpty() && 4 * silentCount <= workers.size()) {
+            // Only the coordinator has changed.
+            return nowNanos - startNanos < detector.getTimeoutNanos();
+        }
+        // Restarted workers answer one by one, once they have read their logs. The first must not get all shards.
+        return workers.stream()
+                .anyMatch(worker ->
+                        nowNanos - detector.getHealth(worker.getName()).availabilityChangeNanos()
+                                < timing.discoveryNanos());
+    }
+
+    /** Replaces expired workers, takes on new machines, and polls further workers while the pool does not suffice. */
+    void adjustPool(Planner.Plan plan) {
+        long nowNanos = services.environment().getNanos();
+        poolNames.removeIf(name -> isExpired(name, nowNanos));
+        poolNames.forEach(poller::addWorker);
+        int usefulCount = Math.max(
+                WorkerSelector.getUsefulMachineCount(graph),
+                2 * proposer.getRun().getSpec().countHeavyShards());
+        // The machine of a worker that has sent this coordinator no heartbeat is unknown, and must not count twice.
+        if (poolNames.size() < usefulCount && poolNames.stream().allMatch(poller::containsWorker)) {
+            extendPool();
+            poolNames.forEach(poller::addWorker);
+        }
+        if (!plan.shortages().isEmpty() || plan.isUnderReplicated()) {
+            lastShortageNanos = nowNanos;
+            // Any worker may have a missing replica, memory or disk, but only a further machine adds a copy.
+            Set<String> excludedMachines = poller.getWorkers().stream()
+                    .filter(worker -> plan.shortages().isEmpty()
+                            && detector.getHealth(worker.getName()).isHealthy())
+                    .map(worker -> worker.getIdentity().machine())
+                    .collect(Collectors.toSet());
+            createSelector()
+                    .selectWorkers(
+                            graph,
+                            worker -> !poller.containsWorker(worker.name())
+                                    && !excludedMachines.contains(worker.machine()),
+                            RESERVES_PER_ROUND)
+                    .forEach(poller::addWorker);
+        } else if (nowNanos - lastShortageNanos > RESERVE_RETENTION_NANOS) {
+            poller.getWorkers().stream()
+                    .filter(worker -> !poolNames.contains(worker.getName())
+                            && worker.getReplicas().isEmpty())
+                    .map(WorkerReports::getName)
+                    .filter(name -> plan.placement().shards().stream()
+                            .allMatch(
+                                    assignment -> assignment.findMemberOn(name).isEmpty()))
+                    .forEach(poller::removeWorker);
+        }
+    }
+
+    private boolean isExpired(String name, long nowNanos) {
+        return services.directory().isDrained(name)
+                || (poller.containsWorker(name)
+                        ? detector.getHealth(name).isAbsentFor(timing.expiryNanos(), nowNanos)
+                        : nowNanos - startNanos > timing.expiryNanos());
+    }
+
+    /** Repeats the choices of the older runs first, so that several runs do not take the same idle machine. */
+    private void extendPool() {
+        WorkerSelector selector = createSelector();
+        for (RunRecord run : proposer.getCluster().getLiveRuns()) {
+            if (run.id() < proposer.getRun().id()) {
+                selector.extendPool(run, getGraph(run), run.activity().workerNames());
+            }
+        }
+        poolNames.addAll(selector.extendPool(proposer.getRun(), graph, poolNames));
+    }
+
+    private GraphRecord getGraph(RunRecord run) {
+        return proposer.getCluster().findGraph(run.getSpec().graphId()).orElseThrow();
+    }
+
+    private WorkerSelector createSelector() {
+        return new WorkerSelector(services.directory(), services.blobs(), proposer.getCluster());
+    }
+}

@@ -1,0 +1,207 @@
+package io.tickgraph.protocol.run.health;
+
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.HealthTiming;
+import io.tickgraph.protocol.run.health.WorkerHealth.Impairment;
+import io.tickgraph.protocol.run.health.WorkerHealth.Liveness;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the {@link WorkerHealth} of each worker of a run. A false suspicion costs only CPU time, so the thresholds are
+ * short. They grow with the response times of live workers, so that an overloaded cluster does not cascade.
+ */
+public final class FailureDetector {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FailureDetector.class);
+
+    /** With the half-life, this factor per false suspicion limits those to about one in three seconds. */
+    private static final double SUSPICION_GROWTH = 1.5;
+
+    private final Environment environment;
+    private final HealthTiming timing;
+    private final long runId;
+    private final Runnable onChange;
+    private final ImpairmentRules impairmentRules;
+    private final Map<String, Entry> entries = new LinkedHashMap<>();
+    private double loadingTimeoutNanos;
+    private double longestResponseNanos;
+    private double suspicionNanos;
+    private long retransmissionNanos;
+    private long lastCheckNanos;
+
+    private static final class Entry {
+        WorkerHealth health;
+
+        /** The age of the oldest unanswered poll, without the time by which this process was late; or -1. */
+        long unansweredNanos = -1;
+
+        /** False until the first status of a connection, which also measures a start or a recovery from disk. */
+        boolean isConnected;
+
+        Entry(WorkerHealth health) {
+            this.health = health;
+        }
+    }
+
+    /** {@code onChange} runs whenever a worker's health has changed, and must not call the detector. */
+    public FailureDetector(Environment environment, long runId, Runnable onChange) {
+        this.environment = environment;
+        this.runId = runId;
+        this.onChange = onChange;
+        timing = environment.getSettings().health();
+        lastCheckNanos = environment.getNanos();
+        impairmentRules = new ImpairmentRules(timing, lastCheckNanos);
+        loadingTimeoutNanos = (double) timing.loadingTimeoutNanos();
+    }
+
+    public WorkerHealth getHealth(String name) {
+        return getEntry(name).health;
+    }
+
+    /** Returns for how long a poll may be unanswered before its worker counts as failed. */
+    public long getTimeoutNanos() {
+        return Math.max(Math.clamp(retransmissionNanos, timing.minTimeoutNanos(), 2 * timing.maxResponseNanos()), (long)
+                Math.max(loadingTimeoutNanos, 2 * (longestResponseNanos + (double) timing.pollIntervalNanos())));
+    }
+
+    /**
+     * Ages the unanswered polls. Called once per step interval.
+     *
+     * @param isLoading whether the first ticks are still to come
+     * @param retransmissionNanos how long a takeover would take to transfer one worker's batches again
+     */
+    public void checkTimeouts(boolean isLoading, long retransmissionNanos) {
+        this.retransmissionNanos = retransmissionNanos;
+        long elapsedNanos = environment.getNanos() - lastCheckNanos;
+        lastCheckNanos += elapsedNanos;
+        double decay = isLoading ? 1 : StrictMath.pow(0.5, (double) elapsedNanos / (double) timing.halfLifeNanos());
+        loadingTimeoutNanos *= decay;
+        longestResponseNanos *= decay;
+        long timeoutNanos = getTimeoutNanos();
+        suspicionNanos =
+                Math.max((double) timing.minSuspicionNanos(), Math.min(suspicionNanos * decay, (double) timeoutNanos));
+        entries.forEach((name, entry) -> {
+            if (entry.unansweredNanos >= 0) {
+                // While this process is paused or busy, an answer may be waiting in its socket.
+                entry.unansweredNanos += Math.min(
+                        elapsedNanos, 2 * environment.getSettings().run().stepIntervalNanos());
+            }
+            if (entry.unansweredNanos > timeoutNanos && entry.health.liveness() != Liveness.UNKNOWN) {
+                setLiveness(name, Liveness.FAILED, "it is silent");
+            } else if (entry.unansweredNanos >= (long) suspicionNanos
+                    && entry.health.liveness() == Liveness.RESPONSIVE
+                    && !isLoading) {
+                setLiveness(name, Liveness.SUSPECT, "its answer is overdue");
+            }
+        });
+    }
+
+    /**
+     * Updates the impairments from the workers' statuses.
+     *
+     * @param isStalled whether the run cannot do without the impaired workers, so that they are tried again sooner
+     * @param isRebuilding whether a primary is still restoring committed ticks. Isolating a worker then gains no time,
+     *     and the takeovers and repairs that follow would congest further links.
+     */
+    public void checkImpairments(
+            List<WorkerReports> workers,
+            Collection<String> poolNames,
+            Collection<String> drainedNames,
+            boolean isStalled,
+            boolean isRebuilding) {
+        long nowNanos = environment.getNanos();
+        List<ImpairmentRules.Subject> subjects = workers.stream()
+                .filter(worker -> getHealth(worker.getName()).isAvailable())
+                .map(worker -> new ImpairmentRules.Subject(
+                        worker,
+                        nowNanos - getHealth(worker.getName()).availabilityChangeNanos(),
+                        poolNames.contains(worker.getName())))
+                .toList();
+        if (isStalled) {
+            impairmentRules.shortenBackoffs();
+        }
+        impairmentRules.checkWorkers(subjects, isRebuilding, getTimeoutNanos(), nowNanos);
+        for (WorkerReports worker : workers) {
+            String name = worker.getName();
+            Set<Impairment> impairments = impairmentRules.findImpairments(worker, nowNanos);
+            if (drainedNames.contains(name)) {
+                impairments.add(Impairment.DRAINED);
+            }
+            if (!impairments.equals(getHealth(name).impairments())) {
+                setHealth(name, getHealth(name).liveness(), impairments, "its impairments are " + impairments);
+            }
+        }
+    }
+
+    void addWorker(String name) {
+        entries.put(name, new Entry(new WorkerHealth(Liveness.UNKNOWN, environment.getNanos(), Set.of())));
+    }
+
+    void removeWorker(String name) {
+        entries.remove(name);
+    }
+
+    boolean isLongSilent(String name) {
+        return getEntry(name).unansweredNanos >= timing.maxResponseNanos();
+    }
+
+    void recordPoll(String name) {
+        Entry entry = getEntry(name);
+        entry.unansweredNanos = Math.max(0, entry.unansweredNanos);
+    }
+
+    void recordStatus(String name, boolean hasExecutor) {
+        Entry entry = getEntry(name);
+        if (hasExecutor && entry.health.liveness() == Liveness.UNKNOWN) {
+            // The workers have loaded the run under an earlier coordinator.
+            loadingTimeoutNanos = 0;
+        }
+        if ((entry.isConnected || hasExecutor) && !isLongSilent(name)) {
+            longestResponseNanos = Math.max(longestResponseNanos, (double) entry.unansweredNanos);
+            if (entry.unansweredNanos >= (long) suspicionNanos) {
+                suspicionNanos *= SUSPICION_GROWTH;
+            }
+        }
+        entry.unansweredNanos = -1;
+        entry.isConnected = true;
+        setLiveness(name, Liveness.RESPONSIVE, "it answers");
+    }
+
+    void recordFailure(String name, String cause) {
+        getEntry(name).isConnected = false;
+        if (getHealth(name).liveness() != Liveness.UNKNOWN) {
+            setLiveness(name, Liveness.FAILED, cause);
+        }
+    }
+
+    private void setLiveness(String name, Liveness liveness, String cause) {
+        if (getHealth(name).liveness() != liveness) {
+            setHealth(name, liveness, getHealth(name).impairments(), cause);
+        }
+    }
+
+    private void setHealth(String name, Liveness liveness, Set<Impairment> impairments, String cause) {
+        Entry entry = getEntry(name);
+        WorkerHealth previous = entry.health;
+        entry.health = previous.changeTo(liveness, impairments, environment.getNanos());
+        if (previous.isAvailable() != entry.health.isAvailable() && previous.liveness() != Liveness.UNKNOWN) {
+            LOGGER.info(
+                    "runId={}: worker {} is {} because {}",
+                    runId,
+                    name,
+                    previous.isAvailable() ? "unavailable" : "available",
+                    cause);
+        }
+        onChange.run();
+    }
+
+    private Entry getEntry(String name) {
+        return Objects.requireNonNull(entries.get(name));
+    }
+}

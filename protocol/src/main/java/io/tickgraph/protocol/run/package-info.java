@@ -1,0 +1,2 @@
+/** A run's coordinator, which connects the tick protocol with health, placement and the archive. */
+package io.tickgraph.protocol.run;

@@ -1,0 +1,115 @@
+package io.tickgraph.protocol.run.placement;
+
+import io.tickgraph.protocol.PlacementTiming;
+import io.tickgraph.protocol.run.health.WorkerHealth;
+import io.tickgraph.protocol.state.Lifecycle;
+import io.tickgraph.storage.BlobRef;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+
+/**
+ * Everything from which one plan is derived.
+ *
+ * @param nextVersion the version under which a changed placement will be published
+ * @param workersByName sorted by name
+ */
+public record ClusterView(
+        long nowNanos,
+        int nextVersion,
+        PlacementTiming timing,
+        Requirements requirements,
+        List<ShardView> shards,
+        SequencedMap<String, WorkerState> workersByName,
+        LoadEstimate load,
+        Blobs blobs) {
+
+    /** What the run demands of every shard. */
+    public record Requirements(int copyCount, boolean verifiesAll, Lifecycle.Suspension suspension) {}
+
+    /**
+     * One shard. Its ticks are those of its positions, which stay behind while it sleeps.
+     *
+     * @param requiredTick the tick that an executor must reach without the batches of other shards
+     */
+    public record ShardView(ShardSize size, int committedTick, int requiredTick, int completedTick) {}
+
+    /** Lookups that are too slow to make in advance for every shard. Their results are constant during a plan. */
+    public interface Blobs {
+        /** Returns the names of the reachable processes that have the shard's graph file. */
+        List<String> getTopologyHolders(int shard);
+
+        boolean isModelLost();
+
+        /** Returns a reachable blob with the shard's committed state. */
+        Optional<BlobRef> findSnapshot(int shard);
+    }
+
+    public Collection<WorkerState> getWorkers() {
+        return workersByName.values();
+    }
+
+    public WorkerState getWorker(ShardMember member) {
+        return Objects.requireNonNull(workersByName.get(member.workerName()));
+    }
+
+    public WorkerHealth getHealth(ShardMember member) {
+        return getWorker(member).health();
+    }
+
+    public ShardSize getSize(int shard) {
+        return shards.get(shard).size();
+    }
+
+    public int getRequiredTick(int shard) {
+        return shards.get(shard).requiredTick();
+    }
+
+    /** Returns whether this replica alone could rebuild the shard at every tick that is or may be committed. */
+    public boolean isInSync(WorkerState worker, int shard) {
+        WorkerState.ReplicaState replica = worker.getReplica(shard);
+        return worker.health().isAvailable() && replica.hasInputs() && replica.durableTick() >= getRequiredTick(shard);
+    }
+
+    /** Returns whether the worker's executor is absent or has not reached the committed position. */
+    public boolean isRebuilding(WorkerState worker, int shard) {
+        return worker.getReplica(shard).executorTick() < shards.get(shard).committedTick();
+    }
+
+    /** Returns whether the barrier waits for a primary that is replaying committed ticks. */
+    public boolean hasRebuildingPrimary(Placement placement) {
+        for (ShardAssignment assignment : placement.shards()) {
+            WorkerState source = workersByName.get(assignment.sourceName());
+            if (source != null
+                    && isRebuilding(source, assignment.shard())
+                    && assignment.findPrimary().isPresent()) {
+                WorkerState.ReplicaState replica = source.getReplica(assignment.shard());
+                if (source.health().isAvailable() && replica.hasInputs() && !replica.lacksMemory()) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    boolean holdsState(WorkerState worker, int shard) {
+        return worker.health().isAvailable() && worker.getReplica(shard).lastTick() >= getRequiredTick(shard);
+    }
+
+    boolean holdsTopology(WorkerState worker, int shard) {
+        return worker.replicas().containsKey(shard)
+                ? worker.getReplica(shard).hasInputs()
+                : blobs.getTopologyHolders(shard).contains(worker.name());
+    }
+
+    boolean isAbsentFor(ShardMember member, long durationNanos) {
+        return getHealth(member).isAbsentFor(durationNanos, nowNanos);
+    }
+
+    /** Returns for how long an absent member of {@code shard} is awaited before it is replaced. */
+    long getRepairDelayNanos(int shard) {
+        return timing.repairDelayNanos() + getSize(shard).estimateCopyNanos();
+    }
+}

@@ -1,0 +1,132 @@
+package io.tickgraph.protocol.run.placement;
+
+import io.tickgraph.protocol.state.Stall;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Decides which members beside the primary and its successor run an executor: a standby, a candidate or an auditor. */
+final class FollowerRule {
+    /** If more workers are suspect at once, the likely cause is the coordinator or its network. */
+    private static final int MAX_SUSPECT_COUNT = 2;
+
+    private final ClusterView view;
+    private final Occupancy occupancy;
+    private final WorkerScore score;
+    private final Optional<Planner.Audit> audit;
+    private final boolean preparesTakeovers;
+
+    FollowerRule(ClusterView view, Occupancy occupancy, Optional<Planner.Audit> audit) {
+        this.view = view;
+        this.occupancy = occupancy;
+        this.audit = audit;
+        score = new WorkerScore(view, occupancy);
+        preparesTakeovers = view.getWorkers().stream()
+                        .filter(worker -> worker.health().isSuspect())
+                        .count()
+                <= MAX_SUSPECT_COUNT;
+    }
+
+    Outcome assignFollowers(ShardAssignment previous, WorkerState primary) {
+        int shard = previous.shard();
+        Optional<ShardMember> successor = SuccessionRule.findSuccessor(view, previous);
+        boolean verifiesAll = view.requirements().verifiesAll();
+        boolean needsStandby = verifiesAll || view.getSize(shard).isHeavy();
+        boolean needsCandidate = primary.health().isSuspect() && preparesTakeovers && successor.isEmpty();
+        Optional<WorkerState> follower = Optional.empty();
+        if (needsStandby || needsCandidate) {
+            // The run waits for the replays of primaries, with which restoring a standby would compete.
+            boolean mayStart = successor.isEmpty() && (verifiesAll || !view.isRebuilding(primary, shard));
+            follower = findRunningFollower(previous, primary)
+                    .or(() -> mayStart ? selectFollower(previous, primary, needsStandby) : Optional.empty());
+        }
+        ShardAssignment assignment = previous;
+        String followerName = follower.map(WorkerState::name).orElse("");
+        for (ShardMember member : previous.members()) {
+            if (member.role() != ReplicaRole.PRIMARY
+                    && !member.equals(successor.orElse(null))
+                    && !member.workerName().equals(followerName)) {
+                assignment =
+                        assignment.withRole(member.workerName(), selectRemainingRole(member, shard, primary), view);
+            }
+        }
+        if (follower.isPresent()) {
+            return new Outcome(assignment.withRole(
+                    followerName, needsStandby ? ReplicaRole.STANDBY : ReplicaRole.CANDIDATE, view));
+        }
+        if (verifiesAll && successor.isEmpty()) {
+            boolean hasMachine = assignment
+                    .findMember(member -> canFollow(view.getWorker(member), primary))
+                    .isPresent();
+            return new Outcome(assignment, hasMachine ? Stall.Resource.MEMORY : Stall.Resource.MACHINE);
+        }
+        return new Outcome(assignment);
+    }
+
+    private ReplicaRole selectRemainingRole(ShardMember member, int shard, WorkerState primary) {
+        if (member.role() == ReplicaRole.SUBSTITUTE) {
+            return member.role();
+        }
+        if (!view.getHealth(member).isAvailable()) {
+            // The executor of a light shard soon falls behind the checkpoints. Rebuilding a heavy one takes minutes.
+            boolean keepsExecutor = view.getSize(shard).isHeavy()
+                    || view.isRebuilding(primary, shard)
+                    || !view.isAbsentFor(member, view.getRepairDelayNanos(shard));
+            return keepsExecutor && member.role() != ReplicaRole.AUDITOR ? member.role() : ReplicaRole.STORAGE;
+        }
+        boolean isAuditor = audit.isPresent()
+                && audit.get().equals(new Planner.Audit(shard, member.workerName()))
+                && (member.role() == ReplicaRole.STORAGE || member.role() == ReplicaRole.AUDITOR)
+                && occupancy.hasSpareMemory(view.getWorker(member), shard);
+        return isAuditor ? ReplicaRole.AUDITOR : ReplicaRole.STORAGE;
+    }
+
+    private Optional<WorkerState> findRunningFollower(ShardAssignment assignment, WorkerState primary) {
+        return assignment.members().stream()
+                .filter(member -> member.role() == ReplicaRole.STANDBY || member.role() == ReplicaRole.CANDIDATE)
+                .map(view::getWorker)
+                .filter(worker -> canFollow(worker, primary) && !mustYieldMemory(worker, assignment.shard()))
+                .max(Comparator.comparingInt(
+                        worker -> worker.getReplica(assignment.shard()).executorTick()));
+    }
+
+    private Optional<WorkerState> selectFollower(ShardAssignment assignment, WorkerState primary, boolean isStandby) {
+        int shard = assignment.shard();
+        boolean isExecutorExpectedBack = assignment
+                .findMember(member -> member.role().hasExecutor()
+                        && !view.getHealth(member).isAvailable()
+                        && !view.isAbsentFor(member, view.getRepairDelayNanos(shard)))
+                .isPresent();
+        Stream<WorkerState> workers = assignment.members().stream().map(view::getWorker);
+        if (!isStandby) {
+            workers = workers.filter(worker -> view.holdsState(worker, shard)
+                    && view.holdsTopology(worker, shard)
+                    && !worker.health().isSuspect());
+        } else if (view.requirements().verifiesAll() || !isExecutorExpectedBack) {
+            workers = Stream.concat(
+                    workers,
+                    view.getWorkers().stream().filter(worker -> worker.health().isHealthy()));
+        }
+        return score.selectWorker(
+                workers.filter(worker -> canFollow(worker, primary) && occupancy.hasSpareMemory(worker, shard)),
+                shard,
+                ReplicaRole.STANDBY,
+                worker -> occupancy.canStoreReplica(worker, shard));
+    }
+
+    /** Returns whether a primary on the worker's machine is waiting for the memory of this executor. */
+    private boolean mustYieldMemory(WorkerState worker, int shard) {
+        return !occupancy.hasSpareMemory(worker, shard)
+                && view.getWorkers().stream()
+                        .filter(sibling -> sibling.machine().equals(worker.machine()))
+                        .anyMatch(sibling -> Arrays.stream(occupancy.getFutureShards(sibling))
+                                .anyMatch(other -> !sibling.getReplica(other).hasExecutor()));
+    }
+
+    private static boolean canFollow(WorkerState worker, WorkerState primary) {
+        return worker.health().isAvailable()
+                && worker.resources().isWritable()
+                && !worker.machine().equals(primary.machine());
+    }
+}

@@ -1,0 +1,147 @@
+package io.tickgraph.protocol.run.placement;
+
+import io.tickgraph.protocol.run.health.WorkerHealth;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** A placement indexed by worker, which tells whether a further executor or replica fits. Only {@link Planner} changes it. */
+public final class Occupancy {
+    private final ClusterView view;
+    private final List<ShardAssignment> shards;
+    private final Map<String, Usage> usages = new HashMap<>();
+    private final Map<String, List<WorkerState>> availableWorkersByMachine;
+
+    /** {@code futureShards} are those that the worker executes once the pending takeovers and migrations are done. */
+    private record Usage(Map<Integer, ReplicaRole> roles, BitSet futureShards) {}
+
+    public Occupancy(ClusterView view, Placement placement) {
+        this.view = view;
+        shards = new ArrayList<>(placement.shards());
+        shards.forEach(this::addToIndex);
+        availableWorkersByMachine = view.getWorkers().stream()
+                .filter(worker -> worker.health().isAvailable())
+                .collect(Collectors.groupingBy(WorkerState::machine));
+    }
+
+    /** Returns whether an executor of {@code shard} fits beside all the executors that are planned. */
+    public boolean hasSpareMemory(WorkerState worker, int shard) {
+        return hasMemory(worker, shard, ReplicaRole::hasExecutor);
+    }
+
+    /** Returns whether an executor of {@code shard} fits if the optional executors yield. */
+    boolean hasMemoryForPrimary(WorkerState worker, int shard) {
+        return hasMemory(worker, shard, role -> role.hasExecutor() && !role.isOptionalExecutor());
+    }
+
+    /** Returns whether the signals of the worker's primaries have outgrown its heap. */
+    boolean exceedsHeap(WorkerState worker) {
+        return sumBytes(worker, -1, ReplicaRole.PRIMARY::equals, view.load()::getHeapBytes)
+                > worker.resources().heapBytes();
+    }
+
+    /** Returns whether {@code worker} is a member of {@code shard}, or has the disk to become one. */
+    boolean canStoreReplica(WorkerState worker, int shard) {
+        if (getMemberShards(worker).contains(shard)) {
+            return true;
+        }
+        // A replica that is being replaced needs room for one more checkpoint.
+        long neededBytes = view.getSize(shard).stateBytes() + getMissingDiskBytes(worker, shard);
+        for (int memberShard : getMemberShards(worker)) {
+            neededBytes += getMissingDiskBytes(worker, memberShard);
+        }
+        return worker.resources().isWritable()
+                && neededBytes <= worker.resources().freeDiskBytes();
+    }
+
+    Set<Integer> getMemberShards(WorkerState worker) {
+        return Collections.unmodifiableSet(getUsage(worker.name()).roles().keySet());
+    }
+
+    int[] getFutureShards(WorkerState worker) {
+        return getUsage(worker.name()).futureShards().stream().toArray();
+    }
+
+    ShardAssignment getAssignment(int shard) {
+        return shards.get(shard);
+    }
+
+    Placement toPlacement() {
+        return new Placement(List.copyOf(shards));
+    }
+
+    void setAssignment(ShardAssignment assignment) {
+        ShardAssignment previous = shards.set(assignment.shard(), assignment);
+        if (!previous.members().equals(assignment.members())) {
+            for (ShardMember member : previous.members()) {
+                getUsage(member.workerName()).roles().remove(assignment.shard());
+                getUsage(member.workerName()).futureShards().clear(assignment.shard());
+            }
+            addToIndex(assignment);
+        }
+    }
+
+    private void addToIndex(ShardAssignment assignment) {
+        ShardMember futurePrimary = null;
+        for (ShardMember member : assignment.members()) {
+            getUsage(member.workerName()).roles().put(assignment.shard(), member.role());
+            if (member.role() == ReplicaRole.PRIMARY
+                    ? futurePrimary == null
+                    : member.role().isNextPrimary() && view.getHealth(member).isAvailable()) {
+                futurePrimary = member;
+            }
+        }
+        if (futurePrimary != null) {
+            getUsage(futurePrimary.workerName()).futureShards().set(assignment.shard());
+        }
+    }
+
+    private Usage getUsage(String workerName) {
+        return usages.computeIfAbsent(workerName, _ -> new Usage(new LinkedHashMap<>(), new BitSet()));
+    }
+
+    private long getMissingDiskBytes(WorkerState worker, int shard) {
+        ShardSize size = view.getSize(shard);
+        return size.replicaDiskBytes()
+                - (worker.getReplica(shard).checkpointTick() >= 0 ? size.stateBytes() : 0)
+                + (view.holdsTopology(worker, shard) ? 0 : size.topologyBytes());
+    }
+
+    private boolean hasMemory(WorkerState worker, int shard, Predicate<ReplicaRole> isCounted) {
+        if (!worker.health().isAvailable()
+                || (worker.health().hasImpairment(WorkerHealth.Impairment.MEMORY)
+                        && !worker.getReplica(shard).hasExecutor())) {
+            return false;
+        }
+        IntToLongFunction memoryBytes = other -> view.getSize(other).memoryBytes();
+        long neededBytes = memoryBytes.applyAsLong(shard);
+        long machineBytes = availableWorkersByMachine.getOrDefault(worker.machine(), List.of()).stream()
+                .mapToLong(sibling -> sumBytes(sibling, shard, isCounted, memoryBytes))
+                .sum();
+        WorkerState.Resources resources = worker.resources();
+        return neededBytes + sumBytes(worker, shard, isCounted, memoryBytes) <= resources.memoryBytes()
+                && neededBytes + machineBytes <= resources.machineMemoryBytes()
+                && view.load().getHeapBytes(shard) + sumBytes(worker, shard, isCounted, view.load()::getHeapBytes)
+                        <= resources.heapBytes();
+    }
+
+    private long sumBytes(
+            WorkerState worker, int excludedShard, Predicate<ReplicaRole> isCounted, IntToLongFunction bytesOfShard) {
+        long sum = 0;
+        for (Map.Entry<Integer, ReplicaRole> entry :
+                getUsage(worker.name()).roles().entrySet()) {
+            if (entry.getKey() != excludedShard && isCounted.test(entry.getValue())) {
+                sum += bytesOfShard.applyAsLong(entry.getKey());
+            }
+        }
+        return sum;
+    }
+}

@@ -1,0 +1,176 @@
+package io.tickgraph.protocol.run.placement;
+
+import io.tickgraph.protocol.state.Stall;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+
+/** Derives the next placement from a view of the cluster. It has no state and no effects. */
+public final class Planner {
+    private Planner() {}
+
+    /** A request that a member replays its log. */
+    public record Audit(int shard, String workerName) {}
+
+    /**
+     * The extent of a plan.
+     *
+     * @param isExhaustive whether every shard is examined, or only those that {@link ShardFilter} selects
+     * @param isMaintenanceDue whether surplus members are removed and avoided workers evacuated
+     * @param migrationPolicy present if the load is also balanced
+     */
+    public record Options(
+            Optional<Audit> audit,
+            boolean isExhaustive,
+            boolean isMaintenanceDue,
+            Optional<MigrationPolicy> migrationPolicy) {}
+
+    /**
+     * The result.
+     *
+     * @param shortages the shards that lack each resource
+     * @param isOperational whether every shard has an available primary and enough replicas to commit
+     * @param isUnderReplicated whether a shard lacks a further machine
+     * @param migratedShards those whose primary has changed by a handover instead of a takeover
+     */
+    public record Plan(
+            Placement placement,
+            Map<Stall.Resource, List<Integer>> shortages,
+            boolean isOperational,
+            boolean isUnderReplicated,
+            BitSet migratedShards) {}
+
+    /** Returns the placement with which an epoch starts: what the workers hold, and the primaries that are still running. */
+    public static Placement adoptReplicas(ClusterView view, IntFunction<String> previousPrimaryOfShard) {
+        var shards = new ArrayList<>(Placement.createEmpty(view.shards().size()).shards());
+        for (WorkerState worker : view.getWorkers()) {
+            worker.replicas().forEach((shard, replica) -> {
+                boolean wasPrimary =
+                        view.holdsState(worker, shard) && worker.name().equals(previousPrimaryOfShard.apply(shard));
+                ReplicaRole executorRole = wasPrimary ? ReplicaRole.PRIMARY : ReplicaRole.STANDBY;
+                ReplicaRole storageRole = replica.hasInputs() ? ReplicaRole.STORAGE : ReplicaRole.SUBSTITUTE;
+                shards.set(
+                        shard,
+                        shards.get(shard)
+                                .withRole(worker.name(), replica.hasExecutor() ? executorRole : storageRole, view));
+            });
+        }
+        return new Placement(List.copyOf(shards));
+    }
+
+    public static Plan planPlacement(ClusterView view, Placement previous, Options options) {
+        var occupancy = new Occupancy(view, previous);
+        return switch (view.requirements().suspension()) {
+            case NONE -> planExecution(view, occupancy, options);
+            case EXECUTORS -> planStorage(view, occupancy);
+            case REPLICAS ->
+                createSuspendedPlan(new Placement(previous.shards().stream()
+                        .map(assignment ->
+                                ShardAssignment.createEmpty(assignment.shard()).withFullReplication(true))
+                        .toList()));
+        };
+    }
+
+    private static Plan planExecution(ClusterView view, Occupancy occupancy, Options options) {
+        int[] examinedShards = ShardFilter.selectShards(view, occupancy, options);
+        var shortages = new TreeMap<Integer, Stall.Resource>();
+        var replicas = new ReplicaRule(view, occupancy);
+        var primaries = new PrimaryRule(view, occupancy);
+        boolean isUnderReplicated = false;
+        for (int shard : examinedShards) {
+            occupancy.setAssignment(replicas.addMissingMembers(occupancy.getAssignment(shard)));
+            isUnderReplicated |= replicas.isUnderReplicated(occupancy.getAssignment(shard));
+            Outcome outcome = primaries.ensurePrimary(occupancy.getAssignment(shard));
+            occupancy.setAssignment(replicas.releaseOrphanedReplicas(outcome.assignment()));
+            outcome.shortage()
+                    .or(() -> replicas.findShortage(outcome.assignment()))
+                    .ifPresent(resource -> shortages.put(outcome.assignment().shard(), resource));
+        }
+
+        var successions = new SuccessionRule(view, occupancy, examinedShards);
+        var followers = new FollowerRule(view, occupancy, options.audit());
+        var migratedShards = new BitSet();
+        boolean hasAllPrimaries = true;
+        for (int shard : examinedShards) {
+            ShardAssignment assignment = occupancy.getAssignment(shard);
+            WorkerState primary = assignment.findPrimary().map(view::getWorker).orElse(null);
+            if (primary == null || !primary.health().isAvailable()) {
+                hasAllPrimaries = false;
+                continue;
+            }
+            assignment = successions.advanceSuccession(assignment, primary);
+            migratedShards.set(shard, !assignment.sourceName().equals(primary.name()));
+            Outcome outcome = followers.assignFollowers(
+                    assignment, view.getWorker(assignment.findPrimary().orElseThrow()));
+            outcome.shortage()
+                    .ifPresent(resource ->
+                            shortages.putIfAbsent(outcome.assignment().shard(), resource));
+            occupancy.setAssignment(
+                    options.isMaintenanceDue()
+                            ? replicas.removeSurplusMember(outcome.assignment())
+                            : outcome.assignment());
+        }
+
+        boolean isOperational = hasAllPrimaries && shortages.isEmpty();
+        if (isOperational && options.isMaintenanceDue()) {
+            evacuateAvoidedWorkers(view, occupancy);
+            options.migrationPolicy()
+                    .filter(_ -> !successions.isHandoverDeferred())
+                    .ifPresent(policy -> new Balancer(view, occupancy.toPlacement(), policy)
+                            .planMigrations()
+                            .forEach(occupancy::setAssignment));
+        }
+        var shardsByResource = new EnumMap<Stall.Resource, List<Integer>>(Stall.Resource.class);
+        shortages.forEach((shard, resource) -> shardsByResource
+                .computeIfAbsent(resource, _ -> new ArrayList<>())
+                .add(shard));
+        return new Plan(occupancy.toPlacement(), shardsByResource, isOperational, isUnderReplicated, migratedShards);
+    }
+
+    private static void evacuateAvoidedWorkers(ClusterView view, Occupancy occupancy) {
+        var score = new WorkerScore(view, occupancy);
+        for (WorkerState source : view.getWorkers()) {
+            for (int shard : source.health().isAvoided() ? occupancy.getFutureShards(source) : new int[0]) {
+                ShardAssignment assignment = occupancy.getAssignment(shard);
+                score.selectWorker(
+                                view.getWorkers().stream()
+                                        .filter(worker -> worker.health().isHealthy()
+                                                && !worker.name().equals(assignment.sourceName())),
+                                shard,
+                                ReplicaRole.SUCCESSOR,
+                                worker -> occupancy.hasSpareMemory(worker, shard)
+                                        && occupancy.canStoreReplica(worker, shard))
+                        .ifPresent(target -> occupancy.setAssignment(
+                                assignment.withRole(target.name(), ReplicaRole.SUCCESSOR, view)));
+            }
+        }
+    }
+
+    /** Keeps and repairs the replicas of a run that has given up its executors. */
+    private static Plan planStorage(ClusterView view, Occupancy occupancy) {
+        var replicas = new ReplicaRule(view, occupancy);
+        var primaries = new PrimaryRule(view, occupancy);
+        for (int shard = 0; shard < view.shards().size(); shard++) {
+            ShardAssignment assignment = occupancy.getAssignment(shard);
+            for (ShardMember member : assignment.members()) {
+                assignment = member.role().hasExecutor()
+                        ? assignment.withRole(member.workerName(), ReplicaRole.STORAGE, view)
+                        : assignment;
+            }
+            if (view.getRequiredTick(shard) >= 0) {
+                assignment = replicas.addMissingMembers(primaries.ensureSource(assignment));
+            }
+            occupancy.setAssignment(replicas.removeSurplusMember(replicas.releaseOrphanedReplicas(assignment)));
+        }
+        return createSuspendedPlan(occupancy.toPlacement());
+    }
+
+    private static Plan createSuspendedPlan(Placement placement) {
+        return new Plan(placement, Map.of(), false, false, new BitSet());
+    }
+}

@@ -1,0 +1,78 @@
+package io.tickgraph.protocol.run.placement;
+
+import java.util.Arrays;
+import java.util.Optional;
+
+/**
+ * Completes or abandons migrations. Every handover delays one tick, however many shards take part, so the successors of
+ * light shards wait for each other. They also wait for takeovers, whose requests for batches a handover would void.
+ */
+final class SuccessionRule {
+    private final ClusterView view;
+    private final Occupancy occupancy;
+    private final boolean isHandoverDeferred;
+
+    SuccessionRule(ClusterView view, Occupancy occupancy, int[] examinedShards) {
+        this.view = view;
+        this.occupancy = occupancy;
+        isHandoverDeferred = view.hasRebuildingPrimary(occupancy.toPlacement())
+                || view.getWorkers().stream().anyMatch(worker -> worker.health().isSuspect())
+                || Arrays.stream(examinedShards)
+                        .filter(shard -> !view.getSize(shard).isHeavy())
+                        .anyMatch(shard -> findSuccessor(view, occupancy.getAssignment(shard))
+                                .filter(member -> !hasCaughtUp(member, shard)
+                                        && getWaitedNanos(member)
+                                                < view.timing().handoverDelayNanos())
+                                .isPresent());
+    }
+
+    static Optional<ShardMember> findSuccessor(ClusterView view, ShardAssignment assignment) {
+        return assignment.findMember(
+                member -> (member.role() == ReplicaRole.SUCCESSOR || member.role() == ReplicaRole.FORMER_PRIMARY)
+                        && view.getHealth(member).isAvailable());
+    }
+
+    /** Returns whether further migrations would delay a takeover, or the handover of those that have started. */
+    boolean isHandoverDeferred() {
+        return isHandoverDeferred;
+    }
+
+    ShardAssignment advanceSuccession(ShardAssignment assignment, WorkerState primary) {
+        ShardMember successor = findSuccessor(view, assignment).orElse(null);
+        if (successor == null) {
+            return assignment;
+        }
+        int shard = assignment.shard();
+        WorkerState worker = view.getWorker(successor);
+        if (worker.health().isAvoided()
+                || worker.getReplica(shard).lacksMemory()
+                || !occupancy.hasMemoryForPrimary(worker, shard)
+                || getWaitedNanos(successor)
+                        > view.timing().successionTimeoutNanos()
+                                + 10 * view.getSize(shard).estimateCopyNanos()) {
+            return assignment.withRole(worker.name(), ReplicaRole.STORAGE, view);
+        }
+        if (!hasCaughtUp(successor, shard) || (isHandoverDeferred && !view.isRebuilding(primary, shard))) {
+            return assignment.withRole(worker.name(), ReplicaRole.SUCCESSOR, view);
+        }
+        // FollowerRule demotes the former primary further, unless the shard needs a standby.
+        return assignment
+                .withRole(primary.name(), ReplicaRole.STANDBY, view)
+                .withRole(worker.name(), ReplicaRole.PRIMARY, view);
+    }
+
+    private boolean hasCaughtUp(ShardMember successor, int shard) {
+        WorkerState.ReplicaState replica = view.getWorker(successor).getReplica(shard);
+        // Commits trail the barrier, which waits for the rest of the replay; a saturated worker may never get closer.
+        boolean isOverdue = getWaitedNanos(successor) >= view.timing().handoverDelayNanos();
+        return !view.getHealth(successor).isSuspect()
+                && replica.executorTick() >= view.getRequiredTick(shard)
+                && (isOverdue || replica.executorTick() + 1 >= replica.durableTick());
+    }
+
+    private long getWaitedNanos(ShardMember successor) {
+        return Math.min(
+                view.nowNanos() - successor.roleSinceNanos(),
+                view.nowNanos() - view.getHealth(successor).availabilityChangeNanos());
+    }
+}

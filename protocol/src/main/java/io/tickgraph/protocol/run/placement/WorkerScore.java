@@ -1,0 +1,119 @@
+package io.tickgraph.protocol.run.placement;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.api.Hashing;
+import io.tickgraph.protocol.state.Submission;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The one ranking of workers: the time until a worker can serve a shard, plus the time that its load then costs. Scores
+ * are nanoseconds, and the lowest wins.
+ */
+record WorkerScore(ClusterView view, Occupancy occupancy) {
+    /** The number of ticks for which an uneven takeover lasts before migrations correct it. */
+    private static final int IMBALANCE_TICK_COUNT = 30;
+
+    private static final double RESTORE_NANOS_PER_BYTE = 2;
+
+    /** At this multiple of the mean number of replicas, a worker's load weighs as much as copying the shard. */
+    private static final double MAX_REPLICA_SHARE = 1.3;
+
+    /** An executor on a further worker displaces a replica, and needs the whole log at once. */
+    private static final double NEW_MEMBER_NANOS = SECOND_NANOS;
+
+    private static final double LAST_RESORT_NANOS = 1e4 * SECOND_NANOS;
+
+    /** Returns the best of {@code workers} that satisfies {@code isFeasible}, which is evaluated lazily. */
+    Optional<WorkerState> selectWorker(
+            Stream<WorkerState> workers, int shard, ReplicaRole role, Predicate<WorkerState> isFeasible) {
+        record Scored(WorkerState worker, double score) {}
+        long poolSize = view.getWorkers().stream()
+                .filter(worker -> worker.isInPool() && worker.health().isHealthy())
+                .count();
+        double maxReplicaCount = 1
+                + MAX_REPLICA_SHARE
+                        * Submission.FULL_REPLICA_COUNT
+                        * view.shards().size()
+                        / (double) Math.max(1, poolSize);
+        return workers.map(worker -> new Scored(worker, computeScore(worker, shard, role, maxReplicaCount)))
+                .sorted(Comparator.comparingDouble(Scored::score)
+                        // Scatters the replicas, so that the shards of one worker fail over to many.
+                        .thenComparingLong(scored ->
+                                Hashing.mix64(((long) scored.worker().name().hashCode() << 32) + shard)))
+                .map(Scored::worker)
+                .filter(isFeasible)
+                .findFirst();
+    }
+
+    /** Returns how long {@code worker} takes to fetch what it lacks of the shard's graph file and state. */
+    double estimateTransferNanos(WorkerState worker, int shard) {
+        return estimateStateTransferNanos(worker, shard)
+                + (view.holdsTopology(worker, shard)
+                        ? 0
+                        : (double) view.getSize(shard).topologyBytes() * ShardSize.TRANSFER_NANOS_PER_BYTE);
+    }
+
+    /** Returns the CPU time until an executor on {@code worker} has reached the completed tick. */
+    double estimateReplayNanos(WorkerState worker, int shard) {
+        WorkerState.ReplicaState replica = worker.getReplica(shard);
+        WorkerState origin = view.holdsState(worker, shard)
+                ? worker
+                : view.workersByName()
+                        .getOrDefault(occupancy.getAssignment(shard).sourceName(), worker);
+        int startTick =
+                Math.max(replica.executorTick(), origin.getReplica(shard).checkpointTick());
+        double restoreNanos = startTick == replica.executorTick()
+                ? 0
+                : RESTORE_NANOS_PER_BYTE * (double) view.getSize(shard).stateBytes();
+        int tickCount = Math.max(0, view.shards().get(shard).completedTick() - startTick);
+        return view.load().getSpeed(worker.name()).slowness()
+                * (restoreNanos + tickCount * view.load().shardNanos()[shard]);
+    }
+
+    private double computeScore(WorkerState worker, int shard, ReplicaRole role, double maxReplicaCount) {
+        boolean isMember = occupancy.getMemberShards(worker).contains(shard);
+        return (worker.health().isAvoided() ? 2 * LAST_RESORT_NANOS : 0)
+                + (isMember || worker.isInPool() ? 0 : LAST_RESORT_NANOS)
+                + (isMember ? 0 : NEW_MEMBER_NANOS)
+                + (role.hasExecutor() ? scoreExecutor(worker, shard) : scoreReplica(worker, shard, maxReplicaCount));
+    }
+
+    private double scoreExecutor(WorkerState worker, int shard) {
+        int[] otherShards = Arrays.stream(occupancy.getFutureShards(worker))
+                .filter(other -> other != shard)
+                .toArray();
+        double queuedNanos = Arrays.stream(otherShards)
+                .filter(other -> view.isRebuilding(worker, other))
+                .mapToDouble(other -> estimateReplayNanos(worker, other))
+                .sum();
+        return estimateTransferNanos(worker, shard)
+                + estimateReplayNanos(worker, shard)
+                + queuedNanos / worker.resources().coreCount()
+                + IMBALANCE_TICK_COUNT * view.load().estimateTickNanos(worker, otherShards, shard, -1);
+    }
+
+    private double scoreReplica(WorkerState worker, int shard, double maxReplicaCount) {
+        Set<Integer> memberShards = occupancy.getMemberShards(worker);
+        // One nearly empty worker would otherwise get all repairs, and its budget would serialize them.
+        double queuedNanos = view.holdsState(worker, shard)
+                ? 0
+                : memberShards.stream()
+                        .mapToDouble(other -> estimateStateTransferNanos(worker, other))
+                        .sum();
+        ShardSize size = view.getSize(shard);
+        double wholeCopyNanos = (double) (size.stateBytes() + size.topologyBytes()) * ShardSize.TRANSFER_NANOS_PER_BYTE;
+        return estimateTransferNanos(worker, shard)
+                + queuedNanos
+                + wholeCopyNanos * StrictMath.pow(memberShards.size() / maxReplicaCount, 8);
+    }
+
+    private double estimateStateTransferNanos(WorkerState worker, int shard) {
+        return view.holdsState(worker, shard) ? 0 : (double) view.getSize(shard).estimateCopyNanos();
+    }
+}

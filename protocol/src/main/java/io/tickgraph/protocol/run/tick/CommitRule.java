@@ -1,0 +1,100 @@
+package io.tickgraph.protocol.run.tick;
+
+import io.tickgraph.storage.LogPosition;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.ToIntFunction;
+
+/**
+ * Decides which ticks may be committed: those whose reported positions are durable on all in-sync replicas of every
+ * shard, and on at least the required number of machines. A replica that holds up a commit for a whole failure timeout
+ * is passed over, and thereby leaves the in-sync set until it has caught up.
+ */
+public final class CommitRule {
+    private static final int NO_TICK = Integer.MIN_VALUE;
+
+    private final TickWindow window;
+    private final boolean verifiesAll;
+
+    /** A tick that is durable on the required machines but not on all in-sync replicas, and since when. */
+    private int delayedTick = -1;
+
+    private long delayedSinceNanos;
+
+    /**
+     * What the current process of a member has reported since it learned of its membership.
+     *
+     * @param executorTick {@link Integer#MIN_VALUE} without an executor
+     * @param isAwaited false if the replica's disk is known to be slow
+     */
+    public record Confirmation(String machine, LogPosition durable, int executorTick, boolean isAwaited) {}
+
+    /** With {@code verifiesAll}, executors on two machines must also have reached a tick. */
+    public CommitRule(TickWindow window, boolean verifiesAll) {
+        this.window = window;
+        this.verifiesAll = verifiesAll;
+    }
+
+    /** Returns the last tick that may be committed, which is at least the committed one. */
+    public int findCommittableTick(
+            IntFunction<List<Confirmation>> confirmationsOfShard, int copyCount, long timeoutNanos, long nowNanos) {
+        int committedTick = window.getCommitted().tick();
+        int quorumTick = window.getCompleted().tick();
+        int unanimousTick = quorumTick;
+        for (int shard = 0; shard < window.getCommitted().shards().size(); shard++) {
+            List<Confirmation> confirmations = selectVerified(shard, confirmationsOfShard.apply(shard));
+            int durableTick = verifiesAll
+                    ? findTickOnMachines(
+                            confirmations,
+                            2,
+                            replica -> Math.min(replica.durable().tick(), replica.executorTick()))
+                    : findTickOnMachines(
+                            confirmations,
+                            copyCount,
+                            replica -> replica.durable().tick());
+            quorumTick = window.getLastCoveredTick(shard, durableTick, quorumTick);
+            if (quorumTick == committedTick) {
+                return committedTick;
+            }
+            for (Confirmation replica : confirmations) {
+                if (replica.isAwaited()) {
+                    unanimousTick =
+                            window.getLastCoveredTick(shard, replica.durable().tick(), unanimousTick);
+                }
+            }
+        }
+        if (unanimousTick >= delayedTick) {
+            delayedTick = quorumTick;
+            delayedSinceNanos = nowNanos;
+        }
+        return nowNanos - delayedSinceNanos > timeoutNanos ? quorumTick : Math.min(quorumTick, unanimousTick);
+    }
+
+    private List<Confirmation> selectVerified(int shard, List<Confirmation> confirmations) {
+        return confirmations.stream()
+                .filter(replica -> window.contains(shard, replica.durable()))
+                .toList();
+    }
+
+    /**
+     * Returns the highest tick that replicas on {@code machineCount} (1 or 2) distinct machines have reached. {@link
+     * #NO_TICK} covers no position, so even a sleeping shard must be recoverable from that many machines.
+     */
+    private static int findTickOnMachines(
+            List<Confirmation> confirmations, int machineCount, ToIntFunction<Confirmation> tickOfReplica) {
+        int highestTick = NO_TICK;
+        int secondTick = NO_TICK;
+        String highestMachine = "";
+        for (Confirmation replica : confirmations) {
+            int tick = tickOfReplica.applyAsInt(replica);
+            if (!replica.machine().equals(highestMachine)) {
+                secondTick = Math.max(secondTick, Math.min(tick, highestTick));
+            }
+            if (tick > highestTick) {
+                highestTick = tick;
+                highestMachine = replica.machine();
+            }
+        }
+        return machineCount == 1 ? highestTick : secondTick;
+    }
+}

@@ -1,0 +1,63 @@
+package io.tickgraph.protocol.run.tick;
+
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.TickTimings;
+import java.util.List;
+
+/** Spaces the commits, builds each from the window, and advances the window once the commit log has applied it. */
+public final class CommitTracker {
+    /** Every commit carries a frontier to every coordinator, so beyond this many runs the interval grows. */
+    private static final double MAX_FULL_RATE_RUN_COUNT = 9;
+
+    private static final double MAX_INTERVAL_FACTOR = 3.5;
+
+    private final Environment environment;
+    private final TickWindow window;
+    private double intervalFactor = 1;
+    private long proposalNanos;
+    private int proposedTickCount;
+    private long commitNanos;
+
+    public CommitTracker(Environment environment, TickWindow window) {
+        this.environment = environment;
+        this.window = window;
+        proposalNanos = environment.getNanos();
+    }
+
+    public boolean isCommitDue() {
+        return environment.getNanos() - proposalNanos
+                >= (long) (intervalFactor * environment.getSettings().run().commitIntervalNanos());
+    }
+
+    /** Returns whether so many runs share the commit log that other changes should wait for the next commit. */
+    public boolean isRateLimited() {
+        return intervalFactor > 1;
+    }
+
+    /** Returns the commit of the ticks up to {@code lastTick}, which the caller must propose. */
+    public RunChange.Commit startCommit(int lastTick, int liveRunCount) {
+        List<TickWindow.CompletedTick> ticks = window.markProposed(lastTick);
+        proposalNanos = environment.getNanos();
+        proposedTickCount = ticks.size();
+        intervalFactor = Math.clamp(liveRunCount / MAX_FULL_RATE_RUN_COUNT, 1, MAX_INTERVAL_FACTOR);
+        long logNanos = ticks.stream()
+                .mapToLong(completed -> proposalNanos - completed.completionNanos())
+                .sum();
+        TickTimings timings = ticks.stream()
+                .map(TickWindow.CompletedTick::timings)
+                .reduce(new TickTimings(0, 0, 0, 0, 0, logNanos, commitNanos, 0), TickTimings::addTimings);
+        commitNanos = 0;
+        return new RunChange.Commit(
+                ticks.stream().map(TickWindow.CompletedTick::summary).toList(),
+                ticks.getLast().after(),
+                timings);
+    }
+
+    /** Called when no update is in flight. */
+    public void handleApplied(int committedTick) {
+        commitNanos += proposedTickCount * (environment.getNanos() - proposalNanos);
+        proposedTickCount = 0;
+        window.setCommittedTick(committedTick);
+    }
+}

@@ -1,0 +1,99 @@
+package io.tickgraph.protocol.run.tick;
+
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.message.Job;
+import io.tickgraph.protocol.message.Order;
+import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.message.RunEpoch;
+import io.tickgraph.protocol.state.Frontier;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Collects one {@link Job} result for every shard, from whichever workers are the primaries at the time. */
+public final class Jobs {
+    private final Environment environment;
+    private final RunEpoch epoch;
+    private final Map<Long, Pending> pendingById = new TreeMap<>();
+    private Routing routing = Routing.EMPTY;
+    private long jobCount;
+    private long lastSendNanos;
+
+    private record Pending(
+            Job job,
+            Frontier frontier,
+            BitSet remainingShards,
+            List<Report.JobResult> results,
+            Consumer<List<Report.JobResult>> onDone) {}
+
+    public Jobs(Environment environment, RunEpoch epoch) {
+        this.environment = environment;
+        this.epoch = epoch;
+    }
+
+    public void setRouting(Routing value) {
+        routing = value;
+    }
+
+    /** Runs {@code job} on executors that have reached {@code frontier}. The results are sorted by shard. */
+    public void startJob(Job job, Frontier frontier, Consumer<List<Report.JobResult>> onDone) {
+        var shards = new BitSet();
+        shards.set(0, frontier.shards().size());
+        startJob(job, frontier, shards, onDone);
+    }
+
+    /** Runs {@code job} on {@code shards} only, and takes ownership of that set. */
+    public void startJob(Job job, Frontier frontier, BitSet shards, Consumer<List<Report.JobResult>> onDone) {
+        pendingById.put(++jobCount, new Pending(job, frontier, shards, new ArrayList<>(), onDone));
+        sendRequests();
+    }
+
+    public void resendOverdueRequests() {
+        if (!pendingById.isEmpty()
+                && environment.getNanos() - lastSendNanos
+                        >= environment.getSettings().run().jobResendIntervalNanos()) {
+            sendRequests();
+        }
+    }
+
+    public void handleResult(Report.JobResult result) {
+        Pending pending = pendingById.get(result.jobId());
+        // A result that overlaps an accepted one would repeat output rows.
+        if (pending == null || !result.shards().stream().allMatch(pending.remainingShards()::get)) {
+            return;
+        }
+        result.shards().forEach(pending.remainingShards()::clear);
+        pending.results().add(result);
+        if (pending.remainingShards().isEmpty()) {
+            pendingById.remove(result.jobId());
+            pending.results().sort(Comparator.comparing(other -> other.shards().getFirst()));
+            pending.onDone().accept(pending.results());
+        }
+    }
+
+    private void sendRequests() {
+        lastSendNanos = environment.getNanos();
+        pendingById.forEach((jobId, pending) -> {
+            for (Routing.Target target : routing.targets()) {
+                List<Integer> shards = target.selectShards(pending.remainingShards()::get);
+                if (shards.isEmpty()) {
+                    continue;
+                }
+                List<List<Integer>> groups = pending.job() instanceof Job.StoreOutputs
+                        ? List.of(shards)
+                        : shards.stream().map(List::of).toList();
+                for (List<Integer> group : groups) {
+                    List<Integer> ticks = group.stream()
+                            .map(shard -> pending.frontier().getPosition(shard).tick())
+                            .toList();
+                    environment.send(
+                            target.worker().address(), new Order.JobRequest(epoch, jobId, pending.job(), group, ticks));
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,30 @@
+package io.tickgraph.protocol.run.tick;
+
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.message.Order;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+
+/**
+ * The available workers that have primaries.
+ *
+ * @param relayVersion as in {@code Order.Placement}
+ */
+public record Routing(int relayVersion, List<Target> targets) {
+    public static final Routing EMPTY = new Routing(Order.Release.NO_RELAY, List.of());
+
+    /** A worker, and the shards of which it is the primary, in ascending order. */
+    public record Target(NodeIdentity worker, List<Integer> shards) {
+        List<Integer> selectShards(IntPredicate isSelected) {
+            return shards.stream().filter(isSelected::test).toList();
+        }
+    }
+
+    public Optional<String> findPrimaryName(int shard) {
+        return targets.stream()
+                .filter(target -> target.shards().contains(shard))
+                .map(target -> target.worker().name())
+                .findFirst();
+    }
+}

@@ -1,0 +1,134 @@
+package io.tickgraph.protocol.run.tick;
+
+import io.tickgraph.protocol.CommitLog;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.TaskScope;
+import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.RunEvent;
+import io.tickgraph.protocol.state.RunRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A run coordinator's view of the commit log, and its only way to change the run. One update is in flight at a time and is
+ * repeated verbatim until its outcome is known, so changes apply in the order in which they were made.
+ */
+public final class RunUpdateProposer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RunUpdateProposer.class);
+
+    private final Environment environment;
+    private final CommitLog<ClusterState, Command> commitLog;
+
+    private final List<RunChange> changes = new ArrayList<>();
+    private final List<RunEvent> events = new ArrayList<>();
+    private ClusterState cluster;
+    private RunRecord run;
+    private int liveRunCount;
+    private long proposedSequence;
+    private boolean hasFault;
+
+    public RunUpdateProposer(
+            Environment environment, CommitLog<ClusterState, Command> commitLog, ClusterState cluster, RunRecord run) {
+        this.environment = environment;
+        this.commitLog = commitLog;
+        this.cluster = cluster;
+        this.run = run;
+        liveRunCount = cluster.getLiveRuns().size();
+    }
+
+    public ClusterState getCluster() {
+        return cluster;
+    }
+
+    public RunRecord getRun() {
+        return run;
+    }
+
+    /** Returns the number of live runs at the last commit. */
+    public int getLiveRunCount() {
+        return liveRunCount;
+    }
+
+    /** Takes a newer state in which this epoch is still current. */
+    public void handleState(ClusterState newCluster, RunRecord newRun) {
+        cluster = newCluster;
+        if (newRun.getCommittedTick() > run.getCommittedTick()) {
+            liveRunCount = cluster.getLiveRuns().size();
+        }
+        run = newRun;
+    }
+
+    /** Returns the sequence of the update that will carry {@code change}. */
+    public long addChange(RunChange change) {
+        changes.add(change);
+        return proposedSequence + 1;
+    }
+
+    public boolean isApplied(long updateSequence) {
+        return run.ownership().updateSequence() >= updateSequence;
+    }
+
+    public boolean isIdle() {
+        return isApplied(proposedSequence);
+    }
+
+    public void addEvent(RunEvent.Type type, int shard, int fromTick, int toTick, String worker, String detail) {
+        events.add(new RunEvent(environment.getEpochMillis(), type, shard, fromTick, toTick, worker, detail));
+    }
+
+    /** Returns whether releases and commits have stopped for good in this epoch. */
+    public boolean hasFault() {
+        return hasFault;
+    }
+
+    public void reportFault(Report.Fault fault, String workers) {
+        if (!hasFault) {
+            hasFault = true;
+            int shard = fault.shard();
+            int tick = fault.tick();
+            String reason = "Fault in " + (shard < 0 ? "" : "shard " + shard + " at ") + "tick " + tick
+                    + (workers.isEmpty() ? "" : " on " + workers) + ": " + fault.cause();
+            LOGGER.warn("runId={}: {}", run.id(), reason);
+            boolean isCorruption = fault.kind() == Report.Fault.Kind.CORRUPTION;
+            addEvent(isCorruption ? RunEvent.Type.CORRUPTION : RunEvent.Type.DIVERGENCE, shard, tick, tick, "", reason);
+            addChange(
+                    switch (fault.kind()) {
+                        case CORRUPTION -> new RunChange.DiscardTicks(reason);
+                        case UNCONFIRMED -> new RunChange.ReportFault(tick, reason);
+                        case PERMANENT -> new RunChange.Fail(reason);
+                    });
+        }
+    }
+
+    /** Proposes the accumulated changes. Requires {@link #isIdle}. */
+    public void proposeChanges() {
+        if (!events.isEmpty()) {
+            changes.addFirst(new RunChange.AddEvents(List.copyOf(events)));
+            events.clear();
+        }
+        if (!changes.isEmpty()) {
+            proposeUpdate(
+                    new Command.UpdateRun(run.id(), run.ownership().epoch(), ++proposedSequence, List.copyOf(changes)));
+            changes.clear();
+        }
+    }
+
+    private void proposeUpdate(Command.UpdateRun update) {
+        if (isApplied(update.sequence())) {
+            return;
+        }
+        var attempt = new TaskScope(environment);
+        Runnable retry = () -> attempt.close(() -> proposeUpdate(update));
+        attempt.schedule(environment.getSettings().run().proposalTimeoutNanos(), retry);
+        commitLog.propose(update, outcome -> {
+            if (outcome.isEmpty()) {
+                attempt.schedule(2 * environment.getSettings().run().stepIntervalNanos(), retry);
+            }
+        });
+    }
+}

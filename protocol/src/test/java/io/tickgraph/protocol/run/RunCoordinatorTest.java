@@ -1,0 +1,120 @@
+package io.tickgraph.protocol.run;
+
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Progress;
+import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.Stall;
+import io.tickgraph.protocol.state.StateFixture;
+import io.tickgraph.protocol.state.TickHistory;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One shard on workers a, b and c, whose messages the tests script. Tick 0 has passed the barrier. */
+class RunCoordinatorTest {
+    private static final List<String> WORKER_NAMES = List.of("a", "b", "c");
+    private static final long SETTLING_NANOS = 200 * MILLISECOND_NANOS;
+
+    private final FakeServices services = new FakeServices();
+    private final StateFixture fixture = new StateFixture();
+    private final long runId = fixture.startNewRun();
+    private final RunCoordinator coordinator;
+    private long pollId;
+
+    RunCoordinatorTest() {
+        fixture.updateRun(runId, new RunChange.SetLayout(WORKER_NAMES, List.of()));
+        WORKER_NAMES.forEach(name -> services.sendHeartbeat(TestReports.createIdentity(name)));
+        coordinator = new RunCoordinator(services.createRunServices(), fixture.state, fixture.getRun(runId));
+        coordinator.start();
+        WORKER_NAMES.forEach(name -> sendStatus(name, 0, -1));
+        services.runFor(SETTLING_NANOS);
+        coordinator.handleReport(TestReports.createTickReport("a", TestReports.createShardReport(0, 0)));
+    }
+
+    @Test
+    void commitsTickThatTwoMembersConfirm() {
+        sendStatus("a", 1, 0);
+        assertEquals(-1, awaitCommittedTick());
+        sendStatus("b", 1, 0);
+        assertEquals(0, awaitCommittedTick());
+    }
+
+    @Test
+    void ignoresConfirmationThatPredatesMembership() {
+        sendStatus("a", 1, 0);
+        sendStatus("b", 0, 0);
+        assertEquals(-1, awaitCommittedTick());
+    }
+
+    @Test
+    void forgetsConfirmationOfRestartedWorker() {
+        sendStatus("b", 1, 0);
+        services.sendHeartbeat(new NodeIdentity("b", "b", "b", 2));
+        services.runFor(SETTLING_NANOS);
+        sendStatus("a", 1, 0);
+        sendStatus("b", 1, 0);
+        assertEquals(-1, awaitCommittedTick());
+    }
+
+    @Test
+    void ignoresOvertakenStatus() {
+        pollId = 100;
+        sendStatus("b", 1, -1);
+        pollId = 50;
+        sendStatus("a", 1, 0);
+        sendStatus("b", 1, 0);
+        assertEquals(-1, awaitCommittedTick());
+    }
+
+    @Test
+    void commitsNothingWhileCommitLogExceedsLimit() {
+        RunRecord run = fixture.getRun(runId);
+        var history = new TickHistory(
+                Collections.nCopies((int) (ClusterState.MAX_SIZE_BYTES >> 20), new byte[1 << 20]),
+                List.of(),
+                List.of());
+        var large = new RunRecord(
+                2,
+                run.submission(),
+                run.lifecycle(),
+                run.ownership(),
+                new Progress(history, Optional.empty(), List.of()),
+                run.archive(),
+                run.activity());
+        fixture.state = fixture.state.withRuns(List.of(run, large));
+        for (int round = 0; round < 8; round++) {
+            int tick = round < 4 ? -1 : 0;
+            WORKER_NAMES.forEach(name -> sendStatus(name, 1, tick));
+            assertEquals(-1, awaitCommittedTick());
+        }
+        assertEquals(
+                Stall.Resource.COMMIT_LOG,
+                fixture.getRun(runId).lifecycle().stall().orElseThrow().resource());
+
+        fixture.state = fixture.state.withRuns(List.of(fixture.getRun(runId)));
+        assertEquals(
+                0, IntStream.range(0, 3).map(_ -> awaitCommittedTick()).max().orElseThrow());
+    }
+
+    private void sendStatus(String name, int placementVersion, int tick) {
+        coordinator.handleReport(TestReports.createStatus(
+                name, ++pollId, placementVersion, List.of(TestReports.createReplica(tick, false)), 0, List.of()));
+    }
+
+    private int awaitCommittedTick() {
+        for (int round = 0; round < 10; round++) {
+            services.proposals.forEach(fixture::applyCommand);
+            services.proposals.clear();
+            coordinator.handleState(fixture.state, fixture.getRun(runId));
+            services.runFor(SETTLING_NANOS / 10);
+        }
+        return fixture.getRun(runId).getCommittedTick();
+    }
+}

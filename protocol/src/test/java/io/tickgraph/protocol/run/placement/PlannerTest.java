@@ -1,0 +1,217 @@
+package io.tickgraph.protocol.run.placement;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+import static io.tickgraph.protocol.run.placement.PlannerFixture.COMMITTED_TICK;
+import static io.tickgraph.protocol.run.placement.WorkerState.ReplicaState.NO_TICK;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.protocol.run.health.WorkerHealth.Impairment;
+import io.tickgraph.protocol.run.health.WorkerHealth.Liveness;
+import io.tickgraph.protocol.state.Lifecycle;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PlannerTest {
+    private final PlannerFixture fixture = new PlannerFixture();
+
+    @Test
+    void promotesOnlyReplicaWithCommittedTick() {
+        fixture.addMembers(ReplicaRole.STORAGE, "a");
+        fixture.setReplica("a", COMMITTED_TICK - 1, NO_TICK);
+        assertEquals("a=STORAGE lacks REPLICA", fixture.planRoles());
+
+        fixture.addMembers(ReplicaRole.STORAGE, "b");
+        assertEquals("a=STORAGE b=PRIMARY", fixture.planRoles());
+    }
+
+    @Test
+    void treatsCommitInFlightAsCommitted() {
+        fixture.addMembers(ReplicaRole.STORAGE, "a");
+        fixture.requiredTick++;
+        assertEquals("a=STORAGE lacks REPLICA", fixture.planRoles());
+    }
+
+    @Test
+    void replaysOnSuspicionAndPromotesOnFailure() {
+        addThreeMembers();
+        fixture.setReplica("c", COMMITTED_TICK - 1, NO_TICK);
+        fixture.setHealth("a", Liveness.SUSPECT);
+        assertEquals("a=PRIMARY b=CANDIDATE c=STORAGE", fixture.planRoles());
+        fixture.setHealth("a", Liveness.RESPONSIVE);
+        assertEquals("a=PRIMARY b=STORAGE c=STORAGE", fixture.planRoles());
+
+        fixture.setHealth("a", Liveness.SUSPECT);
+        fixture.planRoles();
+        fixture.setReplica("c", COMMITTED_TICK, NO_TICK);
+        fixture.setHealth("a", Liveness.FAILED);
+        assertEquals("a=FORMER_PRIMARY b=PRIMARY c=STORAGE", fixture.planRoles());
+    }
+
+    @Test
+    void returnsShardToFormerPrimaryOnlyAfterShortAbsence() {
+        fixture.addMembers(ReplicaRole.PRIMARY, "a");
+        fixture.addMembers(ReplicaRole.STANDBY, "b");
+        fixture.setHealth("a", Liveness.FAILED);
+        fixture.planRoles();
+        fixture.setHealth("a", Liveness.RESPONSIVE);
+        assertEquals("a=PRIMARY b=STORAGE", fixture.planRoles());
+
+        fixture.setHealth("a", Liveness.FAILED);
+        fixture.nowNanos += 30 * SECOND_NANOS;
+        fixture.planRoles();
+        fixture.setHealth("a", Liveness.RESPONSIVE);
+        assertEquals("a=STORAGE b=PRIMARY", fixture.planRoles());
+    }
+
+    @Test
+    void retainsHeavyExecutorOfSecondAbsentPrimary() {
+        fixture.isHeavy = true;
+        addThreeMembers();
+        fixture.addMembers(ReplicaRole.STANDBY, "b");
+        fixture.setHealth("a", Liveness.FAILED);
+        fixture.planRoles();
+        fixture.setHealth("b", Liveness.FAILED);
+        fixture.nowNanos += 30 * SECOND_NANOS;
+        fixture.setReplica("c", COMMITTED_TICK, COMMITTED_TICK);
+
+        assertEquals("a=FORMER_PRIMARY b=FORMER_PRIMARY c=PRIMARY lacks MACHINE", fixture.planRoles());
+    }
+
+    @Test
+    void awaitsOtherHoldersOfHeavyShardBrieflyAfterRestart() {
+        fixture.isHeavy = true;
+        fixture.addMembers(ReplicaRole.STORAGE, "a");
+        assertEquals("a=STORAGE lacks MACHINE", fixture.planRoles());
+
+        fixture.nowNanos += 6 * SECOND_NANOS;
+        assertEquals("a=PRIMARY lacks MACHINE", fixture.planRoles());
+    }
+
+    @Test
+    void reusesHeavyReplicasThatReturnAfterRestart() {
+        fixture.isHeavy = true;
+        fixture.addMembers(ReplicaRole.STORAGE, "a");
+        List.of("d", "e", "f", "g").forEach(name -> fixture.setReplica(name, COMMITTED_TICK - 1, NO_TICK));
+        fixture.planRoles();
+        List.of("b", "c").forEach(name -> fixture.setReplica(name, COMMITTED_TICK, NO_TICK));
+        fixture.planRoles();
+
+        assertEquals("a=PRIMARY b=STORAGE c=STORAGE", fixture.planRoles());
+    }
+
+    @Test
+    void addsAndRetainsMemberForHotStandbyOncePrimaryHasReplayed() {
+        fixture.isHeavy = true;
+        addThreeMembers();
+        fixture.namesWithoutMemory.addAll(List.of("b", "c"));
+        fixture.setReplica("a", COMMITTED_TICK, NO_TICK);
+        fixture.setHealth("d", Liveness.RESPONSIVE);
+        assertEquals("a=PRIMARY b=STORAGE c=STORAGE", fixture.planRoles());
+
+        fixture.setReplica("a", COMMITTED_TICK, COMMITTED_TICK);
+        fixture.planRoles();
+        assertEquals("a=PRIMARY b=STORAGE c=STORAGE d=STANDBY", fixture.planRoles());
+    }
+
+    @Test
+    void copiesShardToWorkerWithMemory() {
+        addThreeMembers();
+        fixture.namesWithoutMemory.addAll(List.of("b", "c"));
+        fixture.setHealth("a", Liveness.FAILED);
+        assertEquals("a=FORMER_PRIMARY b=STORAGE c=STORAGE lacks MEMORY", fixture.planRoles());
+        fixture.setHealth("d", Liveness.RESPONSIVE);
+        assertEquals("a=FORMER_PRIMARY b=STORAGE c=STORAGE d=SUCCESSOR", fixture.planRoles());
+        fixture.setReplica("d", COMMITTED_TICK, NO_TICK);
+        assertEquals("a=FORMER_PRIMARY b=STORAGE c=STORAGE d=PRIMARY", fixture.planRoles());
+    }
+
+    @Test
+    void keepsDrainedReplicaUntilThreeOthersAreInSync() {
+        addThreeMembers();
+        fixture.setHealth("b", Liveness.RESPONSIVE, Impairment.DRAINED);
+        fixture.setReplica("d", COMMITTED_TICK - 1, NO_TICK);
+        assertEquals("a=PRIMARY b=STORAGE c=STORAGE d=STORAGE", fixture.planRoles());
+
+        fixture.setReplica("d", COMMITTED_TICK, NO_TICK);
+        assertEquals("a=PRIMARY c=STORAGE d=STORAGE", fixture.planRoles());
+    }
+
+    @Test
+    void fetchesGraphFileOnceAbsenceLasts() {
+        addSubstituteForMemberB();
+        fixture.nowNanos += 40 * SECOND_NANOS;
+        assertEquals("a=PRIMARY b=STORAGE c=STORAGE d=STORAGE", fixture.planRoles());
+    }
+
+    @Test
+    void fetchesOneGraphFileWhenSecondHolderIsAbsent() {
+        addSubstituteForMemberB();
+        fixture.setHealth("c", Liveness.FAILED);
+        fixture.setHealth("e", Liveness.RESPONSIVE);
+        fixture.nowNanos += SECOND_NANOS;
+        assertEquals("a=PRIMARY b=STORAGE c=STORAGE d=STORAGE e=SUBSTITUTE", fixture.planRoles());
+    }
+
+    @Test
+    void removesSubstituteOnceReturnedMemberIsInSync() {
+        addSubstituteForMemberB();
+        fixture.setHealth("b", Liveness.RESPONSIVE);
+        fixture.setReplica("b", COMMITTED_TICK - 1, NO_TICK);
+        assertEquals("a=PRIMARY b=STORAGE c=STORAGE d=SUBSTITUTE", fixture.planRoles());
+
+        fixture.setReplica("b", COMMITTED_TICK, NO_TICK);
+        assertEquals("a=PRIMARY b=STORAGE c=STORAGE", fixture.planRoles());
+    }
+
+    @Test
+    void awaitsHolderThatWasAbsentWhenEpochBegan() {
+        fixture.addMembers(ReplicaRole.PRIMARY, "a");
+        fixture.addMembers(ReplicaRole.STORAGE, "c");
+        fixture.setHealth("b", Liveness.UNKNOWN);
+        fixture.setHealth("d", Liveness.RESPONSIVE);
+        assertEquals("a=PRIMARY c=STORAGE d=SUBSTITUTE", fixture.planRoles());
+
+        fixture.setHealth("b", Liveness.RESPONSIVE);
+        fixture.setReplica("b", COMMITTED_TICK - 1, NO_TICK);
+        assertEquals("a=PRIMARY b=STORAGE c=STORAGE d=SUBSTITUTE", fixture.planRoles());
+    }
+
+    @Test
+    void movesReplicaToRackThatJoins() {
+        fixture.addMembers(ReplicaRole.PRIMARY, "a1");
+        fixture.addMembers(ReplicaRole.STORAGE, "b2", "c1");
+        fixture.setHealth("d2", Liveness.RESPONSIVE);
+        assertEquals("a1=PRIMARY b2=STORAGE c1=STORAGE", fixture.planRoles());
+        fixture.setHealth("e3", Liveness.RESPONSIVE);
+        assertEquals("a1=PRIMARY b2=STORAGE c1=STORAGE e3=STORAGE", fixture.planRoles());
+
+        fixture.setReplica("e3", COMMITTED_TICK, NO_TICK);
+        assertEquals("a1=PRIMARY b2=STORAGE e3=STORAGE", fixture.planRoles());
+    }
+
+    @Test
+    void freesWhatSuspendedRunGivesUp() {
+        addThreeMembers();
+        fixture.suspension = Lifecycle.Suspension.EXECUTORS;
+        assertEquals("a=STORAGE b=STORAGE c=STORAGE", fixture.planRoles());
+
+        fixture.suspension = Lifecycle.Suspension.REPLICAS;
+        assertEquals("", fixture.planRoles());
+        assertTrue(fixture.placement.shards().getFirst().isFullyReplicated());
+    }
+
+    private void addThreeMembers() {
+        fixture.addMembers(ReplicaRole.PRIMARY, "a");
+        fixture.addMembers(ReplicaRole.STORAGE, "b", "c");
+    }
+
+    private void addSubstituteForMemberB() {
+        addThreeMembers();
+        fixture.setHealth("b", Liveness.FAILED);
+        fixture.setHealth("d", Liveness.RESPONSIVE);
+        assertEquals("a=PRIMARY b=STORAGE c=STORAGE", fixture.planRoles());
+        fixture.nowNanos += SECOND_NANOS;
+        assertEquals("a=PRIMARY b=STORAGE c=STORAGE d=SUBSTITUTE", fixture.planRoles());
+    }
+}

@@ -1,0 +1,53 @@
+package io.tickgraph.simulation;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.protocol.state.Activity;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.Submission;
+import org.junit.jupiter.api.Test;
+
+class RackTest {
+    /** Seven shards whose vertices all send in every tick. */
+    private static final int DENSE_VARIANT = 20;
+
+    private static final int RACK_COUNT = 4;
+    private static final int MACHINES_PER_RACK = 4;
+
+    @Test
+    void losesRackWithoutPause() {
+        for (int lostRack = 0; lostRack < RACK_COUNT; lostRack++) {
+            var world = new World(lostRack);
+            try (var cluster = new SimulatedCluster(world, Workload.getVariant(DENSE_VARIANT))) {
+                cluster.addMachines(RACK_COUNT * MACHINES_PER_RACK);
+                cluster.workers.forEach(
+                        host -> host.rack = "rack-" + cluster.workers.indexOf(host) / MACHINES_PER_RACK);
+                var client = new SimulatedClient(cluster, -1, -1);
+                cluster.getHosts().forEach(Host::start);
+                client.start();
+                assertTrue(world.queue.runUntil(
+                        () -> client.findRun().map(RunRecord::getCommittedTick).orElse(-1) >= 20, 60 * SECOND_NANOS));
+                for (Activity.ShardLayout shard :
+                        client.findRun().orElseThrow().activity().shards()) {
+                    long rackCount = cluster.workers.stream()
+                            .filter(host -> shard.replicas().contains(host.name))
+                            .map(host -> host.rack)
+                            .distinct()
+                            .count();
+                    assertTrue(rackCount >= Submission.FULL_REPLICA_COUNT, shard::toString);
+                }
+
+                cluster.workers
+                        .subList(lostRack * MACHINES_PER_RACK, (lostRack + 1) * MACHINES_PER_RACK)
+                        .forEach(Host::cutPower);
+
+                assertTrue(world.queue.runUntil(
+                        () -> client.findRun().orElseThrow().getCommittedTick() >= 100, 20 * SECOND_NANOS));
+                assertTrue(world.pathCounts.containsKey("event: TAKEOVER"));
+                assertFalse(world.pathCounts.containsKey("event: PAUSE"));
+            }
+        }
+    }
+}
