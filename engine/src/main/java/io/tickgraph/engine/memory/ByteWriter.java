@@ -15,6 +15,8 @@ public final class ByteWriter {
             MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
     private static final int MAX_VARINT_BYTES = 10;
+    private static final int VARINT_BATCH_SIZE = 1024;
+    private static final long CONTINUATION_BITS = 0x80808080_80808080L;
     private static final int MAX_SIZE_BYTES = Integer.MAX_VALUE - 64;
     private static final int INITIAL_BYTES = 32;
 
@@ -76,7 +78,29 @@ public final class ByteWriter {
 
     /** Writes {@code value} as a zigzag-encoded varint. */
     public void writeSigned(long value) {
-        writeVarint((value << 1) ^ (value >> (Long.SIZE - 1)));
+        writeVarint(encodeZigzag(value));
+    }
+
+    /** Like {@link #writeSigned} for {@code values[0..count)}, without a branch on lengths of up to 8 bytes. */
+    public void writeAllSigned(long[] values, int count) {
+        for (int start = 0; start < count; start += VARINT_BATCH_SIZE) {
+            int end = Math.min(count, start + VARINT_BATCH_SIZE);
+            byte[] output = reserveBytes((long) (end - start) * MAX_VARINT_BYTES + Long.BYTES);
+            int position = size;
+            for (int index = start; index < end; index++) {
+                long value = encodeZigzag(values[index]);
+                if (value >>> (7 * Long.BYTES) != 0) {
+                    LONG_VIEW.set(output, position, Long.expand(value, ~CONTINUATION_BITS) | CONTINUATION_BITS);
+                    position += Long.BYTES;
+                    value >>>= 7 * Long.BYTES;
+                }
+                long groups = Long.expand(value, ~CONTINUATION_BITS);
+                int unusedBits = Long.numberOfLeadingZeros(groups | 1);
+                LONG_VIEW.set(output, position, groups | (CONTINUATION_BITS & (-1L >>> unusedBits)));
+                position += Long.BYTES - (unusedBits >>> 3);
+            }
+            size = position;
+        }
     }
 
     public void writeBytes(byte[] bytes) {
@@ -106,6 +130,10 @@ public final class ByteWriter {
         if (data.length > retainedBytes) {
             data = new byte[INITIAL_BYTES];
         }
+    }
+
+    private static long encodeZigzag(long value) {
+        return (value << 1) ^ (value >> (Long.SIZE - 1));
     }
 
     private byte[] reserveBytes(long addedBytes) {

@@ -51,24 +51,43 @@ public class CheckedArray extends NativeArray implements CheckedState {
 
     /** Stores the zero-extended {@code value}, and returns the previous one. */
     public final long set(int index, long value) {
-        long oldValue = getAndMark(index);
-        checksums[index >>> PAGE_SHIFT] += computeTerm(index, value - oldValue);
-        put(index, value);
+        // Adding to the aligned word needs no branch on the element size.
+        long address = getAddress(index);
+        long shift = address << NativeMemory.LONG_SHIFT;
+        long word = UnsafeApi.getLong(address & -Long.BYTES);
+        long oldValue = (word >>> shift) & getValueMask();
+        long difference = (value - oldValue) << shift;
+        UnsafeApi.putLong(address & -Long.BYTES, word + difference);
+        checksums[index >>> PAGE_SHIFT] += difference;
+        markAccessed(index);
         return oldValue;
     }
 
-    /** Stores {@code values[0..count)} from {@code firstIndex}, in elements that have never been written. */
+    /**
+     * Stores {@code values[0..count)} in allocated elements that have never been written. {@code firstIndex} is the
+     * start of a page.
+     */
     public final void initializeRange(int firstIndex, long[] values, int count) {
-        ensureAllocated();
-        for (int offset = 0; offset < count; ) {
-            int page = (firstIndex + offset) >>> PAGE_SHIFT;
-            long sum = 0;
-            for (int end = Math.min(count, ((page + 1) << PAGE_SHIFT) - firstIndex); offset < end; offset++) {
-                sum += computeTerm(firstIndex + offset, values[offset]);
-                put(firstIndex + offset, values[offset]);
-            }
-            checksums[page] += sum;
+        NativeMemory.putAllTruncated(getAddress(firstIndex), getSizeShift(), count, values);
+        for (int start = 0; start < count; start += PAGE_SIZE) {
+            checksums[(firstIndex + start) >>> PAGE_SHIFT] +=
+                    sumTerms(getSizeShift(), values, start, Math.min(count, start + PAGE_SIZE));
         }
+    }
+
+    /** Moves the values to elements of at least {@code elementBytes}. A corrupt page remains detectably corrupt. */
+    public final void widenElements(int elementBytes) {
+        long oldAddress = getAddress(0);
+        int oldShift = getSizeShift();
+        reallocateElements(NativeMemory.computeSizeShift(elementBytes), () -> {
+            long[] values = new long[PAGE_SIZE];
+            for (int first = 0; first < length; first += PAGE_SIZE) {
+                int count = countPaddedElements(first);
+                NativeMemory.getAllUnsigned(oldAddress + ((long) first << oldShift), oldShift, count, values);
+                checksums[first >>> PAGE_SHIFT] -= sumTerms(oldShift, values, 0, count);
+                initializeRange(first, values, count);
+            }
+        });
     }
 
     /** Returns what {@link #sumTerms} gives for all elements if none is corrupt. */
@@ -76,11 +95,11 @@ public class CheckedArray extends NativeArray implements CheckedState {
         return Arrays.stream(checksums).sum();
     }
 
-    /** Returns the checksum of {@code values[0..count)} as the elements from {@code firstIndex}. */
-    public final long sumTerms(int firstIndex, long[] values, int count) {
+    /** Returns the checksum of {@code values[start..end)} as elements of {@code 1 << sizeShift} bytes. */
+    public static long sumTerms(int sizeShift, long[] values, int start, int end) {
         long sum = 0;
-        for (int offset = 0; offset < count; offset++) {
-            sum += computeTerm(firstIndex + offset, values[offset]);
+        for (int index = start; index < end; index++) {
+            sum += values[index] << (index << (sizeShift + NativeMemory.LONG_SHIFT));
         }
         return sum;
     }
@@ -114,13 +133,12 @@ public class CheckedArray extends NativeArray implements CheckedState {
 
     private long sumPage(int page) {
         int first = page << PAGE_SHIFT;
-        int paddedCount = IndexSet.countWords(Math.min(PAGE_SIZE, length - first)) * Long.SIZE;
-        return NativeMemory.sumWords(
-                getAddress(first), isAllocated() ? (paddedCount << getSizeShift()) / Long.BYTES : 1);
+        int wordCount = (countPaddedElements(first) << getSizeShift()) / Long.BYTES;
+        return isAllocated() ? NativeMemory.sumWords(getAddress(first), wordCount) : 0;
     }
 
-    /** Shifts {@code value} to the position of element {@code index} in its 64-bit word. */
-    private long computeTerm(int index, long value) {
-        return value << (index << (getSizeShift() + NativeMemory.LONG_SHIFT));
+    /** Returns the number of stored elements in the page that starts at {@code first}. */
+    private int countPaddedElements(int first) {
+        return IndexSet.countWords(Math.min(PAGE_SIZE, length - first)) * Long.SIZE;
     }
 }

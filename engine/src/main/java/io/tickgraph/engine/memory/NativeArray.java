@@ -18,20 +18,20 @@ public class NativeArray {
             .address();
 
     private final NativeArena arena;
-    private final int sizeShift;
-    private final long valueMask;
-    private final long sizeBytes;
+    private final long paddedLength;
+    private int sizeShift;
+    private long blockAddress;
     private long address = ZERO_ADDRESS;
 
-    /** 0 until the array is allocated. */
+    // Both are 0 until the array is allocated.
     private long strideBytes;
+    private long valueMask;
 
     /** Creates an array whose elements hold at least {@code elementBytes}, which is in 1..8. */
     public NativeArray(int length, int elementBytes, NativeArena arena) {
         this.arena = arena;
         sizeShift = NativeMemory.computeSizeShift(elementBytes);
-        valueMask = -1L >>> (Long.SIZE - (Byte.SIZE << sizeShift));
-        sizeBytes = ((long) IndexSet.countWords(length) * Long.SIZE) << sizeShift;
+        paddedLength = (long) IndexSet.countWords(length) * Long.SIZE;
     }
 
     public final boolean isAllocated() {
@@ -41,13 +41,32 @@ public class NativeArray {
     /** Allocates the array unless it already is. */
     public final void ensureAllocated() {
         if (!isAllocated()) {
-            // The padding covers the alignment and the 8-byte load of the last element.
-            address = (arena.allocateZeroed(sizeBytes + 2 * NativeMemory.CACHE_LINE_BYTES)
-                            + NativeMemory.CACHE_LINE_BYTES
-                            - 1)
-                    & -NativeMemory.CACHE_LINE_BYTES;
-            strideBytes = 1L << sizeShift;
+            allocateElements(sizeShift);
         }
+    }
+
+    /** Returns the largest value that an element holds, which is 0 until the array is allocated. */
+    public final long getValueMask() {
+        return valueMask;
+    }
+
+    /** Moves the array to zeroed elements of another size. {@code copier} runs before the old ones are freed. */
+    final void reallocateElements(int newSizeShift, Runnable copier) {
+        long previousBlock = blockAddress;
+        allocateElements(newSizeShift);
+        if (previousBlock != 0) {
+            copier.run();
+            arena.freeMemory(previousBlock);
+        }
+    }
+
+    private void allocateElements(int newSizeShift) {
+        // The padding covers the alignment and the 8-byte load of the last element.
+        blockAddress = arena.allocateZeroed((paddedLength << newSizeShift) + 2 * NativeMemory.CACHE_LINE_BYTES);
+        address = (blockAddress + NativeMemory.CACHE_LINE_BYTES - 1) & -NativeMemory.CACHE_LINE_BYTES;
+        sizeShift = newSizeShift;
+        strideBytes = 1L << sizeShift;
+        valueMask = -1L >>> (Long.SIZE - (Byte.SIZE << sizeShift));
     }
 
     /** Returns an element, zero-extended. It has no branch, because it is inlined at every field access of a model. */
@@ -81,7 +100,7 @@ public class NativeArray {
             return;
         }
         if (indexes == null) {
-            UnsafeApi.setMemory(address, sizeBytes, (byte) 0);
+            UnsafeApi.setMemory(address, paddedLength << sizeShift, (byte) 0);
             return;
         }
         for (int position = 0; position < indexes.getSize(); position++) {

@@ -48,6 +48,13 @@ public final class NativeMemory {
         }
     }
 
+    /** Writes {@code values[0..count)} as consecutive integers. */
+    static void putAllTruncated(long address, int sizeShift, int count, long[] values) {
+        for (int index = 0; index < count; index++) {
+            putTruncated(address + ((long) index << sizeShift), sizeShift, values[index]);
+        }
+    }
+
     /** Returns the wrapping sum of {@code wordCount} 64-bit words. */
     public static long sumWords(long address, int wordCount) {
         long sum = 0;

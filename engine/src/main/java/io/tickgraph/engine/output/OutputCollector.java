@@ -8,6 +8,8 @@ import io.tickgraph.graph.GraphShard;
 /** Collects the output rows and grouped counters of one shard, and encodes them for {@link OutputDecoder}. */
 public final class OutputCollector {
     private static final byte[] NO_OUTPUT = new byte[0];
+    private static final int RETAINED_BYTES = 1 << 20;
+    private static final ThreadLocal<ByteWriter> ENCODED_OUTPUT = ThreadLocal.withInitial(ByteWriter::new);
 
     private final RowBuffer[] rowBuffers;
     private final GroupedCounters[] groupedCounters;
@@ -34,7 +36,8 @@ public final class OutputCollector {
         if (isEmpty()) {
             return NO_OUTPUT;
         }
-        var output = new ByteWriter();
+        ByteWriter output = ENCODED_OUTPUT.get();
+        output.clear(RETAINED_BYTES);
         output.writeVarint(OutputDecoder.FORMAT_VERSION);
         for (RowBuffer rows : rowBuffers) {
             rows.drainTo(output);

@@ -38,7 +38,9 @@ public final class OutputDecoder {
 
     /** Exchanges {@link Column#NULL} and -1, so that a missing value takes one byte. It is its own inverse. */
     static long encodeValue(long value) {
-        return value == Column.NULL || value == -1 ? value ^ Long.MAX_VALUE : value;
+        // Without a branch, which would be unpredictable. Each term is negative for exactly one of the two values.
+        long exchangeMask = (value & (~(value - 1) | ~(value + 1))) >> (Long.SIZE - 1);
+        return value ^ (exchangeMask >>> 1);
     }
 
     private static void decodeRows(int tick, RowTable table, ByteReader input, OutputSink sink) {

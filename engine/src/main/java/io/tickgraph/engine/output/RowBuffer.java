@@ -4,19 +4,21 @@ import io.tickgraph.api.Column;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.engine.memory.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 
-/** The encoded rows of one table in the current tick. */
+/** The rows of one table in the current tick. */
 final class RowBuffer {
-    private static final int RETAINED_BYTES = 256 << 10;
+    private static final int RETAINED_WORD_COUNT = 1 << 12;
 
     private final RowTable table;
 
     /** The label count of each category column; -1 for other columns. */
     private final int[] labelCounts;
 
-    private final ByteWriter rows = new ByteWriter();
-    private int rowCount;
-    private long previousVertexId;
+    /** For each row, the vertex id and the values. */
+    private long[] words = LongArrays.EMPTY_ARRAY;
+
+    private int wordCount;
 
     RowBuffer(RowTable table) {
         this.table = table;
@@ -27,32 +29,65 @@ final class RowBuffer {
     }
 
     boolean isEmpty() {
-        return rowCount == 0;
+        return wordCount == 0;
     }
 
     void appendRow(long vertexId, long[] values) {
         if (values.length != labelCounts.length) {
-            throw new IllegalArgumentException("Table '" + table.name() + "' requires " + labelCounts.length
-                    + " values per row, found " + values.length);
+            throw createLengthError(values.length);
         }
-        rows.writeSigned(vertexId - previousVertexId);
-        previousVertexId = vertexId;
-        for (int column = 0; column < values.length; column++) {
-            long value = values[column];
-            if (labelCounts[column] >= 0 && value != Column.NULL && (value < 0 || value >= labelCounts[column])) {
-                throw new IllegalArgumentException(
-                        "Column '" + table.columns().get(column).name() + "' has no label with index " + value);
-            }
-            rows.writeSigned(OutputDecoder.encodeValue(value));
+        int end = Math.addExact(wordCount, values.length + 1);
+        if (end > words.length) {
+            words = LongArrays.grow(words, end);
         }
-        rowCount++;
+        words[wordCount] = vertexId;
+        // With constant indexes, escape analysis removes the array of a short row.
+        if (values.length > 0) {
+            storeValue(0, values[0]);
+        }
+        if (values.length > 1) {
+            storeValue(1, values[1]);
+        }
+        for (int column = 2; column < values.length; column++) {
+            storeValue(column, values[column]);
+        }
+        wordCount = end;
     }
 
     void drainTo(ByteWriter output) {
-        output.writeVarint(rowCount);
-        output.writeBytes(rows.copyBytes());
-        rows.clear(RETAINED_BYTES);
-        rowCount = 0;
-        previousVertexId = 0;
+        int rowLength = labelCounts.length + 1;
+        output.writeVarint(wordCount / rowLength);
+        long previousId = 0;
+        for (int row = 0; row < wordCount; row += rowLength) {
+            long vertexId = words[row];
+            // The loop below inverts this again, which is cheaper than skipping the ids there.
+            words[row] = OutputDecoder.encodeValue(vertexId - previousId);
+            previousId = vertexId;
+        }
+        for (int index = 0; index < wordCount; index++) {
+            words[index] = OutputDecoder.encodeValue(words[index]);
+        }
+        output.writeAllSigned(words, wordCount);
+        if (words.length > RETAINED_WORD_COUNT + 4L * wordCount) {
+            words = LongArrays.EMPTY_ARRAY;
+        }
+        wordCount = 0;
+    }
+
+    private void storeValue(int column, long value) {
+        if (labelCounts[column] >= 0 && Long.compareUnsigned(value, labelCounts[column]) >= 0 && value != Column.NULL) {
+            throw createLabelError(column, value);
+        }
+        words[wordCount + 1 + column] = value;
+    }
+
+    private IllegalArgumentException createLengthError(int valueCount) {
+        return new IllegalArgumentException(
+                "Table '" + table.name() + "' requires " + labelCounts.length + " values per row, found " + valueCount);
+    }
+
+    private IllegalArgumentException createLabelError(int column, long value) {
+        return new IllegalArgumentException(
+                "Column '" + table.columns().get(column).name() + "' has no label with index " + value);
     }
 }

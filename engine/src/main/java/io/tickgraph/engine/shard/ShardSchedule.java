@@ -6,29 +6,22 @@ import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.state.ShardState;
-import io.tickgraph.engine.state.StateColumn;
 import io.tickgraph.engine.state.TimerIndex;
-import java.util.Arrays;
 import java.util.List;
 
 /** The future updates that a shard's vertices have requested, by timer or for the next tick. */
 final class ShardSchedule {
-    private final ShardState state;
     private final int vertexCount;
-    private final StateColumn[] timerColumns;
     private final TimerIndex[] timerIndexes;
     private IndexSet activeVertices;
     private IndexSet nextActiveVertices;
 
     ShardSchedule(List<Timer> timers, ShardState state, int vertexCount) {
-        this.state = state;
         this.vertexCount = vertexCount;
-        timerColumns = timers.stream()
+        timerIndexes = timers.stream()
                 .map(timer -> timer.isDerived()
                         ? state.addColumn("timer " + timer.name(), Integer.BYTES)
                         : state.getField(timer.fieldIndex()))
-                .toArray(StateColumn[]::new);
-        timerIndexes = Arrays.stream(timerColumns)
                 .map(column -> new TimerIndex(column, vertexCount))
                 .toArray(TimerIndex[]::new);
         activeVertices = new IndexSet(vertexCount);
@@ -38,17 +31,8 @@ final class ShardSchedule {
         state.addCheckedState("active vertices", nextActiveVertices);
     }
 
-    int getTimer(Timer timer, int vertex) {
-        return (int) timerColumns[timer.index()].getAndMark(vertex);
-    }
-
-    void setTimer(Timer timer, int vertex, long vertexId, int dueTick) {
-        timerIndexes[timer.index()].addTimer(vertex, dueTick == 0 ? TickResult.NEVER : dueTick);
-        if (timer.isDerived()) {
-            timerColumns[timer.index()].setBits(vertex, dueTick);
-        } else {
-            state.setField(timerColumns[timer.index()], vertex, vertexId, dueTick);
-        }
+    TimerIndex getTimerIndex(Timer timer) {
+        return timerIndexes[timer.index()];
     }
 
     void activateInNextTick(int vertex) {

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.shard;
 
+import io.tickgraph.engine.state.TimerIndex;
 import io.tickgraph.api.Aggregate;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.Edge;
@@ -34,12 +35,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardVertex implements Vertex {
     private final GraphShard graph;
-    private final ShardState state;
 
     // Indexed by field; null for a field of the other kind.
     private final @Nullable FieldColumn[] integerFields;
     private final @Nullable FieldColumn[] realFields;
 
+    private final TimerIndex[] timers;
     private final Inbox[] inboxes;
     private final ShardSchedule schedule;
     private final ShardSignals signals;
@@ -64,7 +65,6 @@ final class ShardVertex implements Vertex {
             ShardSignals signals,
             OutputCollector output) {
         this.graph = graph;
-        this.state = state;
         this.schedule = schedule;
         this.signals = signals;
         this.output = output;
@@ -76,6 +76,7 @@ final class ShardVertex implements Vertex {
             (field.type() == FieldType.DOUBLE ? realFields : integerFields)[field.index()] =
                     state.getField(field.index());
         }
+        timers = model.timers().stream().map(schedule::getTimerIndex).toArray(TimerIndex[]::new);
         inboxes = model.signalTypes().stream().map(signals::getInbox).toArray(Inbox[]::new);
         randomStreams = model.randomStreams();
         tickKeys = new long[randomStreams.size()];
@@ -139,17 +140,17 @@ final class ShardVertex implements Vertex {
     @Override
     public void setLong(Field field, long value) {
         FieldColumn column = getColumn(integerFields, field);
-        state.setField(column, vertex, vertexId, column.convertToBits(value));
+        column.writeField(vertex, vertexId, column.convertToBits(value));
     }
 
     @Override
     public void setDouble(Field field, double value) {
-        state.setField(getColumn(realFields, field), vertex, vertexId, Double.doubleToLongBits(value));
+        getColumn(realFields, field).writeField(vertex, vertexId, Double.doubleToLongBits(value));
     }
 
     @Override
     public int getTimer(Timer timer) {
-        return schedule.getTimer(timer, vertex);
+        return timers[timer.index()].getTimer(vertex);
     }
 
     @Override
@@ -157,7 +158,7 @@ final class ShardVertex implements Vertex {
         if (dueTick <= tick && dueTick != 0) {
             throw createTimerError(timer, dueTick);
         }
-        schedule.setTimer(timer, vertex, vertexId, dueTick);
+        timers[timer.index()].setTimer(vertex, vertexId, dueTick);
     }
 
     @Override

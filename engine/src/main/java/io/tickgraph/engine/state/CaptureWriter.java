@@ -1,5 +1,6 @@
 package io.tickgraph.engine.state;
 
+import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.graph.GraphShard;
@@ -71,7 +72,7 @@ record CaptureWriter(
                 digest += StateDigest.sumTerms(vertexIds, column.getIndex(), values, salts, rowCount);
             }
             PagePacker.packPage(values, rowCount, output);
-            remainingChecksums[column.getIndex()] -= column.sumTerms(firstVertex, values, rowCount);
+            remainingChecksums[column.getIndex()] -= CheckedArray.sumTerms(pages.getSizeShift(column), values, 0, rowCount);
         }
         if (header.hasVertexIds()) {
             long previousId = firstVertex == 0 ? 0 : graph.getVertexId(firstVertex - 1);

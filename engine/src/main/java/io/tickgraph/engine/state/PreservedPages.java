@@ -31,6 +31,9 @@ final class PreservedPages implements AutoCloseable {
     /** The columns that were unallocated, and therefore zero, when the capture started. */
     private final boolean[] zeroColumns;
 
+    /** The element size of each column when the capture started. */
+    private final int[] sizeShifts;
+
     /** Confined to the executing thread: whether modifications of a page no longer need the barrier. */
     private final boolean[] unguarded;
 
@@ -44,6 +47,7 @@ final class PreservedPages implements AutoCloseable {
     PreservedPages(CaptureHeader header, List<StateColumn> columns, NativeArena columnArena) {
         zeroColumns = new boolean[columns.size()];
         columns.forEach(column -> zeroColumns[column.getIndex()] = !column.isAllocated());
+        sizeShifts = columns.stream().mapToInt(StateColumn::getSizeShift).toArray();
         this.header = header;
         this.columnArena = columnArena;
         groupShift = header.groupShift();
@@ -63,6 +67,21 @@ final class PreservedPages implements AutoCloseable {
         }
     }
 
+    /** Called by the executing thread before it moves a column to other memory. */
+    synchronized void preserveColumn(StateColumn column) {
+        for (int group = 0; group < groupCount; group++) {
+            int page = getPageIndex(column, group << groupShift);
+            if (!unguarded[page] && isPending(column, page)) {
+                copyPage(column, group << groupShift, page);
+            }
+            unguarded[page] = true;
+        }
+    }
+
+    int getSizeShift(StateColumn column) {
+        return sizeShifts[column.getIndex()];
+    }
+
     /** Reads the captured content of the page that starts at {@code vertex}, and releases its memory. */
     synchronized void transferPage(StateColumn column, int vertex, long[] values) throws IOException {
         if (closed) {
@@ -78,7 +97,7 @@ final class PreservedPages implements AutoCloseable {
         } else {
             long address = blocks[page] == 0 ? column.getAddress(vertex) : blocks[page];
             NativeMemory.getAllUnsigned(
-                    address, column.getSizeShift(), header.getRowCount(vertex >>> groupShift), values);
+                    address, getSizeShift(column), header.getRowCount(vertex >>> groupShift), values);
         }
         if (blocks[page] != 0) {
             arena.freeMemory(blocks[page]);
@@ -104,7 +123,7 @@ final class PreservedPages implements AutoCloseable {
 
     /** Returns whether later modifications of the page need no barrier. */
     private synchronized boolean preserveGuardedValue(StateColumn column, int vertex, int page) {
-        if (closed || transferred[page] || zeroColumns[column.getIndex()]) {
+        if (!isPending(column, page)) {
             return true;
         }
         int entryCount = entryCounts[page];
@@ -126,7 +145,7 @@ final class PreservedPages implements AutoCloseable {
 
     /** Replaces the page's undo log, which may be empty, with a copy of its captured content. */
     private void copyPage(StateColumn column, int vertex, int page) {
-        int sizeShift = column.getSizeShift();
+        int sizeShift = getSizeShift(column);
         long pageBytes = getPageBytes(column, vertex);
         long copy = arena.reallocateMemory(0, pageBytes);
         UnsafeApi.copyMemory(column.getAddress((vertex >>> groupShift) << groupShift), copy, pageBytes);
@@ -141,11 +160,16 @@ final class PreservedPages implements AutoCloseable {
         copiedBytes += pageBytes;
     }
 
+    /** Returns whether the capture still has to read the page. */
+    private boolean isPending(StateColumn column, int page) {
+        return !closed && !transferred[page] && !zeroColumns[column.getIndex()];
+    }
+
     private int getPageIndex(StateColumn column, int vertex) {
         return column.getIndex() * groupCount + (vertex >>> groupShift);
     }
 
     private long getPageBytes(StateColumn column, int vertex) {
-        return (long) header.getRowCount(vertex >>> groupShift) << column.getSizeShift();
+        return (long) header.getRowCount(vertex >>> groupShift) << getSizeShift(column);
     }
 }

@@ -54,6 +54,7 @@ final class RowGroup {
             values[row] = PagePacker.unpackValue(buffer, pageOffset, bitWidth, row);
         }
         if (bitWidth > 0) {
+            column.ensureFits(-1L >>> (Long.SIZE - bitWidth));
             column.initializeRange(firstVertex, values, rowCount);
         }
     }

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.state;
 
+import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.api.Field;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.engine.memory.ByteReader;
@@ -32,20 +33,20 @@ public final class ShardState {
     /** The sum of the prefetched bytes. Storing it keeps the compiler from removing the loads. */
     int prefetchChecksum;
 
-    private final IncrementalDigest digest;
+    private final CheckedLong digest = new CheckedLong();
+    private final WriteLog writeLog = new WriteLog(digest);
     private final StateVerifier verifier;
     private @Nullable PreservedPages preservedPages;
 
     public ShardState(GraphShard graph, List<Field> declaredFields, NativeArena arena) {
         this.graph = graph;
         this.arena = arena;
-        digest = new IncrementalDigest(graph.getVertexCount());
         fields = declaredFields.stream()
-                .map(field -> new FieldColumn(field, graph.getVertexCount(), arena))
+                .map(field -> new FieldColumn(field, graph.getVertexCount(), writeLog, arena))
                 .toArray(FieldColumn[]::new);
         verifier = new StateVerifier(graph.getShardIndex());
         Arrays.stream(fields).forEach(this::registerColumn);
-        verifier.addPart("digest", digest.getCheckedState());
+        verifier.addPart("digest", digest);
     }
 
     /** Adds a zeroed column that is captured but is outside the digest. {@code name} is part of the capture format. */
@@ -65,16 +66,8 @@ public final class ShardState {
         verifier.verifyParts();
     }
 
-    /** Returns the column of a field, for reading; {@link #setField} writes it. */
     public FieldColumn getField(int fieldIndex) {
         return fields[fieldIndex];
-    }
-
-    /** Sets the zero-extended {@code bits} of a field and updates the digest. */
-    public void setField(StateColumn column, int vertex, long vertexId, long bits) {
-        long oldBits = column.get(vertex);
-        column.setBits(vertex, bits);
-        digest.recordWrite(vertexId, column.getIndex(), oldBits, bits);
     }
 
     /** Prefetches the values of {@code vertices[0..count)}, unless the state is too wide to be used in every update. */
@@ -87,13 +80,14 @@ public final class ShardState {
     }
 
     public long getDigest() {
-        return digest.computeDigest();
+        writeLog.flushWrites();
+        return digest.get();
     }
 
     /** Extends the digest to the fields that it does not cover yet, and removes the barrier of a finished capture. */
     public void beginTick() {
         if (digestFieldCount < fields.length) {
-            digest.addTerms(computeDigest(digestFieldCount, fields.length));
+            digest.add(computeDigest(digestFieldCount, fields.length));
             digestFieldCount = fields.length;
         }
         if (preservedPages != null && preservedPages.isClosed()) {
@@ -164,7 +158,7 @@ public final class ShardState {
             for (int index = 0; index < restoredColumns.size(); index++) {
                 group.unpackPage(index, values, restoredColumns.get(index), firstVertex);
                 if (index < digestFieldCount) {
-                    digest.addTerms(StateDigest.sumTerms(vertexIds, index, values, salts, group.getRowCount()));
+                    digest.add(StateDigest.sumTerms(vertexIds, index, values, salts, group.getRowCount()));
                 }
             }
         }

@@ -9,9 +9,10 @@ public class StateColumn extends CheckedArray {
     private final ColumnFormat format;
     private final int index;
     private @Nullable PreservedPages preservedPages;
+    private boolean compact;
 
-    /** Whether the column is allocated and no capture is open. */
-    private boolean writable;
+    /** Values below this unsigned limit are written without the barrier. It is 0 while a capture is open. */
+    private long writableLimit;
 
     StateColumn(String name, int index, int vertexCount, int sizeBytes, NativeArena arena) {
         super(vertexCount, sizeBytes, arena);
@@ -19,12 +20,17 @@ public class StateColumn extends CheckedArray {
         format = new ColumnFormat(name, getSizeShift());
     }
 
-    public final void setBits(int vertex, long bits) {
-        if (writable) {
-            set(vertex, bits);
-        } else {
-            setBitsWithBarrier(vertex, bits);
+    /** Stores the zero-extended {@code bits}, and returns the previous ones. */
+    public final long setBits(int vertex, long bits) {
+        if (Long.compareUnsigned(bits, writableLimit) >= 0 && !prepareWrite(vertex, bits)) {
+            return bits;
         }
+        return set(vertex, bits);
+    }
+
+    /** Stores the elements at the smallest size that holds every value so far. A write may then change the address. */
+    final void enableCompactStorage() {
+        compact = true;
     }
 
     final int getIndex() {
@@ -37,18 +43,31 @@ public class StateColumn extends CheckedArray {
 
     final void setPreservedPages(@Nullable PreservedPages pages) {
         preservedPages = pages;
-        writable = pages == null && isAllocated();
+        writableLimit = pages != null || !isAllocated() ? 0 : getValueMask() + (getValueMask() == -1 ? 0 : 1);
     }
 
-    private void setBitsWithBarrier(int vertex, long bits) {
-        if (bits == getAndMark(vertex)) {
+    /** Allocates or widens the column unless an element already holds {@code bits}. */
+    final void ensureFits(long bits) {
+        if ((bits & ~getValueMask()) == 0) {
             return;
         }
         if (preservedPages != null) {
+            preservedPages.preserveColumn(this);
+        }
+        int valueBytes = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(bits), Byte.SIZE);
+        widenElements(compact ? valueBytes : 1 << format.sizeShift());
+        setPreservedPages(preservedPages);
+    }
+
+    /** Returns false if the write would change nothing. */
+    private boolean prepareWrite(int vertex, long bits) {
+        if (bits == getAndMark(vertex)) {
+            return false;
+        }
+        ensureFits(bits);
+        if (preservedPages != null) {
             preservedPages.preserveValue(this, vertex);
         }
-        ensureAllocated();
-        writable = preservedPages == null;
-        set(vertex, bits);
+        return true;
     }
 }

@@ -16,7 +16,7 @@ final class StateDigest {
             salts[row] = computeSaltInput(vertexIds[row], fieldIndex);
         }
         convertToSalts(salts, count);
-        return sumSaltedTerms(salts, bits, count);
+        return sumSaltedTerms(salts, bits, 0, count);
     }
 
     static void loadVertexIds(GraphShard graph, int firstVertex, int count, long[] vertexIds) {
@@ -32,10 +32,10 @@ final class StateDigest {
         }
     }
 
-    static long sumSaltedTerms(long[] salts, long[] bits, int count) {
+    static long sumSaltedTerms(long[] salts, long[] bits, int bitsOffset, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += Hashing.mix64(salts[index] ^ bits[index]);
+            sum += Hashing.mix64(salts[index] ^ bits[bitsOffset + index]);
         }
         return sum;
     }

@@ -1,10 +1,10 @@
 package io.tickgraph.engine.state;
 
+import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.engine.TickResult;
 import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.engine.memory.IndexSet;
 import java.util.Arrays;
-import org.agrona.UnsafeApi;
 
 /**
  * Finds the due vertices of one timer column by scanning it, skipping the ranges that cannot have one. It keeps a lower
@@ -14,11 +14,7 @@ import org.agrona.UnsafeApi;
 public final class TimerIndex implements CheckedState {
     private static final int FAN_OUT_SHIFT = IndexSet.WORD_SHIFT;
     private static final int FAN_OUT = 1 << FAN_OUT_SHIFT;
-    private static final int PREFETCH_STRIDE = 16;
-    private static final long LANE_LOW_BITS = 0x7FFFFFFF_7FFFFFFFL;
-    private static final long EVEN_BITS = 0x55555555_55555555L;
     private static final int MIN_DENSE_DUE_COUNT = 12;
-    private static final ThreadLocal<TimerMatcher> MATCHER = ThreadLocal.withInitial(TimerMatcher::new);
 
     private final StateColumn column;
     private final int[] blockBounds;
@@ -38,16 +34,26 @@ public final class TimerIndex implements CheckedState {
     public TimerIndex(StateColumn column, int vertexCount) {
         this.column = column;
         column.enableAccessTracking();
+        column.enableCompactStorage();
         blockBounds = new int[IndexSet.countWords(vertexCount)];
         regionBounds = new int[IndexSet.countWords(blockBounds.length)];
         denseRegions = new boolean[regionBounds.length];
     }
 
-    /** Records that the timer of {@code vertex} is now {@code dueTick}, which is in the future. */
-    public void addTimer(int vertex, int dueTick) {
+    public int getTimer(int vertex) {
+        return (int) column.getAndMark(vertex);
+    }
+
+    /** Sets the timer of {@code vertex} to {@code dueTick}, which is 0 or in the future. */
+    public void setTimer(int vertex, long vertexId, int dueTick) {
+        if (column instanceof FieldColumn field) {
+            field.writeField(vertex, vertexId, dueTick);
+        } else {
+            column.setBits(vertex, dueTick);
+        }
         int block = vertex >>> FAN_OUT_SHIFT;
-        // A region's bound never exceeds those of its blocks.
-        if (dueTick < blockBounds[block]) {
+        // The mask orders 0 after all ticks. A region's bound never exceeds those of its blocks.
+        if (((dueTick - 1) & Integer.MAX_VALUE) < blockBounds[block] - 1) {
             int region = block >>> FAN_OUT_SHIFT;
             setBound(blockBounds, block, dueTick);
             setBound(regionBounds, region, Math.min(regionBounds[region], dueTick));
@@ -59,9 +65,10 @@ public final class TimerIndex implements CheckedState {
      * {@code dueVertices}.
      */
     public void fireTimers(int tick, int firstRegion, int endRegion, IndexSet dueVertices) {
+        TimerMatcher matcher = TimerMatcher.createMatcher(column.getSizeShift(), tick);
         for (int region = firstRegion; region < endRegion; region++) {
             if (regionBounds[region] <= tick) {
-                fireRegion(region, tick, dueVertices);
+                fireRegion(region, tick, matcher, dueVertices);
             }
         }
     }
@@ -100,22 +107,20 @@ public final class TimerIndex implements CheckedState {
         bounds[index] = bound;
     }
 
-    private void fireRegion(int region, int tick, IndexSet dueVertices) {
+    private void fireRegion(int region, int tick, TimerMatcher matcher, IndexSet dueVertices) {
         int dueCount = denseRegions[region]
-                ? fireAllBlocks(region, tick, dueVertices)
-                : fireCandidateBlocks(region, tick, dueVertices);
+                ? fireAllBlocks(region, tick, matcher, dueVertices)
+                : fireCandidateBlocks(region, tick, matcher, dueVertices);
         denseRegions[region] = dueCount >= MIN_DENSE_DUE_COUNT;
     }
 
     /** Compares all timers of a region and returns the number of due ones. Computes no minimum. */
-    private int fireAllBlocks(int region, int tick, IndexSet dueVertices) {
+    private int fireAllBlocks(int region, int tick, TimerMatcher matcher, IndexSet dueVertices) {
         int firstBlock = region << FAN_OUT_SHIFT;
         int blockCount = getEndBlock(region) - firstBlock;
-        TimerMatcher matcher = MATCHER.get();
-        matcher.matchTimers(column.getAddress(firstBlock << FAN_OUT_SHIFT), blockCount << FAN_OUT_SHIFT, tick);
         int dueCount = 0;
         for (int offset = 0; offset < blockCount; offset++) {
-            long due = matcher.getWord(offset);
+            long due = matcher.matchBlock(column.getAddress((firstBlock + offset) << FAN_OUT_SHIFT));
             dueVertices.addWord(firstBlock + offset, due);
             dueCount += Long.bitCount(due);
         }
@@ -127,12 +132,12 @@ public final class TimerIndex implements CheckedState {
     }
 
     /** Compares the timers of the blocks whose bound has been reached, and returns the number of due ones. */
-    private int fireCandidateBlocks(int region, int tick, IndexSet dueVertices) {
+    private int fireCandidateBlocks(int region, int tick, TimerMatcher matcher, IndexSet dueVertices) {
         int candidateCount = selectCandidates(region, tick);
         int dueCount = 0;
         for (int index = 0; index < candidateCount; index++) {
             int block = candidateBlocks[index];
-            long due = matchBlock(block, tick);
+            long due = matcher.matchBlock(column.getAddress(block << FAN_OUT_SHIFT));
             dueVertices.addWord(block, due);
             dueCount += Long.bitCount(due);
             // A block with a due timer probably has one in the next tick too, so its minimum is not computed.
@@ -162,32 +167,17 @@ public final class TimerIndex implements CheckedState {
         for (int index = 0; index < candidateCount; index++) {
             column.markAccessed(candidateBlocks[index] << FAN_OUT_SHIFT);
             long address = column.getAddress(candidateBlocks[index] << FAN_OUT_SHIFT);
-            for (int offset = 0; offset < FAN_OUT; offset += PREFETCH_STRIDE) {
-                checksum += UnsafeApi.getInt(address + (long) offset * Integer.BYTES);
-            }
+            checksum += NativeMemory.prefetchRange(address, FAN_OUT << column.getSizeShift());
         }
         prefetchChecksum = checksum;
         return candidateCount;
     }
 
-    /** Returns a bit per vertex of the block whose timer equals {@code tick}, comparing two timers at a time. */
-    private long matchBlock(int block, int tick) {
-        long address = column.getAddress(block << FAN_OUT_SHIFT);
-        long tickPair = ((long) tick << Integer.SIZE) | tick;
-        long mismatches = 0;
-        for (int pair = 0; pair < FAN_OUT / 2; pair++) {
-            long difference = UnsafeApi.getLong(address + (long) pair * Long.BYTES) ^ tickPair;
-            mismatches = (mismatches >>> 1) | ((difference + LANE_LOW_BITS) & ~LANE_LOW_BITS);
-        }
-        return ~(Long.expand(mismatches, EVEN_BITS) | Long.expand(mismatches >>> Integer.SIZE, ~EVEN_BITS));
-    }
-
     private int computeBlockMinimum(int block, int lastTick) {
-        long address = column.getAddress(block << FAN_OUT_SHIFT);
         int minimum = TickResult.NEVER;
         for (int index = 0; index < FAN_OUT; index++) {
             // Masking keeps a flipped sign bit from producing a due tick in the past.
-            int dueTick = UnsafeApi.getInt(address + (long) index * Integer.BYTES) & Integer.MAX_VALUE;
+            int dueTick = (int) column.get((block << FAN_OUT_SHIFT) + index) & Integer.MAX_VALUE;
             int expiredMask = (dueTick - lastTick - 1) >> (Integer.SIZE - 1);
             minimum = Math.min(minimum, (dueTick | expiredMask) & TickResult.NEVER);
         }
