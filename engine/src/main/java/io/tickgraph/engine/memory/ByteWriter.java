@@ -15,7 +15,6 @@ public final class ByteWriter {
             MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
     private static final int MAX_VARINT_BYTES = 10;
-    private static final int VARINT_BATCH_SIZE = 1024;
     private static final long CONTINUATION_BITS = 0x80808080_80808080L;
     private static final int MAX_SIZE_BYTES = Integer.MAX_VALUE - 64;
     private static final int INITIAL_BYTES = 32;
@@ -83,11 +82,9 @@ public final class ByteWriter {
 
     /** Like {@link #writeSigned} for {@code values[0..count)}, without a branch on lengths of up to 8 bytes. */
     public void writeAllSigned(long[] values, int count) {
-        for (int start = 0; start < count; start += VARINT_BATCH_SIZE) {
-            int end = Math.min(count, start + VARINT_BATCH_SIZE);
-            byte[] output = reserveBytes((long) (end - start) * MAX_VARINT_BYTES + Long.BYTES);
-            int position = size;
-            for (int index = start; index < end; index++) {
+        byte[] output = reserveBytes((long) count * MAX_VARINT_BYTES + Long.BYTES);
+        int position = size;
+        for (int index = 0; index < count; index++) {
                 long value = encodeZigzag(values[index]);
                 if (value >>> (7 * Long.BYTES) != 0) {
                     LONG_VIEW.set(output, position, Long.expand(value, ~CONTINUATION_BITS) | CONTINUATION_BITS);
@@ -99,8 +96,7 @@ public final class ByteWriter {
                 LONG_VIEW.set(output, position, groups | (CONTINUATION_BITS & (-1L >>> unusedBits)));
                 position += Long.BYTES - (unusedBits >>> 3);
             }
-            size = position;
-        }
+        size = position;
     }
 
     public void writeBytes(byte[] bytes) {

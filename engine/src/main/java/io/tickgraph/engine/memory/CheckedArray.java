@@ -12,6 +12,9 @@ public class CheckedArray extends NativeArray implements CheckedState {
 
     private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
 
+    /** A scattered cache line costs about as much as three consecutive ones. */
+    private static final int MAX_STREAMED_BYTES_PER_ELEMENT = 3 * NativeMemory.CACHE_LINE_BYTES;
+
     private final int length;
     private final long[] checksums;
 
@@ -19,6 +22,9 @@ public class CheckedArray extends NativeArray implements CheckedState {
     private final byte[] accessFlags;
 
     private boolean tracksAccesses;
+
+    /** The sum of the prefetched bytes. Storing it keeps the compiler from removing the loads. */
+    int prefetchChecksum;
 
     public CheckedArray(int length, int elementBytes, NativeArena arena) {
         super(length, elementBytes, arena);
@@ -61,6 +67,46 @@ public class CheckedArray extends NativeArray implements CheckedState {
         checksums[index >>> PAGE_SHIFT] += difference;
         markAccessed(index);
         return oldValue;
+    }
+
+    /** Reads and marks the elements at {@code count} ascending {@code indexes}. */
+    public final void gatherElements(int[] indexes, long[] values, int count) {
+        if (!isAllocated() || count == 0) {
+            Arrays.fill(values, 0, count, 0);
+            return;
+        }
+        long address = getAddress(0);
+        int sizeShift = getSizeShift();
+        long valueMask = getValueMask();
+        long spanBytes = (long) (indexes[count - 1] - indexes[0]) << sizeShift;
+        if (spanBytes < (long) count * MAX_STREAMED_BYTES_PER_ELEMENT) {
+            prefetchChecksum = NativeMemory.prefetchRange(getAddress(indexes[0]), (int) spanBytes);
+        }
+        for (int position = 0; position < count; position++) {
+            values[position] = UnsafeApi.getLong(address + ((long) indexes[position] << sizeShift)) & valueMask;
+        }
+        if ((indexes[count - 1] - indexes[0]) >>> PAGE_SHIFT <= count / 2) {
+            markAccessed(indexes[0], indexes[count - 1] + 1);
+            return;
+        }
+        for (int position = 0; position < count; position++) {
+            markAccessed(indexes[position]);
+        }
+    }
+
+    /** Replaces the {@code oldValues} that {@link #gatherElements} returned. The array must be allocated. */
+    public final void scatterElements(int[] indexes, long[] oldValues, long[] newValues, int count) {
+        long address = getAddress(0);
+        int sizeShift = getSizeShift();
+        long[] pageChecksums = checksums;
+        for (int position = 0; position < count; position++) {
+            long index = indexes[position];
+            long offset = index << sizeShift;
+            long difference = (newValues[position] - oldValues[position]) << (offset << NativeMemory.LONG_SHIFT);
+            long wordAddress = address + (offset & -Long.BYTES);
+            UnsafeApi.putLong(wordAddress, UnsafeApi.getLong(wordAddress) + difference);
+            pageChecksums[(int) index >>> PAGE_SHIFT] += difference;
+        }
     }
 
     /**

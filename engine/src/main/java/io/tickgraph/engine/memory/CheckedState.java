@@ -10,4 +10,13 @@ public interface CheckedState {
 
     /** Fault injection: inverts the bit at the non-negative {@code bitIndex}, modulo the size, but not the checksum. */
     void flipBit(long bitIndex);
+
+    /** Returns the checksum of {@code words[start..end)}. */
+    static long sumRange(long[] words, int start, int end) {
+        long sum = 0;
+        for (int index = start; index < end; index++) {
+            sum += words[index];
+        }
+        return sum;
+    }
 }

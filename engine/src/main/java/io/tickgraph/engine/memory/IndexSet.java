@@ -1,5 +1,6 @@
 package io.tickgraph.engine.memory;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import org.agrona.UnsafeApi;
 
@@ -203,15 +204,36 @@ public final class IndexSet implements CheckedState {
 
     /** Like {@link #listMembers}, for the regions {@code firstRegion..endRegion-1}. */
     public void listRegions(int firstRegion, int endRegion, IndexList output) {
+        listDifference(null, firstRegion, endRegion, output);
+    }
+
+    /** Like {@link #listRegions}, without the members of a set with the same capacity. */
+    public void listDifference(@Nullable IndexSet excluded, int firstRegion, int endRegion, IndexList output) {
         int size = 0;
         for (int region = firstRegion; region < endRegion; region++) {
             int[] values = output.resize(size + Long.bitCount(summary[region]) * Long.SIZE);
             for (long bits = summary[region]; bits != 0; bits &= bits - 1) {
                 int wordIndex = getWordIndex(region, bits);
-                size = IndexList.writeBits(wordIndex << WORD_SHIFT, words[wordIndex], values, size);
+                long word = excluded == null ? words[wordIndex] : words[wordIndex] & ~excluded.words[wordIndex];
+                size = IndexList.writeBits(wordIndex << WORD_SHIFT, word, values, size);
             }
         }
         output.resize(size);
+    }
+
+    /** Adds the members of a set with the same capacity to this empty set. */
+    public void copyMembers(IndexSet source) {
+        for (int region = 0; region < summary.length; region++) {
+            long bits = source.summary[region];
+            if (bits != 0) {
+                int start = getWordIndex(region, bits);
+                int end = getEndWord(region, bits);
+                checksum += replaceWord(summary, region, bits)
+                        + CheckedState.sumRange(source.words, start, end)
+                        - CheckedState.sumRange(words, start, end);
+                System.arraycopy(source.words, start, words, start, end - start);
+            }
+        }
     }
 
     /** Copies a set with the same capacity, lists the members that this adds and returns the number of all members. */
@@ -255,8 +277,8 @@ public final class IndexSet implements CheckedState {
         for (int region = 0; region < summary.length; region++) {
             long bits = summary[region];
             if (bits != 0) {
-                int end = ((region + 1) << WORD_SHIFT) - Long.numberOfLeadingZeros(bits);
-                checksum -= bits + sumRange(words, getWordIndex(region, bits), end);
+                int end = getEndWord(region, bits);
+                checksum -= bits + CheckedState.sumRange(words, getWordIndex(region, bits), end);
                 Arrays.fill(words, getWordIndex(region, bits), end, 0);
                 summary[region] = 0;
             }
@@ -284,7 +306,7 @@ public final class IndexSet implements CheckedState {
 
     @Override
     public boolean isIntact() {
-        return checksum == sumRange(words, 0, words.length) + sumRange(summary, 0, summary.length);
+        return checksum == CheckedState.sumRange(words, 0, words.length) + CheckedState.sumRange(summary, 0, summary.length);
     }
 
     @Override
@@ -311,14 +333,6 @@ public final class IndexSet implements CheckedState {
         long difference = word - array[index];
         array[index] = word;
         return difference;
-    }
-
-    private static long sumRange(long[] array, int start, int end) {
-        long sum = 0;
-        for (int index = start; index < end; index++) {
-            sum += array[index];
-        }
-        return sum;
     }
 
     /**
@@ -349,6 +363,11 @@ public final class IndexSet implements CheckedState {
 
     private static long testNonZero(long bits) {
         return (bits | -bits) >>> (Long.SIZE - 1);
+    }
+
+    /** Returns the index after the last non-empty word of a region. */
+    private static int getEndWord(int region, long summaryBits) {
+        return ((region + 1) << WORD_SHIFT) - Long.numberOfLeadingZeros(summaryBits);
     }
 
     private static int getWordIndex(int summaryIndex, long summaryBits) {

@@ -19,6 +19,14 @@ public final class NativeMemory {
         return Integer.SIZE - Integer.numberOfLeadingZeros(sizeBytes - 1);
     }
 
+    public static long getElement(long[] array, long index) {
+        return UnsafeApi.getLong(array, LONG_ARRAY_OFFSET + index * Long.BYTES);
+    }
+
+    public static void setElement(long[] array, long index, long value) {
+        UnsafeApi.putLong(array, LONG_ARRAY_OFFSET + index * Long.BYTES, value);
+    }
+
     public static long getUnsigned(long address, int sizeShift) {
         if (sizeShift == 0) {
             return Byte.toUnsignedLong(UnsafeApi.getByte(address));

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.output;
 
+import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.engine.memory.ByteWriter;
@@ -20,13 +21,14 @@ final class GroupedCounters {
     /** The position in the table of each of the model's counters, or -1. */
     private final int[] counterPositions;
 
-    /** One row per group, in order of first addition: the attribute values, then the deltas. */
+    /** One row per group, in order of first addition: the attribute values, the deltas and its lowest vertex. */
     private long[] rows = new long[0];
 
     /** An open-addressing hash table of row offsets plus one, at most half full. */
     private int[] slots = new int[0];
 
     private int groupCount;
+    private boolean hasTwoPasses;
 
     // Additions are applied in batches, so that the cache misses on the attributes overlap.
     private final int[] batchVertices = new int[BATCH_SIZE];
@@ -39,7 +41,7 @@ final class GroupedCounters {
         this.table = table;
         this.graph = graph;
         keyLength = table.groupBy().size();
-        rowLength = keyLength + table.counters().size();
+        rowLength = keyLength + table.counters().size() + 1;
         batchKeys = new long[BATCH_SIZE * keyLength];
         counterPositions = new int[counterCount];
         Arrays.fill(counterPositions, -1);
@@ -64,15 +66,31 @@ final class GroupedCounters {
         }
     }
 
-    /** Writes the groups in order of their first addition in this tick. */
+    void endFirstPass() {
+        applyBatch();
+        hasTwoPasses = true;
+    }
+
+    long sumWords() {
+        return CheckedState.sumRange(rows, 0, groupCount * rowLength) + Arrays.hashCode(slots) + groupCount;
+    }
+
+    void clear() {
+        groupCount = 0;
+        batchSize = 0;
+        hasTwoPasses = false;
+    }
+
+    /** Writes the groups in order of their first addition in this tick, as if it had one pass. */
     void drainTo(ByteWriter output) {
         applyBatch();
         output.writeVarint(groupCount);
-        for (int row = 0; row < groupCount * rowLength; row += rowLength) {
+        for (long entry : orderRows()) {
+            int row = (int) entry;
             for (int column = 0; column < keyLength; column++) {
                 output.writeSigned(rows[row + column]);
             }
-            for (int column = keyLength; column < rowLength; column++) {
+            for (int column = keyLength; column < rowLength - 1; column++) {
                 if (rows[row + column] != 0) {
                     output.writeVarint(column - keyLength + 1L);
                     output.writeSigned(rows[row + column]);
@@ -80,10 +98,22 @@ final class GroupedCounters {
             }
             output.writeVarint(0);
         }
-        groupCount = 0;
+        clear();
         if (rows.length > RETAINED_WORD_COUNT) {
             resizeTable(MIN_GROUP_CAPACITY);
         }
+    }
+
+    /** Returns the offsets of the rows, in the low 32 bits. */
+    private long[] orderRows() {
+        long[] entries = new long[groupCount];
+        for (int group = 0; group < groupCount; group++) {
+            entries[group] = (rows[(group + 1) * rowLength - 1] << Integer.SIZE) + (long) group * rowLength;
+        }
+        if (hasTwoPasses) {
+            Arrays.sort(entries);
+        }
+        return entries;
     }
 
     private void applyBatch() {
@@ -100,6 +130,7 @@ final class GroupedCounters {
         for (int index = 0; index < batchSize; index++) {
             if (index == 0 || batchVertices[index] != batchVertices[index - 1]) {
                 row = findOrAddRow(index * keyLength);
+                rows[row + rowLength - 1] = Math.min(rows[row + rowLength - 1], batchVertices[index]);
             }
             rows[row + keyLength + batchPositions[index]] += batchDeltas[index];
         }
@@ -115,6 +146,7 @@ final class GroupedCounters {
             int row = groupCount++ * rowLength;
             System.arraycopy(batchKeys, keyOffset, rows, row, keyLength);
             Arrays.fill(rows, row + keyLength, row + rowLength, 0);
+            rows[row + rowLength - 1] = Integer.MAX_VALUE;
             slots[slot] = row + 1;
         }
         return slots[slot] - 1;

@@ -1,24 +1,68 @@
 package io.tickgraph.engine.output;
 
+import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.graph.GraphShard;
 
-/** Collects the output rows and grouped counters of one shard, and encodes them for {@link OutputDecoder}. */
-public final class OutputCollector {
+/**
+ * Collects the contributions, rows and grouped counters of one shard's tick, and encodes the last two for
+ * {@link OutputDecoder}. A tick that is suspended and resumed gives the same bytes as one ascending pass over its vertices.
+ */
+public final class OutputCollector implements CheckedState {
     private static final byte[] NO_OUTPUT = new byte[0];
     private static final int RETAINED_BYTES = 1 << 20;
     private static final ThreadLocal<ByteWriter> ENCODED_OUTPUT = ThreadLocal.withInitial(ByteWriter::new);
 
     private final RowBuffer[] rowBuffers;
     private final GroupedCounters[] groupedCounters;
+    private long[] contributions = new long[0];
+    private boolean suspended;
+
+    /** While the tick is suspended, the expected result of {@link #sumWords}; otherwise 0 unless a word was corrupt. */
+    private long checksum;
 
     public OutputCollector(ModelDefinition model, GraphShard graph) {
         rowBuffers = model.rowTables().stream().map(RowBuffer::new).toArray(RowBuffer[]::new);
         groupedCounters = model.counterTables().stream()
                 .map(table -> new GroupedCounters(table, model.counters().size(), graph))
                 .toArray(GroupedCounters[]::new);
+    }
+
+    /** Discards any collected output. */
+    public void beginTick(long[] emptyContributions) {
+        if (suspended) {
+            resumeTick();
+        }
+        contributions = emptyContributions;
+        for (RowBuffer rows : rowBuffers) {
+            rows.clear();
+        }
+        for (GroupedCounters counters : groupedCounters) {
+            counters.clear();
+        }
+    }
+
+    /** Ends a first ascending pass. The pass after {@link #resumeTick} must visit other vertices. */
+    public void suspendTick() {
+        for (RowBuffer rows : rowBuffers) {
+            rows.endFirstPass();
+        }
+        for (GroupedCounters counters : groupedCounters) {
+            counters.endFirstPass();
+        }
+        checksum += sumWords();
+        suspended = true;
+    }
+
+    public void resumeTick() {
+        checksum -= sumWords();
+        suspended = false;
+    }
+
+    public long[] getContributions() {
+        return contributions;
     }
 
     public void appendRow(RowTable table, long vertexId, long[] values) {
@@ -31,7 +75,7 @@ public final class OutputCollector {
         }
     }
 
-    /** Returns the output since the previous call. */
+    /** Returns the output of the tick, once. */
     public byte[] drainOutput() {
         if (isEmpty()) {
             return NO_OUTPUT;
@@ -46,6 +90,29 @@ public final class OutputCollector {
             counters.drainTo(output);
         }
         return output.copyBytes();
+    }
+
+    @Override
+    public boolean isIntact() {
+        return checksum == (suspended ? sumWords() : 0);
+    }
+
+    @Override
+    public void flipBit(long bitIndex) {
+        if (suspended && contributions.length > 0) {
+            contributions[(int) (bitIndex / Long.SIZE % contributions.length)] ^= 1L << bitIndex;
+        }
+    }
+
+    private long sumWords() {
+        long sum = CheckedState.sumRange(contributions, 0, contributions.length);
+        for (RowBuffer rows : rowBuffers) {
+            sum += rows.sumWords();
+        }
+        for (GroupedCounters counters : groupedCounters) {
+            sum += counters.sumWords();
+        }
+        return sum;
     }
 
     private boolean isEmpty() {

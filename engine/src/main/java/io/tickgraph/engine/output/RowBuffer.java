@@ -1,5 +1,6 @@
 package io.tickgraph.engine.output;
 
+import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.api.Column;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.api.ValueType;
@@ -9,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 /** The rows of one table in the current tick. */
 final class RowBuffer {
     private static final int RETAINED_WORD_COUNT = 1 << 12;
+    private static final int BATCH_ROW_COUNT = 64;
 
     private final RowTable table;
 
@@ -20,12 +22,19 @@ final class RowBuffer {
 
     private int wordCount;
 
+    /** The end of the rows of a first pass, which are merged with the later ones by vertex id. */
+    private int firstPassEnd;
+
+    /** The numbers to write for some consecutive rows. */
+    private final long[] encodedWords;
+
     RowBuffer(RowTable table) {
         this.table = table;
         labelCounts = table.columns().stream()
                 .mapToInt(column ->
                         column.type() == ValueType.CATEGORY ? column.labels().size() : -1)
                 .toArray();
+        encodedWords = new long[BATCH_ROW_COUNT * (labelCounts.length + 1)];
     }
 
     boolean isEmpty() {
@@ -54,24 +63,50 @@ final class RowBuffer {
         wordCount = end;
     }
 
+    void endFirstPass() {
+        firstPassEnd = wordCount;
+    }
+
+    long sumWords() {
+        return CheckedState.sumRange(words, 0, wordCount) + wordCount + firstPassEnd;
+    }
+
+    void clear() {
+        wordCount = 0;
+        firstPassEnd = 0;
+    }
+
     void drainTo(ByteWriter output) {
         int rowLength = labelCounts.length + 1;
         output.writeVarint(wordCount / rowLength);
+        int first = 0;
+        int second = firstPassEnd;
+        int encodedCount = 0;
         long previousId = 0;
-        for (int row = 0; row < wordCount; row += rowLength) {
-            long vertexId = words[row];
-            // The loop below inverts this again, which is cheaper than skipping the ids there.
-            words[row] = OutputDecoder.encodeValue(vertexId - previousId);
-            previousId = vertexId;
+        while (first < firstPassEnd || second < wordCount) {
+            // All ones if the row of the first pass is next. Ids are not negative, so the difference cannot overflow.
+            int firstMask = first == firstPassEnd
+                    ? 0
+                    : second == wordCount ? -1 : (int) ((words[first] - words[second]) >> (Long.SIZE - 1));
+            int row = second + ((first - second) & firstMask);
+            first += rowLength & firstMask;
+            second += rowLength & ~firstMask;
+            encodedWords[encodedCount++] = words[row] - previousId;
+            previousId = words[row];
+            // An unsigned comparison keeps the compiler from splitting and unrolling this short loop.
+            for (int column = 1; Integer.compareUnsigned(column, rowLength) < 0; column++) {
+                encodedWords[encodedCount++] = OutputDecoder.encodeValue(words[row + column]);
+            }
+            if (encodedCount == encodedWords.length) {
+                output.writeAllSigned(encodedWords, encodedCount);
+                encodedCount = 0;
+            }
         }
-        for (int index = 0; index < wordCount; index++) {
-            words[index] = OutputDecoder.encodeValue(words[index]);
-        }
-        output.writeAllSigned(words, wordCount);
+        output.writeAllSigned(encodedWords, encodedCount);
         if (words.length > RETAINED_WORD_COUNT + 4L * wordCount) {
             words = LongArrays.EMPTY_ARRAY;
         }
-        wordCount = 0;
+        clear();
     }
 
     private void storeValue(int column, long value) {

@@ -34,15 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Orders the steps of a shard's tick: deliver signals, find the active vertices, run the model, encode the results. */
 final class ColumnarExecutor implements ShardExecutor {
-    private static final int UPDATE_BATCH_SIZE = 128;
-
-    /** The regions whose state is prefetched and updated together. */
-    private static final int STRIPE_REGION_COUNT = 4;
-
-    private static final ThreadLocal<IndexList> VERTEX_LIST = ThreadLocal.withInitial(IndexList::new);
-
     private final ModelDefinition model;
-    private final UpdateLoop updateLoop;
     private final DeclaredPlan plan;
     private final GraphShard graph;
     private final MemorySegment shardFile;
@@ -51,11 +43,12 @@ final class ColumnarExecutor implements ShardExecutor {
     private final ShardSchedule schedule;
     private final ShardSignals signals;
     private final OutputCollector output;
-    private final ShardVertex cursor;
+    private final VertexUpdater updater;
     private final CheckedLong lastTick = new CheckedLong();
+    private final CheckedLong nextWakeTick = new CheckedLong();
 
-    /** The view of the last tick that this executor ran itself. */
-    private @Nullable TickView lastView;
+    /** The view of the last tick that this executor ran itself, until the next tick is prepared. */
+    private @Nullable GlobalsView lastView;
 
     /** Set while the state is being modified, so it remains set after an exception. */
     private boolean inconsistent;
@@ -71,7 +64,6 @@ final class ColumnarExecutor implements ShardExecutor {
 
     ColumnarExecutor(ModelProgram program, ShardTopology topology, MemorySegment shardFile) {
         model = program.model();
-        updateLoop = program.updateLoop();
         plan = program.plan();
         this.shardFile = shardFile;
         graph = topology.getGraph();
@@ -79,20 +71,17 @@ final class ColumnarExecutor implements ShardExecutor {
         schedule = new ShardSchedule(model.timers(), state, graph.getVertexCount());
         signals = new ShardSignals(program.signalProgram(), topology, state, arena);
         output = new OutputCollector(model, graph);
-        cursor = new ShardVertex(program, graph, state, schedule, signals, output);
+        updater = new VertexUpdater(program, graph, state, schedule, signals, output);
         lastTick.set(-1);
         state.addCheckedState("last tick", lastTick);
+        state.addCheckedState("next wake tick", nextWakeTick);
+        state.addCheckedState("output of early updates", output);
     }
 
     @Override
     public long[] computeSetup(long[] globals) {
-        checkUsable();
-        var histograms = new AtomicReference<long[]>();
-        runModelCode(
-                -1,
-                () -> histograms.set(
-                        plan.computeHistograms(globals, model.samples(), graph.getVertexCount(), cursor::moveTo)));
-        return Objects.requireNonNull(histograms.get());
+        return accessState(() -> updater.runSetupRound(
+                vertices -> plan.computeHistograms(globals, model.samples(), graph.getVertexCount(), vertices)));
     }
 
     @Override
@@ -100,7 +89,7 @@ final class ColumnarExecutor implements ShardExecutor {
         if (deferredFailure != null) {
             throw deferredFailure;
         }
-        checkArguments(tick, globals, inbox, accessState(this::getNextWakeTick));
+        checkArguments(tick, globals, inbox);
         return accessState(() -> computeTick(tick, globals, inbox));
     }
 
@@ -108,31 +97,29 @@ final class ColumnarExecutor implements ShardExecutor {
         GlobalsView view = plan.createView(tick, globals);
         boolean startsFork = plan.startsFork(globals);
         state.beginTick();
-        long[] contributions = cursor.beginTick(view);
-        IndexSet activeVertices = schedule.beginTick();
         if (tick > getLastTick() + 1) {
             signals.skipTicks();
         }
-        signals.beginTick();
+        updater.beginTick(view, startsFork);
         if (startsFork) {
-            cursor.setAdaptingToFork(true);
-            visitAllVertices(tick, model.program()::adaptToFork);
-            cursor.setAdaptingToFork(false);
+            updater.visitAllVertices(tick, ShardVertex.Phase.ADAPTING_TO_FORK, model.program()::adaptToFork);
         }
         long appliedCount = signals.receiveSignals(plan.createPastView(tick - 1, globals), inbox, startsFork);
         if (tick == 0) {
-            visitAllVertices(tick, model.program()::initialize);
+            updater.visitAllVertices(tick, ShardVertex.Phase.REGULAR, model.program()::initialize);
         } else {
-            updateVertices(view, activeVertices);
+            updater.executeUpdates(view);
         }
         long sentCount = signals.finishTick();
+        schedule.finishTick();
         lastTick.set(tick);
+        nextWakeTick.set(findNextWakeTick());
         lastView = view;
         return new TickResult(
                 signals.encodeOutbox(),
                 state.getDigest(),
-                contributions,
-                getNextWakeTick(),
+                output.getContributions(),
+                (int) nextWakeTick.get(),
                 sentCount,
                 appliedCount,
                 output.drainOutput());
@@ -140,12 +127,19 @@ final class ColumnarExecutor implements ShardExecutor {
 
     @Override
     public void prepareNextTick() {
-        TickView sendingTick = lastView;
-        if (sendingTick == null || deferredFailure != null) {
+        GlobalsView sendingTick = lastView;
+        if (sendingTick == null) {
             return;
         }
+        lastView = null;
         try {
-            modifyState(() -> signals.prepareDelivery(sendingTick));
+            modifyState(() -> {
+                signals.prepareDelivery(sendingTick);
+                if (nextWakeTick.get() == sendingTick.tick() + 1L) {
+                    // The prediction evaluates thresholds on the counters of the tick before.
+                    updater.executeEarlyUpdates(plan.createView(sendingTick.tick() + 1, sendingTick.globals()));
+                }
+            });
         } catch (ModelException failure) {
             deferredFailure = failure;
             inconsistent = false; // The state after the last tick is intact and may still be captured.
@@ -164,7 +158,10 @@ final class ColumnarExecutor implements ShardExecutor {
 
     @Override
     public long computeFullDigest() {
-        return accessState(state::computeFullDigest);
+        return accessState(() -> {
+            updater.rollBackEarlyUpdates();
+            return state.computeFullDigest();
+        });
     }
 
     @Override
@@ -201,6 +198,7 @@ final class ColumnarExecutor implements ShardExecutor {
     }
 
     private byte[] encodeAuxiliaryState() {
+        updater.rollBackEarlyUpdates();
         var encoded = new ByteWriter();
         encoded.writeVarint(graph.getShardIndex());
         encoded.writeVarint(getLastTick() + 1L);
@@ -215,74 +213,27 @@ final class ColumnarExecutor implements ShardExecutor {
         lastTick.set(input.readCount() - 1L);
         schedule.restoreState(input);
         signals.restoreState(input);
-    }
-
-    private void updateVertices(GlobalsView view, IndexSet activeVertices) {
-        if (view.wakesAllVertices()) {
-            activeVertices.addRange(0, graph.getVertexCount());
-        }
-        int regionCount = activeVertices.getRegionCount();
-        schedule.fireTimers(view.tick(), 0, regionCount);
-        signals.wakeRecipients(view.tick(), activeVertices);
-        IndexList vertices = VERTEX_LIST.get();
-        for (int region = 0; region < regionCount; region += STRIPE_REGION_COUNT) {
-            int endRegion = Math.min(regionCount, region + STRIPE_REGION_COUNT);
-            activeVertices.listRegions(region, endRegion, vertices);
-            if (vertices.getSize() > 0) {
-                // A malformed graph can address the padding of the per-vertex arrays.
-                Objects.checkIndex(vertices.getValues()[vertices.getSize() - 1], graph.getVertexCount());
-                runModelCode(view.tick(), () -> updateStripe(vertices.getValues(), vertices.getSize()));
-            }
-        }
-    }
-
-    private void updateStripe(int[] vertices, int count) {
-        if (count < STRIPE_REGION_COUNT * IndexSet.REGION_SIZE / 2) {
-            state.prefetchVertices(vertices, count);
-        }
-        // Short calls let the JIT compiler replace the loop's code without on-stack replacement.
-        for (int start = 0; start < count; start += UPDATE_BATCH_SIZE) {
-            updateLoop.updateVertices(cursor, vertices, start, Math.min(count, start + UPDATE_BATCH_SIZE));
-        }
-    }
-
-    private void visitAllVertices(int tick, Consumer<Vertex> visitor) {
-        runModelCode(tick, () -> {
-            for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
-                visitor.accept(cursor.moveTo(vertex));
-            }
-        });
-    }
-
-    /** Converts a failure of {@code code} into a {@link ModelException}. {@code tick} is -1 in a setup round. */
-    private void runModelCode(int tick, Runnable code) {
-        try {
-            code.run();
-        } catch (Throwable failure) {
-            throw ModelException.wrapFailure(
-                    "The model failed for vertex id=" + cursor.getId() + " in shard=" + graph.getShardIndex()
-                            + (tick < 0 ? " in a sample predicate" : " at tick=" + tick),
-                    failure);
-        }
+        nextWakeTick.set(findNextWakeTick());
     }
 
     private int getLastTick() {
         return (int) lastTick.get();
     }
 
-    private int getNextWakeTick() {
+    private int findNextWakeTick() {
         int tick = getLastTick();
         return tick < 0 || signals.needsNextTick() ? tick + 1 : schedule.getNextUpdateTick(tick);
     }
 
-    private void checkArguments(int tick, long[] globals, BatchSet inbox, int nextWakeTick) {
+    private void checkArguments(int tick, long[] globals, BatchSet inbox) {
+        checkUsable();
         if (tick <= getLastTick()
-                || tick > nextWakeTick
+                || tick > nextWakeTick.get()
                 || inbox.getShardCount() != graph.getShardCount()
                 || plan.needsSetup(globals)) {
             verifyChecksums();
             throw new RejectedTickException("shard=" + graph.getShardIndex() + " cannot execute tick=" + tick
-                    + ": lastTick=" + getLastTick() + ", nextWakeTick=" + nextWakeTick + ", inbox shardCount="
+                    + ": lastTick=" + getLastTick() + ", nextWakeTick=" + nextWakeTick.get() + ", inbox shardCount="
                     + inbox.getShardCount() + ", needsSetup=" + plan.needsSetup(globals));
         }
     }

@@ -43,9 +43,11 @@ record ModelProgram(
     }
 
     private static UpdateLoop createUpdateLoop(VertexProgram program, boolean specialized) {
-        return specialized
-                ? (UpdateLoop) Specializer.createClone(MethodHandles.lookup(), UpdateLoopTemplate.class, program)
-                : new UpdateLoopTemplate(program);
+        if (!specialized) {
+            return new UpdateLoopTemplate(program);
+        }
+        InliningDirective.addProgram(program.getClass());
+        return (UpdateLoop) Specializer.createClone(MethodHandles.lookup(), UpdateLoopTemplate.class, program);
     }
 
     @Override

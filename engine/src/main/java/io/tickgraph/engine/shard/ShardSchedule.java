@@ -5,6 +5,7 @@ import io.tickgraph.engine.TickResult;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.engine.state.FieldColumn;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.engine.state.TimerIndex;
 import java.util.List;
@@ -13,50 +14,57 @@ import java.util.List;
 final class ShardSchedule {
     private final int vertexCount;
     private final TimerIndex[] timerIndexes;
-    private IndexSet activeVertices;
-    private IndexSet nextActiveVertices;
+
+    /** The vertices that called {@code stayActive} in the last finished tick. */
+    private IndexSet requests;
+
+    /** The vertices that have called it in the current tick. */
+    private IndexSet newRequests;
 
     ShardSchedule(List<Timer> timers, ShardState state, int vertexCount) {
         this.vertexCount = vertexCount;
         timerIndexes = timers.stream()
-                .map(timer -> timer.isDerived()
-                        ? state.addColumn("timer " + timer.name(), Integer.BYTES)
-                        : state.getField(timer.fieldIndex()))
-                .map(column -> new TimerIndex(column, vertexCount))
+                .map(timer -> new TimerIndex(state.addTimerColumn(timer), vertexCount))
                 .toArray(TimerIndex[]::new);
-        activeVertices = new IndexSet(vertexCount);
-        nextActiveVertices = new IndexSet(vertexCount);
+        requests = new IndexSet(vertexCount);
+        newRequests = new IndexSet(vertexCount);
         timers.forEach(timer -> state.addCheckedState("index of timer " + timer.name(), timerIndexes[timer.index()]));
-        state.addCheckedState("active vertices", activeVertices);
-        state.addCheckedState("active vertices", nextActiveVertices);
+        List.of(requests, newRequests).forEach(set -> state.addCheckedState("requested updates", set));
     }
 
-    TimerIndex getTimerIndex(Timer timer) {
-        return timerIndexes[timer.index()];
+    FieldColumn getTimerColumn(Timer timer) {
+        return timerIndexes[timer.index()].getColumn();
     }
 
     void activateInNextTick(int vertex) {
-        nextActiveVertices.add(vertex);
+        newRequests.add(vertex);
     }
 
-    /** Returns the set of vertices to update in the new tick, starting with those that the previous tick requested. */
-    IndexSet beginTick() {
-        IndexSet previous = activeVertices;
-        previous.clear();
-        activeVertices = nextActiveVertices;
-        nextActiveVertices = previous;
-        return activeVertices;
-    }
-
-    /** Adds the vertices of a range of regions whose timer is due to the set that {@link #beginTick} returned. */
-    void fireTimers(int tick, int firstRegion, int endRegion) {
+    /** Adds the vertices that have requested an update in {@code tick}, which is positive, to {@code vertices}. */
+    void addDueVertices(int tick, IndexSet vertices) {
+        vertices.addAll(requests);
         for (TimerIndex index : timerIndexes) {
-            index.fireTimers(tick, firstRegion, endRegion, activeVertices);
+            index.fireTimers(tick, vertices);
         }
     }
 
+    /** Discards the requests of {@code tick}, and lets {@link #addDueVertices} find {@code dueVertices} again. */
+    void abandonTick(int tick, IndexSet dueVertices) {
+        newRequests.clear();
+        for (TimerIndex index : timerIndexes) {
+            index.lowerBounds(dueVertices, tick);
+        }
+    }
+
+    void finishTick() {
+        IndexSet previous = requests;
+        previous.clear();
+        requests = newRequests;
+        newRequests = previous;
+    }
+
     int getNextUpdateTick(int lastTick) {
-        if (!nextActiveVertices.isEmpty()) {
+        if (!requests.isEmpty()) {
             return lastTick + 1;
         }
         int nextTick = TickResult.NEVER;
@@ -68,10 +76,10 @@ final class ShardSchedule {
 
     /** Writes the state that is not in columns. */
     void writeState(ByteWriter output) {
-        nextActiveVertices.writeTo(output);
+        requests.writeTo(output);
     }
 
     void restoreState(ByteReader input) {
-        nextActiveVertices.readFrom(input, vertexCount);
+        requests.readFrom(input, vertexCount);
     }
 }

@@ -1,6 +1,6 @@
 package io.tickgraph.engine.shard;
 
-import io.tickgraph.engine.state.TimerIndex;
+import io.tickgraph.engine.state.ColumnCache;
 import io.tickgraph.api.Aggregate;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.Edge;
@@ -27,20 +27,20 @@ import io.tickgraph.engine.state.FieldColumn;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.graph.GraphShard;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The cursor through which model code accesses one shard. It is the sharded engine's only implementation of
  * {@link Vertex}, so the calls in a model stay monomorphic however many models a process runs.
  */
 final class ShardVertex implements Vertex {
+    // The offsets of cache keys, which distinguish the kinds of access. An integer field's key is its index.
+    private static final long REAL_KEYS = 1L << 33;
+    private static final long TIMER_KEYS = (2L << 33) - 1;
+    private static final long ATTRIBUTE_KEYS = (3L << 33) + ColumnCache.SLOT_COUNT * 3 / 4;
+
     private final GraphShard graph;
-
-    // Indexed by field; null for a field of the other kind.
-    private final @Nullable FieldColumn[] integerFields;
-    private final @Nullable FieldColumn[] realFields;
-
-    private final TimerIndex[] timers;
+    private final ShardState state;
+    private final FieldColumn[] timers;
     private final Inbox[] inboxes;
     private final ShardSchedule schedule;
     private final ShardSignals signals;
@@ -53,9 +53,18 @@ final class ShardVertex implements Vertex {
     private GlobalsView view;
     private long[] contributions;
     private int tick;
-    private boolean adaptingToFork;
+    private Phase phase = Phase.REGULAR;
     private int vertex;
-    private long vertexId;
+    private int position;
+    private ColumnCache cache = ColumnCache.getCurrent();
+
+    /** Which call of the model is in progress. See {@link VertexUpdater} for early updates. */
+    enum Phase {
+        REGULAR,
+        ADAPTING_TO_FORK,
+        EARLY,
+        ABORTED
+    }
 
     ShardVertex(
             ModelProgram program,
@@ -65,49 +74,73 @@ final class ShardVertex implements Vertex {
             ShardSignals signals,
             OutputCollector output) {
         this.graph = graph;
+        this.state = state;
         this.schedule = schedule;
         this.signals = signals;
         this.output = output;
         ModelDefinition model = program.model();
         DeclaredPlan plan = program.plan();
-        integerFields = new FieldColumn[model.fields().size()];
-        realFields = new FieldColumn[integerFields.length];
-        for (Field field : model.fields()) {
-            (field.type() == FieldType.DOUBLE ? realFields : integerFields)[field.index()] =
-                    state.getField(field.index());
-        }
-        timers = model.timers().stream().map(schedule::getTimerIndex).toArray(TimerIndex[]::new);
+        timers = model.timers().stream().map(schedule::getTimerColumn).toArray(FieldColumn[]::new);
         inboxes = model.signalTypes().stream().map(signals::getInbox).toArray(Inbox[]::new);
         randomStreams = model.randomStreams();
         tickKeys = new long[randomStreams.size()];
         view = plan.createView(0, plan.createInitialGlobals());
-        contributions = plan.createContributions();
+        contributions = output.getContributions();
     }
 
-    /** Starts a tick and returns the array that accumulates its contributions. */
-    long[] beginTick(GlobalsView tickView) {
+    /** Must follow {@link OutputCollector#beginTick}. */
+    void setView(GlobalsView tickView) {
         view = tickView;
         tick = tickView.tick();
-        contributions = tickView.plan().createContributions();
+        contributions = output.getContributions();
         for (int index = 0; index < tickKeys.length; index++) {
             tickKeys[index] = randomStreams.get(index).computeTickKey(tick, 0);
         }
-        return contributions;
     }
 
-    void setAdaptingToFork(boolean adapting) {
-        adaptingToFork = adapting;
+    Phase getPhase() {
+        return phase;
     }
 
-    ShardVertex moveTo(int vertexIndex) {
-        vertex = vertexIndex;
-        vertexId = graph.getVertexId(vertexIndex);
+    void setPhase(Phase newPhase) {
+        phase = newPhase;
+    }
+
+    /** Precedes every operation that an early update cannot perform. */
+    void abortIfEarly() {
+        if (phase != Phase.REGULAR && phase != Phase.ADAPTING_TO_FORK) {
+            phase = Phase.ABORTED;
+            throw new IllegalStateException("The update needs the tick's inbox or globals, and will be repeated");
+        }
+    }
+
+    /** Passes the ascending {@code vertices[0..count)} to {@code loop} in batches. */
+    void visitVertices(int[] vertices, int count, UpdateLoop loop) {
+        cache = ColumnCache.getCurrent();
+        for (int start = 0; start < count; start += ColumnCache.BATCH_SIZE) {
+            int batchSize = Math.min(count - start, ColumnCache.BATCH_SIZE);
+            cache.beginBatch(graph, vertices, start, batchSize);
+            loop.updateVertices(this, batchSize);
+            cache.writeBack();
+        }
+    }
+
+    /** Moves to one vertex, for reading only. */
+    ShardVertex moveToVertex(int vertexIndex) {
+        cache = ColumnCache.getCurrent();
+        cache.beginBatch(graph, new int[] {vertexIndex}, 0, 1);
+        return moveTo(0);
+    }
+
+    ShardVertex moveTo(int batchPosition) {
+        vertex = cache.getVertex(batchPosition);
+        position = batchPosition;
         return this;
     }
 
     @Override
     public long getId() {
-        return vertexId;
+        return cache.getVertexId(position);
     }
 
     @Override
@@ -117,48 +150,55 @@ final class ShardVertex implements Vertex {
 
     @Override
     public long getLong(VertexAttribute attribute) {
-        return AttributeValues.convertToLong(
-                attribute, graph.getVertexAttribute(attribute.index()).getLong(vertex));
+        return AttributeValues.convertToLong(attribute, readAttribute(attribute));
     }
 
     @Override
     public long getLong(Field field) {
-        return getColumn(integerFields, field).getValue(vertex);
+        long key = field.index();
+        return cache.isReadable(key) ? cache.getCached(key, position) : readFieldAfterMiss(key, field, false);
     }
 
     @Override
     public double getDouble(VertexAttribute attribute) {
-        return AttributeValues.convertToDouble(
-                attribute, graph.getVertexAttribute(attribute.index()).getLong(vertex));
+        return AttributeValues.convertToDouble(attribute, readAttribute(attribute));
     }
 
     @Override
     public double getDouble(Field field) {
-        return Double.longBitsToDouble(getColumn(realFields, field).getAndMark(vertex));
+        long key = REAL_KEYS + field.index();
+        return Double.longBitsToDouble(
+                cache.isReadable(key) ? cache.getCached(key, position) : readFieldAfterMiss(key, field, true));
     }
 
     @Override
     public void setLong(Field field, long value) {
-        FieldColumn column = getColumn(integerFields, field);
-        column.writeField(vertex, vertexId, column.convertToBits(value));
+        writeField(field.index(), field, false, value);
     }
 
     @Override
     public void setDouble(Field field, double value) {
-        getColumn(realFields, field).writeField(vertex, vertexId, Double.doubleToLongBits(value));
+        writeField(REAL_KEYS + field.index(), field, true, Double.doubleToLongBits(value));
     }
 
     @Override
     public int getTimer(Timer timer) {
-        return timers[timer.index()].getTimer(vertex);
+        long key = TIMER_KEYS - timer.index();
+        return (int) (cache.isReadable(key) ? cache.getCached(key, position) : cache.readAfterMiss(key, timers[timer.index()], position));
     }
 
     @Override
     public void setTimer(Timer timer, int dueTick) {
-        if (dueTick <= tick && dueTick != 0) {
+        // One branch for both conditions: the mask orders 0 after all ticks.
+        if ((dueTick | (((dueTick - 1) & Integer.MAX_VALUE) - tick)) < 0) {
             throw createTimerError(timer, dueTick);
         }
-        timers[timer.index()].setTimer(vertex, vertexId, dueTick);
+        long key = TIMER_KEYS - timer.index();
+        if (cache.isWritable(key, dueTick)) {
+            cache.setCached(key, position, dueTick);
+        } else {
+            cache.writeAfterMiss(key, timers[timer.index()], position, dueTick);
+        }
     }
 
     @Override
@@ -173,21 +213,25 @@ final class ShardVertex implements Vertex {
 
     @Override
     public int getSignalCount(SignalType type) {
+        abortIfEarly();
         return inboxes[type.index()].getSignalCount(vertex);
     }
 
     @Override
     public long getCombined(SignalType type, int wordIndex) {
+        abortIfEarly();
         return inboxes[type.index()].getCombined(vertex, wordIndex);
     }
 
     @Override
     public long getSignalWord(SignalType type, int signalIndex, int wordIndex) {
+        abortIfEarly();
         return inboxes[type.index()].getSignalWord(vertex, signalIndex, wordIndex);
     }
 
     @Override
     public long getSignalSourceId(SignalType type, int signalIndex) {
+        abortIfEarly();
         return inboxes[type.index()].getSignalSourceId(vertex, signalIndex);
     }
 
@@ -257,6 +301,7 @@ final class ShardVertex implements Vertex {
 
     @Override
     public long getCounter(Counter counter) {
+        abortIfEarly();
         return view.getCounter(counter);
     }
 
@@ -268,6 +313,7 @@ final class ShardVertex implements Vertex {
 
     @Override
     public long getAggregate(Aggregate aggregate) {
+        abortIfEarly();
         return view.getAggregate(aggregate);
     }
 
@@ -298,12 +344,12 @@ final class ShardVertex implements Vertex {
 
     @Override
     public long drawLong(RandomStream stream) {
-        return RandomStream.drawWithKey(tickKeys[stream.index()], vertexId);
+        return RandomStream.drawWithKey(tickKeys[stream.index()], getId());
     }
 
     @Override
     public void emitRow(RowTable table, long... values) {
-        output.appendRow(table, vertexId, values);
+        output.appendRow(table, getId(), values);
     }
 
     private void setBroadcast(SignalType type, boolean repeating, long payload) {
@@ -321,7 +367,8 @@ final class ShardVertex implements Vertex {
     }
 
     private EdgeSender beginSignal(SignalType type, int edgeIndex, int payloadWordCount) {
-        if (adaptingToFork) {
+        abortIfEarly();
+        if (phase == Phase.ADAPTING_TO_FORK) {
             throw new IllegalStateException("adaptToFork must not call send");
         }
         EdgeSender sender = signals.getEdgeSender(type);
@@ -329,9 +376,33 @@ final class ShardVertex implements Vertex {
         return sender;
     }
 
-    private static FieldColumn getColumn(@Nullable FieldColumn[] columns, Field field) {
-        FieldColumn column = columns[field.index()];
-        if (column == null) {
+    private long readAttribute(VertexAttribute attribute) {
+        long key = ATTRIBUTE_KEYS - attribute.index();
+        return cache.isReadable(key)
+                ? cache.getCached(key, position)
+                : cache.readAfterMiss(key, graph.getVertexAttribute(attribute.index()), position);
+    }
+
+    private long readFieldAfterMiss(long key, Field field, boolean real) {
+        return cache.readAfterMiss(key, getColumn(field, real), position);
+    }
+
+    private void writeField(long key, Field field, boolean real, long value) {
+        if (cache.isWritable(key, value)) {
+            cache.setCached(key, position, value);
+        } else {
+            writeFieldAfterMiss(key, field, real, value);
+        }
+    }
+
+    private void writeFieldAfterMiss(long key, Field field, boolean real, long value) {
+        FieldColumn column = getColumn(field, real);
+        cache.writeAfterMiss(key, column, position, column.checkValue(value));
+    }
+
+    private FieldColumn getColumn(Field field, boolean real) {
+        FieldColumn column = state.getField(field.index());
+        if ((column.getField().type() == FieldType.DOUBLE) != real) {
             throw createTypeError(field);
         }
         return column;

@@ -1,6 +1,6 @@
 package io.tickgraph.engine.shard;
 
-/** Calls a model's {@code update} for a list of vertices. */
+/** Calls a model's {@code update} for the vertices of a batch. */
 interface UpdateLoop {
-    void updateVertices(ShardVertex cursor, int[] vertices, int start, int end);
+    void updateVertices(ShardVertex cursor, int vertexCount);
 }

@@ -17,9 +17,9 @@ final class UpdateLoopTemplate implements UpdateLoop {
     }
 
     @Override
-    public void updateVertices(ShardVertex cursor, int[] vertices, int start, int end) {
-        for (int index = start; index < end; index++) {
-            (CONSTANT == null ? program : CONSTANT).update(cursor.moveTo(vertices[index]));
+    public void updateVertices(ShardVertex cursor, int vertexCount) {
+        for (int position = 0; position < vertexCount; position++) {
+            (CONSTANT == null ? program : CONSTANT).update(cursor.moveTo(position));
         }
     }
 }

@@ -1,13 +1,16 @@
 package io.tickgraph.engine.state;
 
 import io.tickgraph.api.Field;
+import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.NativeArena;
+import org.jspecify.annotations.Nullable;
 
-/** The column of a field, with the conversion between its integer values and its stored bits. */
+/**
+ * The column of a field or timer. It converts between values and stored bits, and its writes update the digest and the
+ * timer's index.
+ */
 public final class FieldColumn extends StateColumn {
     private final Field field;
-    private final WriteLog writeLog;
-    private final long saltOffset;
     private final long bitMask;
 
     /** The sign bit of the stored value; 0 if it is unsigned. */
@@ -16,43 +19,103 @@ public final class FieldColumn extends StateColumn {
     /** The largest valid value plus {@link #signBit}, as an unsigned number. */
     private final long maxOffsetValue;
 
-    FieldColumn(Field field, int vertexCount, WriteLog writeLog, NativeArena arena) {
-        super(
-                "field " + field.index() + " " + field.name(),
-                field.index(),
-                vertexCount,
-                field.type().getSizeBytes(),
-                arena);
+    /** Null for a derived timer. */
+    private final @Nullable CheckedLong digest;
+
+    private final UndoLog undoLog;
+    private @Nullable TimerIndex timerIndex;
+
+    FieldColumn(String name, Field field, int vertexCount, @Nullable CheckedLong digest, UndoLog undoLog, NativeArena arena) {
+        super(name, field.index(), vertexCount, field.type().getSizeBytes(), arena);
         enableAccessTracking();
         enableCompactStorage();
         this.field = field;
-        this.writeLog = writeLog;
-        saltOffset = StateDigest.computeSaltInput(0, field.index());
+        this.digest = digest;
+        this.undoLog = undoLog;
         int bitCount = field.type().getSizeBytes() * Byte.SIZE;
         bitMask = -1L >>> (Long.SIZE - bitCount);
         signBit = field.type().isSigned() ? 1L << (bitCount - 1) : 0;
         maxOffsetValue = field.labels().isEmpty() ? bitMask : field.labels().size() - 1;
     }
 
-    public long getValue(int vertex) {
+    public Field getField() {
+        return field;
+    }
+
+    /** Returns {@code value} if it is in the range of the field. */
+    public long checkValue(long value) {
+        if (Long.compareUnsigned(value + signBit, maxOffsetValue) > 0) {
+            throw new IllegalArgumentException("value=" + value + " is outside the range " + -signBit + ".."
+                    + (maxOffsetValue - signBit) + " of field '" + field.name() + "'");
+        }
+        return value;
+    }
+
+    void setTimerIndex(TimerIndex index) {
+        timerIndex = index;
+    }
+
+    long getSignBit() {
+        return signBit;
+    }
+
+    long getMaxOffsetValue() {
+        return maxOffsetValue;
+    }
+
+    long getValue(int vertex) {
         return (getAndMark(vertex) ^ signBit) - signBit;
     }
 
-    /** Sets the zero-extended {@code bits} of a vertex and updates the digest. */
-    public void writeField(int vertex, long vertexId, long bits) {
-        writeLog.recordWrite(vertexId + saltOffset, setBits(vertex, bits), bits);
-    }
-
-    /** Returns the stored bits of {@code value}, which must be in the range of the field. */
-    public long convertToBits(long value) {
-        if (Long.compareUnsigned(value + signBit, maxOffsetValue) > 0) {
-            throw createRangeError(value);
+    /** Reads the values of {@code count} ascending vertices. */
+    void readValues(int[] vertices, long[] values, int count) {
+        gatherElements(vertices, values, count);
+        if ((getValueMask() & signBit) > 0) {
+            for (int position = 0; position < count; position++) {
+                values[position] = (values[position] ^ signBit) - signBit;
+            }
         }
-        return value & bitMask;
     }
 
-    private IllegalArgumentException createRangeError(long value) {
-        return new IllegalArgumentException("value=" + value + " is outside the range " + -signBit + ".."
-                + (maxOffsetValue - signBit) + " of field '" + field.name() + "'");
+    void writeValue(int vertex, long vertexId, long value) {
+        long bits = value & bitMask;
+        long oldBits = setBits(vertex, bits);
+        undoLog.recordWrite(this, vertex, oldBits);
+        if (digest != null) {
+            digest.add(StateDigest.computeChange(vertexId, field.index(), oldBits, bits));
+        }
+        if (timerIndex != null) {
+            timerIndex.addTimer(vertex, (int) value);
+        }
+    }
+
+    /** Replaces the {@code oldValues} that {@link #readValues} returned. Overwrites all arrays but {@code vertices}. */
+    void writeValues(int[] vertices, long[] vertexIds, long[] oldValues, long[] newValues, int count) {
+        long usedBits = convertToBits(newValues, count);
+        if ((getValueMask() & signBit) > 0) {
+            convertToBits(oldValues, count);
+        }
+        ensureFits(usedBits);
+        if (!isAllocated()) {
+            return;
+        }
+        undoLog.recordWrites(this, vertices, oldValues, count);
+        replaceBits(vertices, oldValues, newValues, count);
+        if (digest != null) {
+            digest.add(StateDigest.sumChanges(vertexIds, field.index(), oldValues, newValues, count));
+        }
+        if (timerIndex != null) {
+            timerIndex.addTimers(vertices, oldValues, newValues, count);
+        }
+    }
+
+    /** Returns the union of the bits. */
+    private long convertToBits(long[] values, int count) {
+        long usedBits = 0;
+        for (int position = 0; position < count; position++) {
+            values[position] &= bitMask;
+            usedBits |= values[position];
+        }
+        return usedBits;
     }
 }

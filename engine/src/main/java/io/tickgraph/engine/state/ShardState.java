@@ -1,5 +1,7 @@
 package io.tickgraph.engine.state;
 
+import io.tickgraph.api.Timer;
+import io.tickgraph.api.FieldType;
 import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.api.Field;
 import io.tickgraph.engine.StateCapture;
@@ -20,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** The columns of one shard, their digest and their verification. The fields come first, in declaration order. */
 public final class ShardState {
     private static final int DIGEST_BATCH_SIZE = 2048;
-    private static final int MAX_PREFETCHED_COLUMN_COUNT = 16;
 
     private final GraphShard graph;
     private final NativeArena arena;
@@ -30,28 +31,38 @@ public final class ShardState {
     /** Less than the field count between restoring the parent of a fork that appends fields and the first tick. */
     private int digestFieldCount;
 
-    /** The sum of the prefetched bytes. Storing it keeps the compiler from removing the loads. */
-    int prefetchChecksum;
-
     private final CheckedLong digest = new CheckedLong();
-    private final WriteLog writeLog = new WriteLog(digest);
+    private final UndoLog undoLog;
     private final StateVerifier verifier;
     private @Nullable PreservedPages preservedPages;
 
     public ShardState(GraphShard graph, List<Field> declaredFields, NativeArena arena) {
         this.graph = graph;
         this.arena = arena;
+        undoLog = new UndoLog(graph);
         fields = declaredFields.stream()
-                .map(field -> new FieldColumn(field, graph.getVertexCount(), writeLog, arena))
+                .map(field -> new FieldColumn("field " + field.index() + " " + field.name(), field, graph.getVertexCount(), digest, undoLog, arena))
                 .toArray(FieldColumn[]::new);
         verifier = new StateVerifier(graph.getShardIndex());
         Arrays.stream(fields).forEach(this::registerColumn);
         verifier.addPart("digest", digest);
+        verifier.addPart("undo log", undoLog);
     }
 
     /** Adds a zeroed column that is captured but is outside the digest. {@code name} is part of the capture format. */
     public StateColumn addColumn(String name, int sizeBytes) {
         var column = new StateColumn(name, columns.size(), graph.getVertexCount(), sizeBytes, arena);
+        registerColumn(column);
+        return column;
+    }
+
+    /** Returns the column of a timer. For a derived timer, it adds one that is outside the digest. */
+    public FieldColumn addTimerColumn(Timer timer) {
+        if (!timer.isDerived()) {
+            return fields[timer.fieldIndex()];
+        }
+        var field = new Field(columns.size(), timer.name(), FieldType.INT32, List.of());
+        var column = new FieldColumn("timer " + timer.name(), field, graph.getVertexCount(), null, undoLog, arena);
         registerColumn(column);
         return column;
     }
@@ -70,17 +81,11 @@ public final class ShardState {
         return fields[fieldIndex];
     }
 
-    /** Prefetches the values of {@code vertices[0..count)}, unless the state is too wide to be used in every update. */
-    public void prefetchVertices(int[] vertices, int count) {
-        for (int index = 0; columns.size() <= MAX_PREFETCHED_COLUMN_COUNT && index < columns.size(); index++) {
-            if (columns.get(index).isAllocated()) {
-                prefetchChecksum += columns.get(index).prefetchElements(vertices, count);
-            }
-        }
+    public UndoLog getUndoLog() {
+        return undoLog;
     }
 
     public long getDigest() {
-        writeLog.flushWrites();
         return digest.get();
     }
 

@@ -28,6 +28,16 @@ public class StateColumn extends CheckedArray {
         return set(vertex, bits);
     }
 
+    /** Like {@link #scatterElements}, with the barrier. The new bits must fit. */
+    final void replaceBits(int[] vertices, long[] oldBits, long[] newBits, int count) {
+        for (int position = 0; preservedPages != null && position < count; position++) {
+            if (oldBits[position] != newBits[position]) {
+                preservedPages.preserveValue(this, vertices[position]);
+            }
+        }
+        scatterElements(vertices, oldBits, newBits, count);
+    }
+
     /** Stores the elements at the smallest size that holds every value so far. A write may then change the address. */
     final void enableCompactStorage() {
         compact = true;

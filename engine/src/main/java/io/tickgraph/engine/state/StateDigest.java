@@ -12,11 +12,19 @@ final class StateDigest {
 
     /** Returns the sum of the first {@code count} terms of one field. {@code salts} is scratch space. */
     static long sumTerms(long[] vertexIds, int fieldIndex, long[] bits, long[] salts, int count) {
-        for (int row = 0; row < count; row++) {
-            salts[row] = computeSaltInput(vertexIds[row], fieldIndex);
-        }
-        convertToSalts(salts, count);
-        return sumSaltedTerms(salts, bits, 0, count);
+        computeSalts(vertexIds, fieldIndex, salts, count);
+        return sumSaltedTerms(salts, bits, count);
+    }
+
+    /** Returns the change of the digest by {@code count} writes to one field. Overwrites {@code vertexIds}. */
+    static long sumChanges(long[] vertexIds, int fieldIndex, long[] oldBits, long[] newBits, int count) {
+        computeSalts(vertexIds, fieldIndex, vertexIds, count);
+        return sumSaltedTerms(vertexIds, newBits, count) - sumSaltedTerms(vertexIds, oldBits, count);
+    }
+
+    static long computeChange(long vertexId, int fieldIndex, long oldBits, long newBits) {
+        long salt = Hashing.mix64(vertexId + computeSaltOffset(fieldIndex));
+        return Hashing.mix64(salt ^ newBits) - Hashing.mix64(salt ^ oldBits);
     }
 
     static void loadVertexIds(GraphShard graph, int firstVertex, int count, long[] vertexIds) {
@@ -25,22 +33,22 @@ final class StateDigest {
         }
     }
 
-    /** Replaces each of {@code count} results of {@link #computeSaltInput} with its salt. */
-    static void convertToSalts(long[] values, int count) {
+    private static void computeSalts(long[] vertexIds, int fieldIndex, long[] salts, int count) {
+        long offset = computeSaltOffset(fieldIndex);
         for (int index = 0; index < count; index++) {
-            values[index] = Hashing.mix64(values[index]);
+            salts[index] = Hashing.mix64(vertexIds[index] + offset);
         }
     }
 
-    static long sumSaltedTerms(long[] salts, long[] bits, int bitsOffset, int count) {
+    private static long sumSaltedTerms(long[] salts, long[] bits, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += Hashing.mix64(salts[index] ^ bits[bitsOffset + index]);
+            sum += Hashing.mix64(salts[index] ^ bits[index]);
         }
         return sum;
     }
 
-    static long computeSaltInput(long vertexId, int fieldIndex) {
-        return vertexId + (fieldIndex + 1L) * Hashing.GAMMA;
+    private static long computeSaltOffset(int fieldIndex) {
+        return (fieldIndex + 1L) * Hashing.GAMMA;
     }
 }

@@ -15,8 +15,9 @@ public final class TimerIndex implements CheckedState {
     private static final int FAN_OUT_SHIFT = IndexSet.WORD_SHIFT;
     private static final int FAN_OUT = 1 << FAN_OUT_SHIFT;
     private static final int MIN_DENSE_DUE_COUNT = 12;
+    private static final ThreadLocal<TimerMatcher> MATCHER = ThreadLocal.withInitial(TimerMatcher::new);
 
-    private final StateColumn column;
+    private final FieldColumn column;
     private final int[] blockBounds;
     private final int[] regionBounds;
     private final int[] candidateBlocks = new int[FAN_OUT];
@@ -31,42 +32,53 @@ public final class TimerIndex implements CheckedState {
     int prefetchChecksum;
 
     /** Indexes a column of non-negative 32-bit ticks. It may be restored until the first other call. */
-    public TimerIndex(StateColumn column, int vertexCount) {
+    public TimerIndex(FieldColumn column, int vertexCount) {
         this.column = column;
-        column.enableAccessTracking();
-        column.enableCompactStorage();
+        column.setTimerIndex(this);
         blockBounds = new int[IndexSet.countWords(vertexCount)];
         regionBounds = new int[IndexSet.countWords(blockBounds.length)];
         denseRegions = new boolean[regionBounds.length];
     }
 
-    public int getTimer(int vertex) {
-        return (int) column.getAndMark(vertex);
+    public FieldColumn getColumn() {
+        return column;
     }
 
-    /** Sets the timer of {@code vertex} to {@code dueTick}, which is 0 or in the future. */
-    public void setTimer(int vertex, long vertexId, int dueTick) {
-        if (column instanceof FieldColumn field) {
-            field.writeField(vertex, vertexId, dueTick);
-        } else {
-            column.setBits(vertex, dueTick);
+    /** Calls {@link #addTimer} for each of {@code count} vertices whose timer has changed. */
+    void addTimers(int[] vertices, long[] oldTicks, long[] newTicks, int count) {
+        for (int position = 0; position < count; position++) {
+            int dueTick = (int) newTicks[position];
+            if (precedesBound(vertices[position], dueTick) && dueTick != oldTicks[position]) {
+                addTimer(vertices[position], dueTick);
+            }
         }
+    }
+
+    /** Makes {@link #fireTimers} examine {@code vertices} in {@code tick}, also if it already has. */
+    public void lowerBounds(IndexSet vertices, int tick) {
+        for (int block = vertices.findNextWord(0); block < blockBounds.length; block = vertices.findNextWord(block + 1)) {
+            addTimer(block << FAN_OUT_SHIFT, tick);
+        }
+    }
+
+    /** Records that the timer of {@code vertex} is now {@code dueTick}. */
+    void addTimer(int vertex, int dueTick) {
         int block = vertex >>> FAN_OUT_SHIFT;
-        // The mask orders 0 after all ticks. A region's bound never exceeds those of its blocks.
-        if (((dueTick - 1) & Integer.MAX_VALUE) < blockBounds[block] - 1) {
+        // A region's bound never exceeds those of its blocks.
+        if (precedesBound(vertex, dueTick)) {
             int region = block >>> FAN_OUT_SHIFT;
             setBound(blockBounds, block, dueTick);
             setBound(regionBounds, region, Math.min(regionBounds[region], dueTick));
         }
     }
 
-    /**
-     * Adds the vertices of a range of regions whose timer equals {@code tick}, which is positive, to
-     * {@code dueVertices}.
-     */
-    public void fireTimers(int tick, int firstRegion, int endRegion, IndexSet dueVertices) {
-        TimerMatcher matcher = TimerMatcher.createMatcher(column.getSizeShift(), tick);
-        for (int region = firstRegion; region < endRegion; region++) {
+    /** Adds the vertices whose timer equals {@code tick}, which is positive, to {@code dueVertices}. */
+    public void fireTimers(int tick, IndexSet dueVertices) {
+        if (tick > column.getValueMask()) {
+            return; // No element can hold the tick.
+        }
+        TimerMatcher matcher = MATCHER.get();
+        for (int region = 0; region < regionBounds.length; region++) {
             if (regionBounds[region] <= tick) {
                 fireRegion(region, tick, matcher, dueVertices);
             }
@@ -102,6 +114,11 @@ public final class TimerIndex implements CheckedState {
         }
     }
 
+    private boolean precedesBound(int vertex, int dueTick) {
+        // The mask orders 0 after all ticks.
+        return ((dueTick - 1) & Integer.MAX_VALUE) < blockBounds[vertex >>> FAN_OUT_SHIFT] - 1;
+    }
+
     private void setBound(int[] bounds, int index, int bound) {
         boundChecksum += bound - bounds[index];
         bounds[index] = bound;
@@ -118,9 +135,11 @@ public final class TimerIndex implements CheckedState {
     private int fireAllBlocks(int region, int tick, TimerMatcher matcher, IndexSet dueVertices) {
         int firstBlock = region << FAN_OUT_SHIFT;
         int blockCount = getEndBlock(region) - firstBlock;
+        matcher.loadBlocks(column, firstBlock, blockCount, 0);
+        matcher.matchBlocks(blockCount, tick);
         int dueCount = 0;
         for (int offset = 0; offset < blockCount; offset++) {
-            long due = matcher.matchBlock(column.getAddress((firstBlock + offset) << FAN_OUT_SHIFT));
+            long due = matcher.getDueBits(offset);
             dueVertices.addWord(firstBlock + offset, due);
             dueCount += Long.bitCount(due);
         }
@@ -134,10 +153,14 @@ public final class TimerIndex implements CheckedState {
     /** Compares the timers of the blocks whose bound has been reached, and returns the number of due ones. */
     private int fireCandidateBlocks(int region, int tick, TimerMatcher matcher, IndexSet dueVertices) {
         int candidateCount = selectCandidates(region, tick);
+        for (int index = 0; index < candidateCount; index++) {
+            matcher.loadBlocks(column, candidateBlocks[index], 1, index);
+        }
+        matcher.matchBlocks(candidateCount, tick);
         int dueCount = 0;
         for (int index = 0; index < candidateCount; index++) {
             int block = candidateBlocks[index];
-            long due = matcher.matchBlock(column.getAddress(block << FAN_OUT_SHIFT));
+            long due = matcher.getDueBits(index);
             dueVertices.addWord(block, due);
             dueCount += Long.bitCount(due);
             // A block with a due timer probably has one in the next tick too, so its minimum is not computed.

@@ -153,7 +153,7 @@ final class CaptureTest {
         });
     }
 
-    private static byte[] writeCapture(LocalRun run, boolean includeVertexIds) throws IOException {
+    static byte[] writeCapture(LocalRun run, boolean includeVertexIds) throws IOException {
         var output = new ByteArrayOutputStream();
         try (StateCapture capture = run.getExecutor(0).captureState(includeVertexIds)) {
             capture.writeTo(output);

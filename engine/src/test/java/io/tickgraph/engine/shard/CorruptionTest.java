@@ -35,6 +35,7 @@ final class CorruptionTest {
     static Stream<String> listModelTables() {
         return Stream.of(
                 ReferenceEquivalenceTest.formatModelTable(0),
+                ReferenceEquivalenceTest.formatEarlyModelTable(2),
                 ReferenceEquivalenceTest.formatEpidemicTable(0),
                 ReferenceEquivalenceTest.formatEpidemicTable(1),
                 "name = 'signal-audit'\nhistory_words = 3",

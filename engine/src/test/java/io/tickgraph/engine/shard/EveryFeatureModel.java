@@ -36,7 +36,8 @@ import java.util.stream.Stream;
 /**
  * Hashes everything that a vertex can observe into a field, and derives pseudo-random calls of the whole API from that
  * hash, so any difference between two engines changes the digest. A vertex acts in one of {@code
- * mean_action_interval} updates.
+ * mean_action_interval} updates. With {@code allows_early_updates}, only even ids request updates, and in seven of
+ * eight ticks they use nothing that aborts an early update.
  */
 public final class EveryFeatureModel implements Model {
     private static final List<String> LABELS = List.of("a", "b", "c");
@@ -54,6 +55,7 @@ public final class EveryFeatureModel implements Model {
     private static final class Program implements VertexProgram {
         private final int meanActionInterval;
         private final boolean extended;
+        private final boolean allowsEarlyUpdates;
         private final GraphSchema graph;
         private final Field hashField;
         private final RandomStream stream;
@@ -70,6 +72,7 @@ public final class EveryFeatureModel implements Model {
             meanActionInterval =
                     builder.getParameters().get("mean_action_interval").asIntIn(1, 1000);
             extended = builder.getParameters().get("extended").asBooleanOr(false);
+            allowsEarlyUpdates = builder.getParameters().get("allows_early_updates").asBooleanOr(false);
             graph = builder.getGraph();
             VertexAttribute age = graph.vertexAttributes().getFirst();
             hashField = builder.addField("hash", FieldType.UINT64);
@@ -185,7 +188,7 @@ public final class EveryFeatureModel implements Model {
             if (random.nextInt(meanActionInterval) == 0) {
                 modifyState(vertex, random);
                 for (SignalType type : types) {
-                    if (type.perEdge()) {
+                    if (type.perEdge() && !ignoresLateInputs(vertex)) {
                         sendAlongEdges(vertex, type, random);
                     }
                 }
@@ -204,7 +207,6 @@ public final class EveryFeatureModel implements Model {
                     .add(vertex.getLong(hashField))
                     .add(vertex.getId())
                     .add(vertex.getOutDegree())
-                    .add(hashTick(vertex))
                     .add(vertex.drawLong(stream))
                     .add(vertex.drawLong(stream, 5));
             graph.vertexAttributes()
@@ -214,12 +216,19 @@ public final class EveryFeatureModel implements Model {
                             ? Double.doubleToLongBits(vertex.getDouble(field))
                             : vertex.getLong(field)));
             timers.forEach(timer -> inputs.add(vertex.getTimer(timer)));
-            counters.forEach(counter -> inputs.add(vertex.getCounter(counter)));
             triggers.forEach(trigger -> inputs.add(vertex.getActivationTick(trigger)));
             samples.forEach(sample -> inputs.add(vertex.getSampleSize(sample)).add(vertex.isInSample(sample) ? 1 : 0));
-            types.forEach(type -> readSignals(vertex, type, inputs));
+            if (!ignoresLateInputs(vertex)) {
+                inputs.add(hashTick(vertex));
+                counters.forEach(counter -> inputs.add(vertex.getCounter(counter)));
+                types.forEach(type -> readSignals(vertex, type, inputs));
+            }
             vertex.setLong(hashField, inputs.build().reduce(0, Program::combineHash));
             return new SplittableRandom(vertex.getLong(hashField));
+        }
+
+        private boolean ignoresLateInputs(Vertex vertex) {
+            return allowsEarlyUpdates && vertex.getId() % 2 == 0 && vertex.getTick() % 8 != 7;
         }
 
         private static void readSignals(Vertex vertex, SignalType type, LongConsumer inputs) {
@@ -247,10 +256,11 @@ public final class EveryFeatureModel implements Model {
             } else {
                 vertex.setLong(field, random.nextInt(LABELS.size()));
             }
+            boolean requestsUpdates = !allowsEarlyUpdates || vertex.getId() % 2 == 0;
             vertex.setTimer(
                     timers.get(random.nextInt(timers.size())),
-                    random.nextInt(4) == 0 ? 0 : vertex.getTick() + 1 + random.nextInt(12));
-            if (random.nextInt(5) == 0) {
+                    random.nextInt(4) == 0 || !requestsUpdates ? 0 : vertex.getTick() + 1 + random.nextInt(12));
+            if (random.nextInt(5) == 0 && requestsUpdates) {
                 vertex.stayActive();
             }
             vertex.addToCounter(counters.getLast(), random.nextInt(-2, 3));

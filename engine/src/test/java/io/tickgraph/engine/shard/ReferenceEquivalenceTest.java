@@ -51,6 +51,12 @@ final class ReferenceEquivalenceTest {
 
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
+    void matchesReferenceWithEarlyUpdates(int seed) throws IOException {
+        assertMatchesReference(seed, Function.identity(), formatEarlyModelTable(seed));
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
     void matchesReferenceWithSignalAudit(int seed) throws IOException {
         var random = new SplittableRandom(seed);
         assertMatchesReference(
@@ -211,6 +217,10 @@ final class ReferenceEquivalenceTest {
 
     private TestGraph createGraph(int seed, int shardCount) throws IOException {
         return TestGraph.createRandom(directory, seed, VERTEX_COUNTS[seed % VERTEX_COUNTS.length], shardCount);
+    }
+
+    static String formatEarlyModelTable(int seed) {
+        return formatModelTable(seed) + "\nallows_early_updates = true";
     }
 
     static String formatModelTable(int seed) {

@@ -1,0 +1,61 @@
+package io.tickgraph.engine.shard;
+
+import io.tickgraph.api.Vertex;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import javax.management.JMException;
+import javax.management.JMRuntimeException;
+import javax.management.ObjectName;
+
+/**
+ * Makes HotSpot inline a model into the cloned update loops, where its parameters are constants. By default, C2 compiles
+ * the model's methods first and then finds them too large to inline (journal/column-cache.md). Thread-safe.
+ */
+final class InliningDirective {
+    private static final String DIRECTIVE_FORMAT =
+            "[{match: \"*UpdateLoopTemplate+*.updateVertices\", c2: {inline: [\"-*.*AfterMiss\", %s]}}]";
+
+    /** The prefixes of the names of the inlined classes. Only the newest directive applies, so it lists all of them. */
+    private static final Set<String> CLASS_PREFIXES =
+            new LinkedHashSet<>(List.of(ShardVertex.class.getName(), Vertex.class.getPackageName()));
+
+    private InliningDirective() {}
+
+    /** Inlines the package of {@code programClass}. A failure costs only speed. */
+    static synchronized void addProgram(Class<?> programClass) {
+        String packageName = programClass.getPackageName();
+        if (!CLASS_PREFIXES.add(packageName.isEmpty() ? programClass.getNestHost().getName() : packageName + ".")) {
+            return;
+        }
+        String patterns = CLASS_PREFIXES.stream()
+                .map(prefix -> "\"+" + prefix.replace('.', '/') + "*.*\"")
+                .collect(Collectors.joining(", "));
+        try {
+            installDirective(DIRECTIVE_FORMAT.formatted(patterns));
+        } catch (IOException | JMException | JMRuntimeException exception) {
+            System.getLogger(InliningDirective.class.getName())
+                    .log(System.Logger.Level.DEBUG, "Cannot add a compiler directive", exception);
+        }
+    }
+
+    private static void installDirective(String directive) throws IOException, JMException {
+        Path file = Files.createTempFile("tickgraph-directive", ".json");
+        try {
+            Files.writeString(file, directive);
+            ManagementFactory.getPlatformMBeanServer()
+                    .invoke(
+                            new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                            "compilerDirectivesAdd",
+                            new Object[] {new String[] {'"' + file.toString() + '"'}},
+                            new String[] {String[].class.getName()});
+        } finally {
+            Files.delete(file);
+        }
+    }
+}

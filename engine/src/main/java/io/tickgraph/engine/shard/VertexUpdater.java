@@ -1,0 +1,214 @@
+package io.tickgraph.engine.shard;
+
+import io.tickgraph.api.Trigger;
+import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexView;
+import io.tickgraph.engine.ModelException;
+import io.tickgraph.engine.global.GlobalsView;
+import io.tickgraph.engine.memory.IndexList;
+import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.engine.output.OutputCollector;
+import io.tickgraph.engine.signal.ShardSignals;
+import io.tickgraph.engine.state.ShardState;
+import io.tickgraph.engine.state.UndoLog;
+import io.tickgraph.graph.GraphShard;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls the model for the active vertices of a shard.
+ *
+ * <p><b>Early updates</b> are those that timers and {@code stayActive} request, executed before the tick's inbox and
+ * globals are known. They form one transaction. It is rolled back if an update fails, sends along one edge or reads a
+ * signal, counter or aggregate, if a trigger differs from its prediction, or if the previous tick's state is needed.
+ */
+final class VertexUpdater {
+    /** The regions whose active vertices are listed at once. */
+    private static final int STRIPE_REGION_COUNT = 16;
+
+    /** After each consecutive abort, early updates are skipped for twice as many ticks, up to this number. */
+    private static final int MAX_BACKOFF_TICKS = 255;
+
+    private static final int MIN_UNDO_CAPACITY = 4096;
+    private static final ThreadLocal<IndexList> VERTEX_LIST = ThreadLocal.withInitial(IndexList::new);
+
+    private final List<Trigger> triggers;
+    private final UpdateLoop updateLoop;
+    private final GraphShard graph;
+    private final UndoLog undoLog;
+    private final ShardSchedule schedule;
+    private final ShardSignals signals;
+    private final OutputCollector output;
+    private final ShardVertex cursor;
+    private final IndexSet activeVertices;
+    private final IndexSet earlyVertices;
+
+    /** The predicted view of the pending early updates; null if there are none. */
+    private @Nullable GlobalsView earlyView;
+
+    private int backoffTicks;
+    private long nextAttemptTick;
+
+    VertexUpdater(
+            ModelProgram program,
+            GraphShard graph,
+            ShardState state,
+            ShardSchedule schedule,
+            ShardSignals signals,
+            OutputCollector output) {
+        this.graph = graph;
+        this.schedule = schedule;
+        this.signals = signals;
+        this.output = output;
+        triggers = program.model().triggers();
+        updateLoop = program.updateLoop();
+        undoLog = state.getUndoLog();
+        cursor = new ShardVertex(program, graph, state, schedule, signals, output);
+        activeVertices = new IndexSet(graph.getVertexCount());
+        earlyVertices = new IndexSet(graph.getVertexCount());
+        state.addCheckedState("active vertices", activeVertices);
+        state.addCheckedState("vertices of early updates", earlyVertices);
+    }
+
+    /** Attempts the early updates of the tick of {@code predictedView}, at most once. */
+    void executeEarlyUpdates(GlobalsView predictedView) {
+        int tick = predictedView.tick();
+        if (tick < nextAttemptTick) {
+            return;
+        }
+        earlyView = predictedView;
+        undoLog.beginTransaction();
+        beginEffects(predictedView);
+        cursor.setPhase(ShardVertex.Phase.EARLY);
+        schedule.addDueVertices(tick, activeVertices);
+        if (attemptEarlyUpdates(tick)) {
+            earlyVertices.copyMembers(activeVertices);
+            signals.prepareCalls();
+            output.suspendTick();
+            backoffTicks = 0;
+        } else {
+            rollBackEarlyUpdates();
+            backoffTicks = Math.min(MAX_BACKOFF_TICKS, 2 * backoffTicks + 1);
+        }
+        nextAttemptTick = tick + 1L + backoffTicks;
+    }
+
+    /** Restores the state after the last finished tick. */
+    void rollBackEarlyUpdates() {
+        if (earlyView != null) {
+            undoLog.rollBackTransaction();
+            schedule.abandonTick(earlyView.tick(), activeVertices);
+            signals.beginTick();
+            activeVertices.clear();
+            earlyVertices.clear();
+            earlyView = null;
+        }
+    }
+
+    /** Starts a tick, or continues it after its early updates if they are valid under {@code view}. */
+    void beginTick(GlobalsView view, boolean startsFork) {
+        if (earlyView != null && !startsFork && matchesPrediction(view, earlyView)) {
+            undoLog.commitTransaction();
+            output.resumeTick();
+            cursor.setView(view);
+        } else {
+            rollBackEarlyUpdates();
+            beginEffects(view);
+        }
+    }
+
+    void visitAllVertices(int tick, ShardVertex.Phase phase, Consumer<Vertex> visitor) {
+        cursor.setPhase(phase);
+        activeVertices.addRange(0, graph.getVertexCount());
+        visitVertices(tick, (vertex, count) -> {
+            for (int position = 0; position < count; position++) {
+                visitor.accept(vertex.moveTo(position));
+            }
+        });
+        activeVertices.clear();
+    }
+
+    /** Executes the updates that were not early. The tick's signals must have been received. */
+    void executeUpdates(GlobalsView view) {
+        if (view.wakesAllVertices()) {
+            activeVertices.addRange(0, graph.getVertexCount());
+        }
+        if (earlyView == null) {
+            schedule.addDueVertices(view.tick(), activeVertices);
+        }
+        signals.wakeRecipients(view.tick(), activeVertices);
+        earlyView = null;
+        cursor.setPhase(ShardVertex.Phase.REGULAR);
+        visitVertices(view.tick(), updateLoop);
+        earlyVertices.clear();
+        activeVertices.clear();
+    }
+
+    /** Runs a setup round, which receives a function from a vertex index to its view. */
+    long[] runSetupRound(Function<IntFunction<VertexView>, long[]> round) {
+        rollBackEarlyUpdates();
+        try {
+            return round.apply(cursor::moveToVertex);
+        } catch (Throwable failure) {
+            throw wrapFailure("in a sample predicate", failure);
+        }
+    }
+
+    private void beginEffects(GlobalsView view) {
+        signals.beginTick();
+        output.beginTick(view.plan().createContributions());
+        cursor.setView(view);
+    }
+
+    private boolean attemptEarlyUpdates(int tick) {
+        int undoCapacity = Math.max(MIN_UNDO_CAPACITY, graph.getVertexCount() / 3);
+        try {
+            visitVertices(tick, (vertex, count) -> {
+                if (undoLog.getEntryCount() > undoCapacity) {
+                    vertex.abortIfEarly();
+                }
+                updateLoop.updateVertices(vertex, count);
+            });
+            return cursor.getPhase() == ShardVertex.Phase.EARLY; // The model may have caught the abort.
+        } catch (ModelException _) {
+            return false; // A failure of the model recurs when the tick is released.
+        }
+    }
+
+    private boolean matchesPrediction(GlobalsView view, GlobalsView predictedView) {
+        for (Trigger trigger : triggers) {
+            if (view.getActivationTick(trigger) != predictedView.getActivationTick(trigger)) {
+                return false;
+            }
+        }
+        return view.tick() == predictedView.tick();
+    }
+
+    /** Visits the active vertices that have not had an early update. */
+    private void visitVertices(int tick, UpdateLoop loop) {
+        IndexList vertices = VERTEX_LIST.get();
+        for (int region = 0; region < activeVertices.getRegionCount(); region += STRIPE_REGION_COUNT) {
+            activeVertices.listDifference(earlyVertices, region, Math.min(activeVertices.getRegionCount(), region + STRIPE_REGION_COUNT), vertices);
+            if (vertices.getSize() == 0) {
+                continue;
+            }
+            // A malformed graph can address the padding of the per-vertex arrays.
+            Objects.checkIndex(vertices.getValues()[vertices.getSize() - 1], graph.getVertexCount());
+            try {
+                cursor.visitVertices(vertices.getValues(), vertices.getSize(), loop);
+            } catch (Throwable failure) {
+                throw wrapFailure("at tick=" + tick, failure);
+            }
+        }
+    }
+
+    private ModelException wrapFailure(String occasion, Throwable failure) {
+        return ModelException.wrapFailure(
+                "The model failed for vertex id=" + cursor.getId() + " in shard=" + graph.getShardIndex() + " " + occasion,
+                failure);
+    }
+}

@@ -1,0 +1,113 @@
+package io.tickgraph.engine.shard;
+
+import static io.tickgraph.engine.testing.ScriptedModel.defineModel;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.api.Counter;
+import io.tickgraph.api.Field;
+import io.tickgraph.api.FieldType;
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.Threshold;
+import io.tickgraph.api.Trigger;
+import io.tickgraph.api.TriggerRule;
+import io.tickgraph.engine.ModelException;
+import io.tickgraph.engine.local.LocalRun;
+import io.tickgraph.engine.local.TickTotals;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The updates that {@code prepareNextTick} executes. {@link LocalRun} calls it after every tick. */
+final class EarlyUpdateTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(ints = {0, 2, 3, 5})
+    void earlyUpdatesChangeNoOutputOrCapture(int seed) throws IOException {
+        try (TestGraph graph = TestGraph.createRandom(directory, seed, 1500, 1)) {
+            ModelDefinition model = graph.loadModel(seed, ReferenceEquivalenceTest.formatEarlyModelTable(seed));
+            try (LocalRun early = graph.startRun(model);
+                    LocalRun rolledBack = graph.startRun(model)) {
+                for (int tick = 0; tick < 30; tick++) {
+                    assertEquals(
+                            ReferenceEquivalenceTest.describeTick(rolledBack.executeNextTick(), true),
+                            ReferenceEquivalenceTest.describeTick(early.executeNextTick(), true));
+                    byte[] expectedCapture = CaptureTest.writeCapture(rolledBack, false);
+                    if (tick % 5 == 4) {
+                        assertArrayEquals(expectedCapture, CaptureTest.writeCapture(early, false));
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
+    void repeatsUpdateOnlyAfterMispredictedTrigger() throws IOException {
+        var updatedTicks = new ArrayList<Integer>();
+        try (TestGraph graph = TestGraph.createStar(directory, 2, 1);
+                LocalRun run = graph.startRun(defineModel(graph.graph(), builder -> {
+                    Counter level = builder.addGauge("level");
+                    Trigger trigger = builder.addTrigger(
+                            "limit", TriggerRule.ALWAYS.withThreshold(new Threshold(List.of(level), 3, 0, 0, 1, 1)));
+                    return vertex -> {
+                        if (vertex.getId() == 0) {
+                            updatedTicks.add(vertex.getTick());
+                            vertex.addToCounter(level, vertex.isActive(trigger) ? 0 : 1);
+                            vertex.stayActive();
+                        }
+                    };
+                }))) {
+            for (int tick = 0; tick < 5; tick++) {
+                assertEquals(Math.min(3, tick + 1), run.executeNextTick().counters()[0]);
+            }
+            assertEquals(List.of(0, 1, 2, 3, 3, 4, 5), updatedTicks);
+        }
+    }
+
+    @Test
+    void failureWaitsForItsTickAndLeavesPreviousState() throws IOException {
+        try (TestGraph graph = TestGraph.createStar(directory, 1000, 1);
+                LocalRun run = graph.startRun(defineModel(graph.graph(), builder -> {
+                    Field field = builder.addField("value", FieldType.UINT8);
+                    return vertex -> {
+                        vertex.setLong(field, vertex.getTick() * vertex.getId() / 3);
+                        vertex.stayActive();
+                    };
+                }))) {
+            TickTotals totals = run.executeNextTick();
+            run.verifyState();
+            assertEquals(totals.digest(), run.getExecutor(0).computeFullDigest());
+            String message = assertThrows(ModelException.class, run::executeNextTick).toString();
+            assertTrue(message.contains("id=768 in shard=0 at tick=1"), message);
+        }
+    }
+
+    @Test
+    void modelCannotSuppressAbort() throws IOException {
+        try (TestGraph graph = TestGraph.createStar(directory, 2, 1);
+                LocalRun run = graph.startRun(defineModel(graph.graph(), builder -> {
+                    Counter total = builder.addCounter("total");
+                    return vertex -> {
+                        vertex.stayActive();
+                        try {
+                            vertex.addToCounter(total, vertex.getCounter(total) + 1);
+                        } catch (RuntimeException _) {
+                            vertex.addToCounter(total, 1000);
+                        }
+                    };
+                }))) {
+            for (long expected : new long[] {2, 6, 14, 30, 62}) {
+                assertEquals(expected, run.executeNextTick().counters()[0]);
+            }
+        }
+    }
+}
