@@ -77,26 +77,15 @@ public final class ByteWriter {
 
     /** Writes {@code value} as a zigzag-encoded varint. */
     public void writeSigned(long value) {
-        writeVarint(encodeZigzag(value));
-    }
-
-    /** Like {@link #writeSigned} for {@code values[0..count)}, without a branch on lengths of up to 8 bytes. */
-    public void writeAllSigned(long[] values, int count) {
-        byte[] output = reserveBytes((long) count * MAX_VARINT_BYTES + Long.BYTES);
-        int position = size;
-        for (int index = 0; index < count; index++) {
-                long value = encodeZigzag(values[index]);
-                if (value >>> (7 * Long.BYTES) != 0) {
-                    LONG_VIEW.set(output, position, Long.expand(value, ~CONTINUATION_BITS) | CONTINUATION_BITS);
-                    position += Long.BYTES;
-                    value >>>= 7 * Long.BYTES;
-                }
-                long groups = Long.expand(value, ~CONTINUATION_BITS);
-                int unusedBits = Long.numberOfLeadingZeros(groups | 1);
-                LONG_VIEW.set(output, position, groups | (CONTINUATION_BITS & (-1L >>> unusedBits)));
-                position += Long.BYTES - (unusedBits >>> 3);
-            }
-        size = position;
+        long remaining = (value << 1) ^ (value >> (Long.SIZE - 1));
+        if (remaining >>> (7 * Long.BYTES) != 0) {
+            writeFixed(Long.expand(remaining, ~CONTINUATION_BITS) | CONTINUATION_BITS, Long.BYTES);
+            remaining >>>= 7 * Long.BYTES;
+        }
+        // Up to 8 bytes are written without a branch on their number, which would be unpredictable.
+        long groups = Long.expand(remaining, ~CONTINUATION_BITS);
+        int unusedBits = Long.numberOfLeadingZeros(groups | 1);
+        writeFixed(groups | (CONTINUATION_BITS & (-1L >>> unusedBits)), Long.BYTES - (unusedBits >>> 3));
     }
 
     public void writeBytes(byte[] bytes) {
@@ -126,10 +115,6 @@ public final class ByteWriter {
         if (data.length > retainedBytes) {
             data = new byte[INITIAL_BYTES];
         }
-    }
-
-    private static long encodeZigzag(long value) {
-        return (value << 1) ^ (value >> (Long.SIZE - 1));
     }
 
     private byte[] reserveBytes(long addedBytes) {

@@ -9,7 +9,7 @@ import java.util.Arrays;
 
 /** The counter deltas of one {@link CounterTable} in the current tick, by group. It keeps nothing between ticks. */
 final class GroupedCounters {
-    private static final int BATCH_SIZE = 256;
+    private static final int BATCH_SIZE = 512;
     private static final int MIN_GROUP_CAPACITY = 16;
     private static final int RETAINED_WORD_COUNT = 1 << 16;
 
@@ -24,7 +24,7 @@ final class GroupedCounters {
     /** One row per group, in order of first addition: the attribute values, the deltas and its lowest vertex. */
     private long[] rows = new long[0];
 
-    /** An open-addressing hash table of row offsets plus one, at most half full. */
+    /** An open-addressing hash table of row offsets plus one, at most a quarter full. */
     private int[] slots = new int[0];
 
     private int groupCount;
@@ -32,9 +32,14 @@ final class GroupedCounters {
 
     // Additions are applied in batches, so that the cache misses on the attributes overlap.
     private final int[] batchVertices = new int[BATCH_SIZE];
-    private final int[] batchPositions = new int[BATCH_SIZE];
-    private final long[] batchDeltas = new long[BATCH_SIZE];
+    private final int[] batchRows = new int[BATCH_SIZE];
     private final long[] batchKeys;
+    private int batchVertexCount;
+    private int lastVertex = -1;
+
+    /** Two words per addition: the index in {@link #batchVertices} above the counter's position, and the delta. */
+    private final long[] additions = new long[2 * BATCH_SIZE];
+
     private int batchSize;
 
     GroupedCounters(CounterTable table, int counterCount, GraphShard graph) {
@@ -57,9 +62,12 @@ final class GroupedCounters {
     void addDelta(int vertex, int counterIndex, long delta) {
         int position = counterPositions[counterIndex];
         if (position >= 0) {
-            batchVertices[batchSize] = vertex;
-            batchPositions[batchSize] = position;
-            batchDeltas[batchSize] = delta;
+            if (vertex != lastVertex) {
+                lastVertex = vertex;
+                batchVertices[batchVertexCount++] = vertex;
+            }
+            additions[2 * batchSize + 1] = delta;
+            additions[2 * batchSize] = ((batchVertexCount - 1L) << Integer.SIZE) + position;
             if (++batchSize == BATCH_SIZE) {
                 applyBatch();
             }
@@ -77,7 +85,7 @@ final class GroupedCounters {
 
     void clear() {
         groupCount = 0;
-        batchSize = 0;
+        clearBatch();
         hasTwoPasses = false;
     }
 
@@ -122,23 +130,29 @@ final class GroupedCounters {
         }
         for (int column = 0; column < keyLength; column++) {
             var attribute = graph.getVertexAttribute(table.groupBy().get(column).index());
-            for (int index = 0; index < batchSize; index++) {
+            for (int index = 0; index < batchVertexCount; index++) {
                 batchKeys[index * keyLength + column] = attribute.getLong(batchVertices[index]);
             }
         }
-        int row = 0;
-        for (int index = 0; index < batchSize; index++) {
-            if (index == 0 || batchVertices[index] != batchVertices[index - 1]) {
-                row = findOrAddRow(index * keyLength);
-                rows[row + rowLength - 1] = Math.min(rows[row + rowLength - 1], batchVertices[index]);
-            }
-            rows[row + keyLength + batchPositions[index]] += batchDeltas[index];
+        for (int index = 0; index < batchVertexCount; index++) {
+            int row = findOrAddRow(index * keyLength);
+            rows[row + rowLength - 1] = Math.min((int) rows[row + rowLength - 1], batchVertices[index]);
+            batchRows[index] = row + keyLength;
         }
+        for (int index = 0; index < 2 * batchSize; index += 2) {
+            rows[batchRows[(int) (additions[index] >>> Integer.SIZE)] + (int) additions[index]] += additions[index + 1];
+        }
+        clearBatch();
+    }
+
+    private void clearBatch() {
         batchSize = 0;
+        batchVertexCount = 0;
+        lastVertex = -1;
     }
 
     private int findOrAddRow(int keyOffset) {
-        if (2 * groupCount == slots.length) {
+        if (4 * groupCount == slots.length) {
             resizeTable(Math.max(MIN_GROUP_CAPACITY, 2 * groupCount));
         }
         int slot = findSlot(batchKeys, keyOffset);
@@ -155,10 +169,11 @@ final class GroupedCounters {
     /** Returns the slot of the key at {@code keyOffset} of {@code keys}, or the empty slot in which to insert it. */
     private int findSlot(long[] keys, int keyOffset) {
         long hash = 0;
-        for (int column = 0; column < keyLength; column++) {
-            hash = Hashing.mix64(hash + keys[keyOffset + column]);
+        // Unsigned comparisons keep the compiler from splitting and unrolling the short loops over a key.
+        for (int column = 0; Integer.compareUnsigned(column, keyLength) < 0; column++) {
+            hash = (Long.rotateLeft(hash, Integer.SIZE) + keys[keyOffset + column]) * Hashing.GAMMA;
         }
-        int slot = (int) hash & (slots.length - 1);
+        int slot = (int) (hash >>> Long.numberOfLeadingZeros(slots.length - 1L));
         while (slots[slot] != 0 && !matchesKey(slots[slot] - 1, keys, keyOffset)) {
             slot = (slot + 1) & (slots.length - 1);
         }
@@ -166,12 +181,16 @@ final class GroupedCounters {
     }
 
     private boolean matchesKey(int row, long[] keys, int keyOffset) {
-        return Arrays.equals(rows, row, row + keyLength, keys, keyOffset, keyOffset + keyLength);
+        long difference = 0;
+        for (int column = 0; Integer.compareUnsigned(column, keyLength) < 0; column++) {
+            difference |= rows[row + column] ^ keys[keyOffset + column];
+        }
+        return difference == 0;
     }
 
     private void resizeTable(int groupCapacity) {
         rows = Arrays.copyOf(rows, Math.multiplyExact(groupCapacity, rowLength));
-        slots = new int[2 * groupCapacity];
+        slots = new int[4 * groupCapacity];
         for (int row = 0; row < groupCount * rowLength; row += rowLength) {
             slots[findSlot(rows, row)] = row + 1;
         }

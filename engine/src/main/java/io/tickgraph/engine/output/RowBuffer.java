@@ -10,7 +10,6 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 /** The rows of one table in the current tick. */
 final class RowBuffer {
     private static final int RETAINED_WORD_COUNT = 1 << 12;
-    private static final int BATCH_ROW_COUNT = 64;
 
     private final RowTable table;
 
@@ -25,16 +24,12 @@ final class RowBuffer {
     /** The end of the rows of a first pass, which are merged with the later ones by vertex id. */
     private int firstPassEnd;
 
-    /** The numbers to write for some consecutive rows. */
-    private final long[] encodedWords;
-
     RowBuffer(RowTable table) {
         this.table = table;
         labelCounts = table.columns().stream()
                 .mapToInt(column ->
                         column.type() == ValueType.CATEGORY ? column.labels().size() : -1)
                 .toArray();
-        encodedWords = new long[BATCH_ROW_COUNT * (labelCounts.length + 1)];
     }
 
     boolean isEmpty() {
@@ -81,7 +76,6 @@ final class RowBuffer {
         output.writeVarint(wordCount / rowLength);
         int first = 0;
         int second = firstPassEnd;
-        int encodedCount = 0;
         long previousId = 0;
         while (first < firstPassEnd || second < wordCount) {
             // All ones if the row of the first pass is next. Ids are not negative, so the difference cannot overflow.
@@ -91,18 +85,13 @@ final class RowBuffer {
             int row = second + ((first - second) & firstMask);
             first += rowLength & firstMask;
             second += rowLength & ~firstMask;
-            encodedWords[encodedCount++] = words[row] - previousId;
+            output.writeSigned(words[row] - previousId);
             previousId = words[row];
             // An unsigned comparison keeps the compiler from splitting and unrolling this short loop.
             for (int column = 1; Integer.compareUnsigned(column, rowLength) < 0; column++) {
-                encodedWords[encodedCount++] = OutputDecoder.encodeValue(words[row + column]);
-            }
-            if (encodedCount == encodedWords.length) {
-                output.writeAllSigned(encodedWords, encodedCount);
-                encodedCount = 0;
+                output.writeSigned(OutputDecoder.encodeValue(words[row + column]));
             }
         }
-        output.writeAllSigned(encodedWords, encodedCount);
         if (words.length > RETAINED_WORD_COUNT + 4L * wordCount) {
             words = LongArrays.EMPTY_ARRAY;
         }

@@ -7,15 +7,15 @@ import org.junit.jupiter.api.Test;
 
 final class ByteWriterTest {
     @Test
-    void bulkVarintsEqualSingleOnesAtEveryLength() {
+    void signedVarintsEqualZigzagEncodedOnesAtEveryLength() {
         long[] values = LongStream.range(0, Long.SIZE)
                 .map(shift -> 1L << shift)
                 .flatMap(power -> LongStream.of(power, power - 1, -power, -power - 1))
                 .toArray();
         var expected = new ByteWriter();
-        LongStream.of(values).forEach(expected::writeSigned);
+        LongStream.of(values).forEach(value -> expected.writeVarint(value < 0 ? -2 * value - 1 : 2 * value));
         var actual = new ByteWriter();
-        actual.writeAllSigned(values, values.length);
+        LongStream.of(values).forEach(actual::writeSigned);
         assertArrayEquals(expected.copyBytes(), actual.copyBytes());
     }
 }
