@@ -18,9 +18,9 @@ import javax.management.ObjectName;
  * the model's methods first and then finds them too large to inline (journal/column-cache.md). Thread-safe.
  */
 final class InliningDirective {
-    /** The excluded methods run once per batch, and would use up the compiler's budget. */
+    /** The excluded methods are large, and would use up the compiler's budget. */
     private static final String DIRECTIVE_FORMAT =
-            "[{match: \"*UpdateLoopTemplate+*.updateVertices\", c2: {inline: [\"-*.*AfterMiss\", \"-*.applyBatch\", %s]}}]";
+            "[{match: \"*UpdateLoopTemplate+*.updateVertices\", c2: {inline: [\"-*.*AfterMiss\", \"-*.applyBatch\", \"-*Inbox.get*\", %s]}}]";
 
     /** The prefixes of the names of the inlined classes. Only the newest directive applies, so it lists all of them. */
     private static final Set<String> CLASS_PREFIXES =
