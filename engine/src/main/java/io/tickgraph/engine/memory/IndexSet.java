@@ -1,8 +1,8 @@
 package io.tickgraph.engine.memory;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bit set with one summary bit per word, so that scanning and clearing cost in proportion to the members. A
@@ -306,7 +306,8 @@ public final class IndexSet implements CheckedState {
 
     @Override
     public boolean isIntact() {
-        return checksum == CheckedState.sumRange(words, 0, words.length) + CheckedState.sumRange(summary, 0, summary.length);
+        return checksum
+                == CheckedState.sumRange(words, 0, words.length) + CheckedState.sumRange(summary, 0, summary.length);
     }
 
     @Override

@@ -1,9 +1,9 @@
 package io.tickgraph.engine.output;
 
-import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.engine.memory.ByteWriter;
+import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.graph.GraphShard;
 import java.util.Arrays;
 

@@ -1,10 +1,10 @@
 package io.tickgraph.engine.output;
 
-import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.api.Column;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.engine.memory.ByteWriter;
+import io.tickgraph.engine.memory.CheckedState;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /** The rows of one table in the current tick. */

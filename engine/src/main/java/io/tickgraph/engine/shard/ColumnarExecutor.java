@@ -1,8 +1,6 @@
 package io.tickgraph.engine.shard;
 
 import io.tickgraph.api.ModelDefinition;
-import io.tickgraph.api.TickView;
-import io.tickgraph.api.Vertex;
 import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ModelException;
@@ -15,8 +13,6 @@ import io.tickgraph.engine.global.GlobalsView;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.CheckedLong;
-import io.tickgraph.engine.memory.IndexList;
-import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.output.OutputCollector;
 import io.tickgraph.engine.signal.ShardSignals;
@@ -27,9 +23,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Orders the steps of a shard's tick: deliver signals, find the active vertices, run the model, encode the results. */

@@ -18,9 +18,8 @@ import javax.management.ObjectName;
  * the model's methods first and then finds them too large to inline (journal/column-cache.md). Thread-safe.
  */
 final class InliningDirective {
-    /** The excluded methods are large, and would use up the compiler's budget. */
-    private static final String DIRECTIVE_FORMAT =
-            "[{match: \"*UpdateLoopTemplate+*.updateVertices\", c2: {inline: [\"-*.*AfterMiss\", \"-*.applyBatch\", \"-*Inbox.get*\", %s]}}]";
+    /** Large methods, which would use up the compiler's budget. */
+    private static final String EXCLUDED_PATTERNS = "\"-*.*AfterMiss\", \"-*.applyBatch\", \"-*Inbox.get*\"";
 
     /** The prefixes of the names of the inlined classes. Only the newest directive applies, so it lists all of them. */
     private static final Set<String> CLASS_PREFIXES =
@@ -31,14 +30,16 @@ final class InliningDirective {
     /** Inlines the package of {@code programClass}. A failure costs only speed. */
     static synchronized void addProgram(Class<?> programClass) {
         String packageName = programClass.getPackageName();
-        if (!CLASS_PREFIXES.add(packageName.isEmpty() ? programClass.getNestHost().getName() : packageName + ".")) {
+        if (!CLASS_PREFIXES.add(
+                packageName.isEmpty() ? programClass.getNestHost().getName() : packageName + ".")) {
             return;
         }
         String patterns = CLASS_PREFIXES.stream()
                 .map(prefix -> "\"+" + prefix.replace('.', '/') + "*.*\"")
                 .collect(Collectors.joining(", "));
         try {
-            installDirective(DIRECTIVE_FORMAT.formatted(patterns));
+            installDirective("[{match: \"*UpdateLoopTemplate+*.updateVertices\", c2: {inline: [%s, %s]}}]"
+                    .formatted(EXCLUDED_PATTERNS, patterns));
         } catch (IOException | JMException | JMRuntimeException exception) {
             System.getLogger(InliningDirective.class.getName())
                     .log(System.Logger.Level.DEBUG, "Cannot add a compiler directive", exception);

@@ -1,6 +1,5 @@
 package io.tickgraph.engine.shard;
 
-import io.tickgraph.engine.state.ColumnCache;
 import io.tickgraph.api.Aggregate;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.Edge;
@@ -23,6 +22,7 @@ import io.tickgraph.engine.signal.BroadcastSender;
 import io.tickgraph.engine.signal.EdgeSender;
 import io.tickgraph.engine.signal.Inbox;
 import io.tickgraph.engine.signal.ShardSignals;
+import io.tickgraph.engine.state.ColumnCache;
 import io.tickgraph.engine.state.FieldColumn;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.graph.GraphShard;
@@ -120,6 +120,9 @@ final class ShardVertex implements Vertex {
         for (int start = 0; start < count; start += ColumnCache.BATCH_SIZE) {
             int batchSize = Math.min(count - start, ColumnCache.BATCH_SIZE);
             cache.beginBatch(graph, vertices, start, batchSize);
+            if (phase == Phase.REGULAR) {
+                signals.prefetchVertices(vertices, start, batchSize);
+            }
             loop.updateVertices(this, batchSize);
             cache.writeBack();
         }
@@ -184,7 +187,10 @@ final class ShardVertex implements Vertex {
     @Override
     public int getTimer(Timer timer) {
         long key = TIMER_KEYS - timer.index();
-        return (int) (cache.isReadable(key) ? cache.getCached(key, position) : cache.readAfterMiss(key, timers[timer.index()], position));
+        return (int)
+                (cache.isReadable(key)
+                        ? cache.getCached(key, position)
+                        : cache.readAfterMiss(key, timers[timer.index()], position));
     }
 
     @Override

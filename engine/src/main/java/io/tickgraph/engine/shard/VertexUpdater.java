@@ -192,7 +192,11 @@ final class VertexUpdater {
     private void visitVertices(int tick, UpdateLoop loop) {
         IndexList vertices = VERTEX_LIST.get();
         for (int region = 0; region < activeVertices.getRegionCount(); region += STRIPE_REGION_COUNT) {
-            activeVertices.listDifference(earlyVertices, region, Math.min(activeVertices.getRegionCount(), region + STRIPE_REGION_COUNT), vertices);
+            activeVertices.listDifference(
+                    earlyVertices,
+                    region,
+                    Math.min(activeVertices.getRegionCount(), region + STRIPE_REGION_COUNT),
+                    vertices);
             if (vertices.getSize() == 0) {
                 continue;
             }
@@ -208,7 +212,8 @@ final class VertexUpdater {
 
     private ModelException wrapFailure(String occasion, Throwable failure) {
         return ModelException.wrapFailure(
-                "The model failed for vertex id=" + cursor.getId() + " in shard=" + graph.getShardIndex() + " " + occasion,
+                "The model failed for vertex id=" + cursor.getId() + " in shard=" + graph.getShardIndex() + " "
+                        + occasion,
                 failure);
     }
 }

@@ -53,7 +53,8 @@ record CaptureHeader(
             ByteReader.checkFormat(
                     header.fieldCount <= header.columns.size(),
                     "fieldCount=" + header.fieldCount + " exceeds columnCount=" + header.columns.size());
-            ByteReader.checkFormat(header.groupShift >= MIN_GROUP_SHIFT, "groupShift=" + header.groupShift + " is too small");
+            ByteReader.checkFormat(
+                    header.groupShift >= MIN_GROUP_SHIFT, "groupShift=" + header.groupShift + " is too small");
             return header;
         } catch (IllegalArgumentException exception) {
             throw new IOException("Cannot read the header of a state capture: " + exception.getMessage(), exception);

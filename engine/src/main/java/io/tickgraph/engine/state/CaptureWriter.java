@@ -1,8 +1,8 @@
 package io.tickgraph.engine.state;
 
-import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.StateCapture;
+import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.graph.GraphShard;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -72,7 +72,8 @@ record CaptureWriter(
                 digest += StateDigest.sumTerms(vertexIds, column.getIndex(), values, salts, rowCount);
             }
             PagePacker.packPage(values, rowCount, output);
-            remainingChecksums[column.getIndex()] -= CheckedArray.sumTerms(pages.getSizeShift(column), values, 0, rowCount);
+            remainingChecksums[column.getIndex()] -=
+                    CheckedArray.sumTerms(pages.getSizeShift(column), values, 0, rowCount);
         }
         if (header.hasVertexIds()) {
             long previousId = firstVertex == 0 ? 0 : graph.getVertexId(firstVertex - 1);

@@ -25,7 +25,13 @@ public final class FieldColumn extends StateColumn {
     private final UndoLog undoLog;
     private @Nullable TimerIndex timerIndex;
 
-    FieldColumn(String name, Field field, int vertexCount, @Nullable CheckedLong digest, UndoLog undoLog, NativeArena arena) {
+    FieldColumn(
+            String name,
+            Field field,
+            int vertexCount,
+            @Nullable CheckedLong digest,
+            UndoLog undoLog,
+            NativeArena arena) {
         super(name, field.index(), vertexCount, field.type().getSizeBytes(), arena);
         enableAccessTracking();
         enableCompactStorage();

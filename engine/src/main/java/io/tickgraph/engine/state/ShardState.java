@@ -1,11 +1,11 @@
 package io.tickgraph.engine.state;
 
-import io.tickgraph.api.Timer;
-import io.tickgraph.api.FieldType;
-import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.api.Field;
+import io.tickgraph.api.FieldType;
+import io.tickgraph.api.Timer;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.engine.memory.ByteReader;
+import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.graph.GraphShard;
@@ -41,7 +41,13 @@ public final class ShardState {
         this.arena = arena;
         undoLog = new UndoLog(graph);
         fields = declaredFields.stream()
-                .map(field -> new FieldColumn("field " + field.index() + " " + field.name(), field, graph.getVertexCount(), digest, undoLog, arena))
+                .map(field -> new FieldColumn(
+                        "field " + field.index() + " " + field.name(),
+                        field,
+                        graph.getVertexCount(),
+                        digest,
+                        undoLog,
+                        arena))
                 .toArray(FieldColumn[]::new);
         verifier = new StateVerifier(graph.getShardIndex());
         Arrays.stream(fields).forEach(this::registerColumn);

@@ -1,9 +1,9 @@
 package io.tickgraph.engine.state;
 
-import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.engine.TickResult;
 import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.engine.memory.NativeMemory;
 import java.util.Arrays;
 
 /**
@@ -56,7 +56,9 @@ public final class TimerIndex implements CheckedState {
 
     /** Makes {@link #fireTimers} examine {@code vertices} in {@code tick}, also if it already has. */
     public void lowerBounds(IndexSet vertices, int tick) {
-        for (int block = vertices.findNextWord(0); block < blockBounds.length; block = vertices.findNextWord(block + 1)) {
+        for (int block = vertices.findNextWord(0);
+                block < blockBounds.length;
+                block = vertices.findNextWord(block + 1)) {
             addTimer(block << FAN_OUT_SHIFT, tick);
         }
     }

@@ -18,7 +18,8 @@ final class TimerMatcher {
     private static final long[] LANE_ONES = {0x01010101_01010101L, 0x00010001_00010001L, 0x00000001_00000001L};
 
     /** By size shift: the positions in a block of the timers that are in lane 0. */
-    private static final long[] FIRST_LANE_POSITIONS = {0x01010101_01010101L, 0x11111111_11111111L, 0x55555555_55555555L};
+    private static final long[] FIRST_LANE_POSITIONS = {0x01010101_01010101L, 0x11111111_11111111L, 0x55555555_55555555L
+    };
 
     /** By size shift and word: in each lane, the bit whose number is the word's position in its block. */
     private static final long[][] WORD_BITS = IntStream.range(0, LANE_ONES.length)

@@ -43,7 +43,8 @@ final class ColumnStorageTest {
                         }
                     };
                 }))) {
-            long expectedSum = IntStream.range(0, 9000).filter(id -> id % 7 == 1).sum();
+            long expectedSum =
+                    IntStream.range(0, 9000).filter(id -> id % 7 == 1).sum();
             for (int tick = 0, index = 0; index < dueTicks.length; tick++) {
                 boolean due = tick == dueTicks[index];
                 assertEquals(due ? expectedSum : 0, run.executeNextTick().counters()[0], "tick=" + tick);
@@ -59,13 +60,16 @@ final class ColumnStorageTest {
             ModelDefinition model = defineGrowingValues(graph);
             try (LocalRun run = graph.startRun(model);
                     var reference = new ReferenceEngine(graph.graph(), model, 1)) {
-                assertEquals(reference.executeTick().digest(), run.executeNextTick().digest());
+                assertEquals(
+                        reference.executeTick().digest(), run.executeNextTick().digest());
                 for (int round = 0; round < 10; round++) {
                     byte[] expected = CaptureTest.writeCapture(run, false);
                     var actual = new ByteArrayOutputStream();
                     try (StateCapture capture = run.getExecutor(0).captureState(false)) {
                         for (int tick = 0; tick < 3; tick++) {
-                            assertEquals(reference.executeTick().digest(), run.executeNextTick().digest());
+                            assertEquals(
+                                    reference.executeTick().digest(),
+                                    run.executeNextTick().digest());
                         }
                         capture.writeTo(actual);
                     }

@@ -96,6 +96,7 @@ final class CorruptionTest {
             Counter total = builder.addCounter("total");
             return vertex -> {
                 if (vertex.getId() == 0) {
+                    vertex.getCounter(total); // Prevents an early update, which would precede the flip.
                     vertex.addToCounter(total, vertex.getLong(field));
                     vertex.setLong(field, 0);
                     vertex.stayActive();

@@ -86,7 +86,8 @@ final class EarlyUpdateTest {
             TickTotals totals = run.executeNextTick();
             run.verifyState();
             assertEquals(totals.digest(), run.getExecutor(0).computeFullDigest());
-            String message = assertThrows(ModelException.class, run::executeNextTick).toString();
+            String message =
+                    assertThrows(ModelException.class, run::executeNextTick).toString();
             assertTrue(message.contains("id=768 in shard=0 at tick=1"), message);
         }
     }

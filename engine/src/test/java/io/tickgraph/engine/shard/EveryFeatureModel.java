@@ -72,7 +72,8 @@ public final class EveryFeatureModel implements Model {
             meanActionInterval =
                     builder.getParameters().get("mean_action_interval").asIntIn(1, 1000);
             extended = builder.getParameters().get("extended").asBooleanOr(false);
-            allowsEarlyUpdates = builder.getParameters().get("allows_early_updates").asBooleanOr(false);
+            allowsEarlyUpdates =
+                    builder.getParameters().get("allows_early_updates").asBooleanOr(false);
             graph = builder.getGraph();
             VertexAttribute age = graph.vertexAttributes().getFirst();
             hashField = builder.addField("hash", FieldType.UINT64);
