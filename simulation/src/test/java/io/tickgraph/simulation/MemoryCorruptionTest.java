@@ -8,9 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
-import io.tickgraph.protocol.state.TickSummary;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.BitSet;
 import java.util.OptionalInt;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
@@ -68,14 +68,19 @@ class MemoryCorruptionTest {
             script.runUntilTick(60);
             script.cluster.checker.isEnabled = false;
             flipGraphBit(script, MemoryCorruptionTest::findFirstEdgeOffset);
-            script.runUntil(
-                    "the end of the run", () -> script.getRun(1).lifecycle().isRetired());
+            var wrongTicks = new BitSet();
+            // Summaries leave the commit log, so they are compared after every event.
+            script.runUntil("the end of the run", () -> {
+                RunRecord current = script.getRun(1);
+                current.progress().history().getRange(0, current.getCommittedTick()).stream()
+                        .filter(summary ->
+                                summary.digest() != script.cluster.workload.expectedDigests.get(summary.tick()))
+                        .forEach(summary -> wrongTicks.set(summary.tick()));
+                return current.lifecycle().isRetired();
+            });
 
             RunRecord run = script.getRun(1);
-            OptionalInt firstWrongTick = run.progress().history().getRange(0, run.getCommittedTick()).stream()
-                    .filter(summary -> summary.digest() != script.cluster.workload.expectedDigests.get(summary.tick()))
-                    .mapToInt(TickSummary::tick)
-                    .findFirst();
+            OptionalInt firstWrongTick = wrongTicks.stream().findFirst();
             assertEquals(firstWrongTick, run.lifecycle().firstSuspectTick());
             assertEquals(
                     firstWrongTick.isPresent() ? RunState.FAILED : RunState.COMPLETED,
