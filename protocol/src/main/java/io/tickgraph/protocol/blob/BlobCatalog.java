@@ -118,8 +118,13 @@ public final class BlobCatalog implements BlobLocations {
      * @param stateSequence the number of commands applied to that state
      * @param inputGroups the referenced lists of blobs that cannot be recomputed
      * @param derivedGroups the other referenced lists
+     * @param busyCoordinatorNames the coordinators of live runs
      */
-    public void maintainBlobs(long stateSequence, List<List<BlobRef>> inputGroups, List<List<BlobRef>> derivedGroups) {
+    public void maintainBlobs(
+            long stateSequence,
+            List<List<BlobRef>> inputGroups,
+            List<List<BlobRef>> derivedGroups,
+            Set<String> busyCoordinatorNames) {
         if (stateSequence < highestStateSequence) {
             return;
         }
@@ -137,7 +142,9 @@ public final class BlobCatalog implements BlobLocations {
             scannedIndexVersion = index.getVersion();
             repairer.repairGroups(currentInputGroups);
             repairer.repairGroups(currentDerivedGroups);
-            scanAtNanos = repairer.requestBackups(inputs) ? nowNanos : nowNanos + IDLE_SCAN_INTERVAL_NANOS;
+            scanAtNanos = repairer.requestBackups(inputs, busyCoordinatorNames)
+                    ? nowNanos
+                    : nowNanos + IDLE_SCAN_INTERVAL_NANOS;
             collector.deleteUnreferenced(stateSequence, lastReadNanos);
             collector.trimSurplus(inputs);
         }

@@ -63,8 +63,11 @@ final class BlobRepairer {
         }
     }
 
-    /** Asks coordinators to fetch inputs that none of them holds, and returns whether it sent any request. */
-    boolean requestBackups(Set<BlobRef> inputs) {
+    /**
+     * Asks coordinators to fetch inputs that none of them holds, and returns whether it sent any request. A fetch delays
+     * every tick of the coordinator's runs, so those in {@code busyNames} are the last choice.
+     */
+    boolean requestBackups(Set<BlobRef> inputs, Set<String> busyNames) {
         long requestedBytes = 0;
         for (BlobRef blob : inputs) {
             if (requestedBytes >= MAX_BACKUP_BYTES) {
@@ -80,7 +83,8 @@ final class BlobRepairer {
             long addedBytes = requestedBytes + blob.sizeBytes();
             Optional<Holder> target = index.getCoordinators().stream()
                     .filter(coordinator -> coordinator.hasAmpleSpace(addedBytes))
-                    .min(Comparator.comparingLong(coordinator -> coordinator.computeRank(blob)));
+                    .min(Comparator.comparing((Holder coordinator) -> busyNames.contains(coordinator.identity.name()))
+                            .thenComparingLong(coordinator -> coordinator.computeRank(blob)));
             if (target.isPresent()) {
                 String address = target.get().identity.address();
                 environment.send(

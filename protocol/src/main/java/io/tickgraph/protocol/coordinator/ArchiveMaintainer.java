@@ -2,6 +2,7 @@ package io.tickgraph.protocol.coordinator;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
+import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.blob.BlobCatalog;
 import io.tickgraph.protocol.run.RunServices;
 import io.tickgraph.protocol.state.Archive;
@@ -55,7 +56,12 @@ final class ArchiveMaintainer {
         if (!references.isComplete(state)) {
             return;
         }
-        catalog.maintainBlobs(state.sequence(), references.listInputGroups(state), references.listDerivedGroups(state));
+        Set<String> busyNames = state.getLiveRuns().stream()
+                .flatMap(run -> run.ownership().coordinator().stream())
+                .map(NodeIdentity::name)
+                .collect(Collectors.toSet());
+        catalog.maintainBlobs(
+                state.sequence(), references.listInputGroups(state), references.listDerivedGroups(state), busyNames);
         long nowNanos = services.environment().getNanos();
         Map<BlobRef, Long> previous = services.directory().getWorkers().isEmpty() ? Map.of() : missingSinceNanos;
         missingSinceNanos = catalog.listMissingBlobs().stream()

@@ -46,6 +46,7 @@ final class BlobCluster implements LiveNodes {
     final List<Member> coordinators = new ArrayList<>();
     final List<List<BlobRef>> inputGroups = new ArrayList<>();
     final List<List<BlobRef>> derivedGroups = new ArrayList<>();
+    final Set<String> busyCoordinatorNames = new HashSet<>();
     final Set<String> drainedNames = new HashSet<>();
     /** The deliveries of the messages that match {@link #withheld}. */
     final List<Runnable> withheldDeliveries = new ArrayList<>();
@@ -172,7 +173,7 @@ final class BlobCluster implements LiveNodes {
                 leader.isReadingState = true;
                 leader.schedule(0, () -> {
                     leader.isReadingState = false;
-                    leader.catalog.maintainBlobs(stateSequence, inputs, derived);
+                    leader.catalog.maintainBlobs(stateSequence, inputs, derived, busyCoordinatorNames);
                 });
             }
         }

@@ -2,6 +2,7 @@ package io.tickgraph.protocol.blob;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertLinesMatch;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.storage.BlobRef;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BlobMaintenanceTest {
@@ -25,6 +27,19 @@ class BlobMaintenanceTest {
         cluster.runFor(Duration.ofHours(2));
         assertEquals(messageCount, cluster.messageCount);
         assertEquals(4, cluster.countFiles());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"c0 c1, c2", "c0 c2, c1", "c1 c2, c0", "c0 c1 c2, c."})
+    void prefersACoordinatorWithoutRunsForTheBackup(String busyNames, String expectedPattern) {
+        cluster.busyCoordinatorNames.addAll(List.of(busyNames.split(" ", -1)));
+        referenceBlob(cluster.inputGroups);
+        assertLinesMatch(
+                List.of(expectedPattern),
+                cluster.coordinators.stream()
+                        .filter(coordinator -> coordinator.disk.holdsDurably(blob))
+                        .map(coordinator -> coordinator.identity.name())
+                        .toList());
     }
 
     @Test
