@@ -6,8 +6,9 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 /**
  * The intervals and timeouts of a worker.
  *
- * @param verificationIntervalNanos between two verifications of the primaries' states, after which their records leave
- * @param logSyncIntervalNanos the least time between two writes of the log
+ * @param verificationIntervalNanos between two verifications of a primary's state, after which its records leave
+ * @param maxSendDeferralNanos for which records and checkpoints wait for the end of a tick
+ * @param logSyncIntervalNanos the least mean time between two writes of the log
  * @param segmentAgeNanos after which the log continues in a new segment
  * @param resendIntervalNanos the unit of the timeouts of requests to peers
  * @param failureBackoffNanos before a failed disk operation or allocation is repeated
@@ -18,6 +19,7 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
  */
 public record WorkerTiming(
         long verificationIntervalNanos,
+        long maxSendDeferralNanos,
         long logSyncIntervalNanos,
         long segmentAgeNanos,
         long resendIntervalNanos,
@@ -28,6 +30,7 @@ public record WorkerTiming(
         long warmStartDelayNanos) {
     static final WorkerTiming DEFAULTS = new WorkerTiming(
             100 * MILLISECOND_NANOS,
+            40 * MILLISECOND_NANOS,
             70 * MILLISECOND_NANOS,
             2 * SECOND_NANOS,
             100 * MILLISECOND_NANOS,

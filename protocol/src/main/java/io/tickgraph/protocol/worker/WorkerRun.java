@@ -7,6 +7,7 @@ import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.transfer.TransferScheduler;
+import io.tickgraph.protocol.worker.common.DeferredSends;
 import io.tickgraph.protocol.worker.common.LocalPlacement;
 import io.tickgraph.protocol.worker.common.PeerMonitor;
 import io.tickgraph.protocol.worker.common.RunDescription;
@@ -17,7 +18,7 @@ import io.tickgraph.protocol.worker.execution.LoadedShard;
 import io.tickgraph.protocol.worker.execution.ShardLoader;
 import io.tickgraph.protocol.worker.execution.ShardRunner;
 import io.tickgraph.protocol.worker.execution.Topologies;
-import io.tickgraph.protocol.worker.execution.VerificationRounds;
+import io.tickgraph.protocol.worker.execution.VerificationQueue;
 import io.tickgraph.protocol.worker.replica.Replica;
 import io.tickgraph.protocol.worker.replica.ReplicaRecovery;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
@@ -42,10 +43,11 @@ final class WorkerRun implements ReplicaStore.Listener {
     private final RunInputs inputs;
     private final ShardLoader loader;
     private final PeerMonitor peers;
+    private final DeferredSends deferredSends;
     private final TickExchange exchange;
     private final LogSender logSender;
     private final LogFollower logFollower;
-    private final VerificationRounds verificationRounds;
+    private final VerificationQueue verifications;
     private final CheckpointServer checkpointServer;
     private final CheckpointDownloader checkpointDownloader;
     private final CheckpointWriter checkpointWriter;
@@ -73,6 +75,7 @@ final class WorkerRun implements ReplicaStore.Listener {
         loader = new ShardLoader(
                 run, topologies, store.getDirectory(), services.memory(), generation.resources(), inputs::getProgram);
         peers = new PeerMonitor(scope);
+        deferredSends = new DeferredSends(scope);
         exchange = new TickExchange(
                 scope,
                 run,
@@ -80,12 +83,16 @@ final class WorkerRun implements ReplicaStore.Listener {
                 peers,
                 settings.minRelayWorkerCount(),
                 shard -> getRunner(shard).findLoaded(),
-                this::advanceRunner);
-        logSender = new LogSender(scope, run, session, store, transfers);
+                this::advanceRunner,
+                this::startBackgroundWork);
+        logSender = new LogSender(scope, run, session, store, transfers, deferredSends);
         logFollower = new LogFollower(scope, run, session, store, peers);
-        verificationRounds = new VerificationRounds(
-                scope, shard -> getRunner(shard).requestVerification(), logSender::sendPendingRecords);
-        checkpointServer = new CheckpointServer(scope, run, store, transfers);
+        verifications = new VerificationQueue(
+                scope,
+                shard -> getRunner(shard).requestVerification(),
+                logSender::hasSubscribedSuccessor,
+                logSender::sendPendingRecords);
+        checkpointServer = new CheckpointServer(scope, run, store, transfers, deferredSends);
         checkpointDownloader = new CheckpointDownloader(scope, run, session, store, transfers, this::getExecutorTick);
         checkpointWriter = new CheckpointWriter(
                 scope,
@@ -245,6 +252,11 @@ final class WorkerRun implements ReplicaStore.Listener {
                 getRunner(shard).lacksMemory());
     }
 
+    private void startBackgroundWork() {
+        deferredSends.flushSends();
+        verifications.handleTickEnd();
+    }
+
     private void advanceAll() {
         inputs.acquireInputs();
         session.getPlacement().memberShards.forEach(this::advanceRunner);
@@ -262,7 +274,7 @@ final class WorkerRun implements ReplicaStore.Listener {
     private ShardRunner getRunner(int shard) {
         ShardRunner runner = runners[shard];
         if (runner == null) {
-            runner = new ShardRunner(scope, session, store, loader, exchange, verificationRounds, shard);
+            runner = new ShardRunner(scope, session, store, loader, exchange, verifications, shard);
             runners[shard] = runner;
         }
         return runner;

@@ -11,6 +11,7 @@ import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.Progress;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.transfer.TransferScheduler;
+import io.tickgraph.protocol.worker.common.DeferredSends;
 import io.tickgraph.protocol.worker.common.OpenResources;
 import io.tickgraph.protocol.worker.common.PeerMonitor;
 import io.tickgraph.protocol.worker.common.RunDescription;
@@ -72,9 +73,10 @@ final class ReplicaNode implements ReplicaStore.Listener, AutoCloseable {
         var transfers = new TransferScheduler(1L << 30, environment::getNanos);
         store = new ReplicaStore(environment, session, new ReplicaRecovery(run, directory).readDirectory(), this);
         replica = store.getReplica(SHARD);
-        sender = new LogSender(environment, run, session, store, transfers);
+        var deferredSends = new DeferredSends(environment);
+        sender = new LogSender(environment, run, session, store, transfers, deferredSends);
         follower = new LogFollower(environment, run, session, store, new PeerMonitor(environment));
-        server = new CheckpointServer(environment, run, store, transfers);
+        server = new CheckpointServer(environment, run, store, transfers, deferredSends);
         downloader = new CheckpointDownloader(environment, run, session, store, transfers, _ -> -1);
     }
 

@@ -156,7 +156,7 @@ class ReplicationTest {
         target.environment
                 .takeMessages(PeerMessage.ChunkRequest.class)
                 .forEach(request -> source.server.handleRequest(ReplicaNode.FOLLOWER, request));
-        source.environment.runFor(0);
+        source.environment.runFor(40);
         return source.environment.takeMessages(PeerMessage.Chunk.class);
     }
 

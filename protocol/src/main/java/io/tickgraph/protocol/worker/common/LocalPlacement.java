@@ -27,6 +27,7 @@ public final class LocalPlacement {
     public final Map<String, int[]> shardsByPrimary;
 
     private final @Nullable Role[] roles;
+    private final @Nullable String[] successorAddresses;
     private final List<NodeIdentity> workers;
     private final List<Order.ShardPlacement> shards;
     private final int ownIndex;
@@ -37,6 +38,7 @@ public final class LocalPlacement {
         workers = placement.workers();
         shards = placement.shards();
         roles = new Role[shards.size()];
+        successorAddresses = new String[shards.size()];
         this.ownIndex = ownIndex;
         var shardsByDistance = new TreeMap<Integer, BitSet>();
         for (int shard = 0; shard < roles.length; shard++) {
@@ -44,7 +46,10 @@ public final class LocalPlacement {
                 if (member.workerIndex() == ownIndex) {
                     roles[shard] = member.role();
                 }
-                if (member.role() == Role.PRIMARY) {
+                if (member.role() == Role.SUCCESSOR) {
+                    successorAddresses[shard] =
+                            workers.get(member.workerIndex()).address();
+                } else if (member.role() == Role.PRIMARY) {
                     int distance = Math.floorMod(member.workerIndex() - ownIndex - 1, workers.size());
                     shardsByDistance
                             .computeIfAbsent(distance, _ -> new BitSet())
@@ -114,6 +119,10 @@ public final class LocalPlacement {
         return sourceIndex < 0 || sourceIndex == ownIndex
                 ? null
                 : workers.get(sourceIndex).address();
+    }
+
+    public @Nullable String findSuccessor(int shard) {
+        return successorAddresses[shard];
     }
 
     public boolean hasMemberAt(int shard, String address) {

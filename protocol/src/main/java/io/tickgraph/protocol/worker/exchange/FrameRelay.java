@@ -27,6 +27,7 @@ final class FrameRelay {
     private final int minRelayWorkerCount;
     private final String ownAddress;
     private final Consumer<PeerMessage.Batches> receiver;
+    private final Runnable onForwarded;
     private final TreeMap<Integer, PendingTick> pendingTicks = new TreeMap<>();
     private Map<String, List<PeerMessage.RoutedFrame>> lastFramesByRelay = Map.of();
 
@@ -41,12 +42,14 @@ final class FrameRelay {
             RunDescription run,
             CoordinatorView coordinator,
             int minRelayWorkerCount,
-            Consumer<PeerMessage.Batches> receiver) {
+            Consumer<PeerMessage.Batches> receiver,
+            Runnable onForwarded) {
         this.environment = environment;
         this.run = run;
         this.coordinator = coordinator;
         this.minRelayWorkerCount = minRelayWorkerCount;
         this.receiver = receiver;
+        this.onForwarded = onForwarded;
         ownAddress = coordinator.getPlacement().ownAddress;
         grid = new RelayGrid(gridAddresses, ownAddress);
     }
@@ -90,6 +93,7 @@ final class FrameRelay {
         if (pending.missingFeeders().isEmpty()) {
             pendingTicks.remove(bundle.tick());
             forwardFrames(pending.frames());
+            onForwarded.run();
         }
     }
 

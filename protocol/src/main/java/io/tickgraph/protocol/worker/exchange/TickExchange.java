@@ -29,6 +29,10 @@ public final class TickExchange implements TickSource {
     private final CoordinatorView coordinator;
     private final IntFunction<@Nullable LoadedShard> executors;
     private final IntConsumer onTickReady;
+
+    /** Runs when no peer waits for this worker any more in the current tick. */
+    private final Runnable onFramesSent;
+
     private final int shardCount;
     private final BatchSender sender;
     private final FrameRelay relay;
@@ -51,14 +55,16 @@ public final class TickExchange implements TickSource {
             PeerMonitor peers,
             int minRelayWorkerCount,
             IntFunction<@Nullable LoadedShard> executors,
-            IntConsumer onTickReady) {
+            IntConsumer onTickReady,
+            Runnable onFramesSent) {
         this.environment = environment;
         this.coordinator = coordinator;
         this.executors = executors;
         this.onTickReady = onTickReady;
+        this.onFramesSent = onFramesSent;
         shardCount = run.spec().getShardCount();
         sender = new BatchSender(environment, run, coordinator, this::findPrimary, this::receiveLocalOutboxes);
-        relay = new FrameRelay(environment, run, coordinator, minRelayWorkerCount, this::receiveFrame);
+        relay = new FrameRelay(environment, run, coordinator, minRelayWorkerCount, this::receiveFrame, onFramesSent);
         fetcher = new BatchFetcher(environment, run, coordinator, peers, this::findMissingBatches);
     }
 
@@ -194,6 +200,7 @@ public final class TickExchange implements TickSource {
             relay.sendFrames(released.tick, sender.routeOutboxes(released.tick, sources));
         } else if (!sources.isEmpty()) {
             sender.sendOutboxes(released.tick, sources);
+            onFramesSent.run();
         }
         lastEncodeNanos = sources.isEmpty() ? lastEncodeNanos : environment.getNanos() - executedNanos;
     }

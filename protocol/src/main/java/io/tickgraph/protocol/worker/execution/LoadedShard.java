@@ -41,6 +41,7 @@ public final class LoadedShard implements AutoCloseable {
     private LogPosition position;
     private LogPosition verifiedPosition;
     private long digest;
+    private boolean hasExecutedLastTick;
 
     /** The duration of the next tick's early work, or -1 before that work. */
     private long earlyNanos = -1;
@@ -87,6 +88,11 @@ public final class LoadedShard implements AutoCloseable {
         return verifiedPosition;
     }
 
+    /** Returns false if the last tick was restored or replayed. */
+    boolean hasExecutedLastTick() {
+        return hasExecutedLastTick;
+    }
+
     long getDigest() {
         return digest;
     }
@@ -115,6 +121,7 @@ public final class LoadedShard implements AutoCloseable {
     void addTick(ExecutedTick executed, boolean isReplayed) {
         Report.ShardReport report = executed.report();
         position = executed.getPosition();
+        hasExecutedLastTick = !isReplayed;
         if (isReplayed) {
             verifiedPosition = position;
         } else {

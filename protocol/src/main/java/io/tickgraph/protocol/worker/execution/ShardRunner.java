@@ -1,7 +1,5 @@
 package io.tickgraph.protocol.worker.execution;
 
-import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
-
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ExecutorLostException;
 import io.tickgraph.protocol.Environment;
@@ -27,10 +25,9 @@ import org.jspecify.annotations.Nullable;
  * position; a primary then executes released ticks. Recovery, takeover, migration, standbys and audits all use this.
  */
 public final class ShardRunner {
-    /** A tick that is longer, or whose record is larger, is verified without waiting for the next round. */
-    private static final long MAX_UNVERIFIED_TICK_NANOS = 50 * MILLISECOND_NANOS;
-
+    /** A larger record fills packets of its own, so it gains nothing by waiting for later ones. */
     private static final int MAX_UNVERIFIED_RECORD_BYTES = 256 << 10;
+
     private static final int PRIMARY_SLICE_FACTOR = 12;
     private static final int MAX_SLICE_RECORDS = 256;
     private static final long MAX_SLICE_BYTES = 16L << 20;
@@ -41,7 +38,7 @@ public final class ShardRunner {
     private final CoordinatorView coordinator;
     private final ReplicaStore store;
     private final TickSource ticks;
-    private final VerificationRounds rounds;
+    private final VerificationQueue verifications;
     private final int shard;
     private final Replica replica;
     private final ExecutorSlot slot;
@@ -63,13 +60,13 @@ public final class ShardRunner {
             ReplicaStore store,
             ShardLoader loader,
             TickSource ticks,
-            VerificationRounds rounds,
+            VerificationQueue verifications,
             int shard) {
         this.environment = environment;
         this.coordinator = coordinator;
         this.store = store;
         this.ticks = ticks;
-        this.rounds = rounds;
+        this.verifications = verifications;
         this.shard = shard;
         run = loader.run;
         replica = store.getReplica(shard);
@@ -101,7 +98,7 @@ public final class ShardRunner {
         while (slot.findLoaded() == null && !operations.isEmpty()) {
             operations.removeFirst().onAbort().run();
         }
-        if (needsExecutor && slot.canLoad()) {
+        if (needsExecutor && slot.canLoad() && !awaitsCheckpoint()) {
             loadExecutor();
         } else if (loaded != null && slot.isIdle()) {
             loaded.dropObsoleteResults(coordinator.getCommittedTick(), coordinator.getSealedTick());
@@ -117,7 +114,7 @@ public final class ShardRunner {
                     Math.min(verificationDeadlineTick, loaded.getPosition().tick() + 1);
             startNextTask();
         } else {
-            rounds.handleVerified(shard);
+            verifications.handleVerified(shard);
         }
     }
 
@@ -174,6 +171,13 @@ public final class ShardRunner {
 
     private boolean isPrimary() {
         return coordinator.getPlacement().hasRole(shard, Role.PRIMARY);
+    }
+
+    /** An outdated replica of a light shard is about to be replaced, so an executor on it would be built in vain. */
+    private boolean awaitsCheckpoint() {
+        return !run.spec().isHeavy(shard)
+                && replica.getLastPosition().tick()
+                        < coordinator.getPlacement().getShard(shard).committed().tick();
     }
 
     private Environment.Lane selectLane() {
@@ -257,18 +261,20 @@ public final class ShardRunner {
     }
 
     private void executeTick(LoadedShard loaded, TickSource.ReadyTick ready) {
+        // After a takeover, the next commit waits for this tick.
+        boolean isFirstExecution = !loaded.hasExecutedLastTick();
         var request = new ExecutedTick.Request(
                 shard, loaded.getPosition(), ready.tick(), ready.inputs(), null, loaded.getEarlyNanos());
         slot.runTask(
                 Environment.Lane.COMPUTE,
                 () -> ExecutedTick.execute(environment, run, loaded.executor, request),
                 executed -> {
-                    if (executed.getBusyNanos() > MAX_UNVERIFIED_TICK_NANOS
-                            || executed.report().logBytes() > MAX_UNVERIFIED_RECORD_BYTES
-                            || ready.tick() == run.spec().finalTick()) {
+                    boolean isUrgent = isFirstExecution
+                            || ready.tick() == run.spec().finalTick()
+                            || executed.report().logBytes() > MAX_UNVERIFIED_RECORD_BYTES;
+                    if (verifications.addShard(shard, isUrgent)) {
                         verificationDeadlineTick = ready.tick();
                     }
-                    rounds.handleUnverified(shard);
                     acceptTick(executed, false);
                 },
                 failure ->
@@ -295,7 +301,7 @@ public final class ShardRunner {
                 _ -> {
                     verificationDeadlineTick = NO_DEADLINE;
                     loaded.takeVerifiedRecords().forEach(this::appendRecord);
-                    rounds.handleVerified(shard);
+                    verifications.handleVerified(shard);
                 },
                 failure -> faults.handleFailure(loaded.getPosition().tick(), failure));
     }

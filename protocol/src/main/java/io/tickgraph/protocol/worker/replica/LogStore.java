@@ -255,7 +255,10 @@ public final class LogStore {
     }
 
     private void writeBacklog(Segment segment) {
-        lastWriteNanos = environment.getNanos();
+        // A log that was idle may be written twice in succession, since the records after a takeover arrive one by one.
+        long nowNanos = environment.getNanos();
+        long intervalNanos = timing.logSyncIntervalNanos();
+        lastWriteNanos = nowNanos - Math.clamp(nowNanos - lastWriteNanos - intervalNanos, 0, intervalNanos);
         var group = new ArrayList<LogRecord>();
         long groupBytes = 0;
         for (Iterator<Pending> iterator = backlog.iterator(); iterator.hasNext() && groupBytes < MAX_SEGMENT_BYTES; ) {

@@ -3,6 +3,7 @@ package io.tickgraph.protocol.worker.replication;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.transfer.TransferScheduler;
+import io.tickgraph.protocol.worker.common.DeferredSends;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.replica.Replica;
 import io.tickgraph.protocol.worker.replica.ReplicaRecovery;
@@ -23,18 +24,27 @@ public final class CheckpointServer {
 
     private static final int LEASE_INTERVALS = 30;
 
+    /** One chunk per tick would prolong the download of a larger file. */
+    private static final long MAX_DEFERRED_FILE_BYTES = 4L << 20;
+
     private final Environment environment;
     private final RunDescription run;
     private final ReplicaStore store;
+    private final DeferredSends deferredSends;
     private final Map<Integer, Map<String, Long>> leaseExpiryNanos = new HashMap<>();
     private final Map<Integer, Map<String, LogPosition>> completedDownloads = new HashMap<>();
     private final BitSet verifyingShards = new BitSet();
 
     public CheckpointServer(
-            Environment environment, RunDescription run, ReplicaStore store, TransferScheduler transfers) {
+            Environment environment,
+            RunDescription run,
+            ReplicaStore store,
+            TransferScheduler transfers,
+            DeferredSends deferredSends) {
         this.environment = environment;
         this.run = run;
         this.store = store;
+        this.deferredSends = deferredSends;
         long delayNanos = 0;
         for (int shard = 0; shard < run.spec().getShardCount(); shard++) {
             Replica replica = store.getReplica(shard);
@@ -94,9 +104,15 @@ public final class CheckpointServer {
                     checkpoint.readBytes(request.offset(), data);
                     return data;
                 },
-                data -> environment.send(
-                        address,
-                        new PeerMessage.Chunk(run.generation(), shard, request.position(), request.offset(), data)),
+                data -> {
+                    var chunk =
+                            new PeerMessage.Chunk(run.generation(), shard, request.position(), request.offset(), data);
+                    if (replica.getLayout().sizeBytes() <= MAX_DEFERRED_FILE_BYTES) {
+                        deferredSends.deferSend(() -> environment.send(address, chunk));
+                    } else {
+                        environment.send(address, chunk);
+                    }
+                },
                 () -> {});
     }
 

@@ -8,6 +8,7 @@ import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.transfer.TransferPriority;
 import io.tickgraph.protocol.transfer.TransferScheduler;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
+import io.tickgraph.protocol.worker.common.DeferredSends;
 import io.tickgraph.protocol.worker.common.LocalPlacement;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.replica.PinnedRecords;
@@ -27,9 +28,6 @@ import java.util.concurrent.Callable;
 
 /** Streams this worker's logs to the followers that subscribe to them, and offers them its checkpoints. */
 public final class LogSender {
-    /** A larger record fills packets of its own, and does not wait for the end of a verification round. */
-    private static final int MAX_DELAYED_RECORD_BYTES = 256 << 10;
-
     private static final long MAX_QUEUED_BYTES = 8L << 20;
     private static final long MAX_MESSAGE_BYTES = 2L << 20;
     private static final long MAX_THROTTLED_MESSAGE_BYTES = 128L << 10;
@@ -43,9 +41,12 @@ public final class LogSender {
     private final CoordinatorView coordinator;
     private final ReplicaStore store;
     private final TransferScheduler transfers;
+    private final DeferredSends deferredSends;
     private final WorkerTiming timing;
     private final Map<String, LinkedHashMap<Integer, Subscription>> subscriptionsByAddress = new TreeMap<>();
     private OptionalLong sendDeadlineNanos = OptionalLong.empty();
+
+    private boolean hasDeferredSend;
 
     private static final class Subscription {
         /** The last position sent. */
@@ -70,12 +71,14 @@ public final class LogSender {
             RunDescription run,
             CoordinatorView coordinator,
             ReplicaStore store,
-            TransferScheduler transfers) {
+            TransferScheduler transfers,
+            DeferredSends deferredSends) {
         this.environment = environment;
         this.run = run;
         this.coordinator = coordinator;
         this.store = store;
         this.transfers = transfers;
+        this.deferredSends = deferredSends;
         timing = environment.getSettings().worker();
     }
 
@@ -117,12 +120,20 @@ public final class LogSender {
     }
 
     public void handleAppend(int shard) {
-        if (coordinator.getPlacement().isSource(shard)) {
-            Replica replica = store.getReplica(shard);
-            boolean isUrgent = replica.getLastRecordBytes() > MAX_DELAYED_RECORD_BYTES
-                    || replica.getLastPosition().tick() == run.spec().finalTick();
-            scheduleSend(isUrgent ? MIN_SEND_DELAY_NANOS : timing.verificationIntervalNanos());
+        if (!hasDeferredSend && coordinator.getPlacement().isSource(shard)) {
+            hasDeferredSend = true;
+            deferredSends.deferSend(() -> {
+                hasDeferredSend = false;
+                sendPendingRecords();
+            });
         }
+    }
+
+    /** Returns whether a follower is about to become the primary of {@code shard}, and so needs each record at once. */
+    public boolean hasSubscribedSuccessor(int shard) {
+        String address = coordinator.getPlacement().findSuccessor(shard);
+        Map<Integer, Subscription> subscriptions = address == null ? null : subscriptionsByAddress.get(address);
+        return subscriptions != null && subscriptions.containsKey(shard);
     }
 
     public void sendPendingRecords() {
