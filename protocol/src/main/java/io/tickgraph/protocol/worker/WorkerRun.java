@@ -17,6 +17,7 @@ import io.tickgraph.protocol.worker.execution.JobRunner;
 import io.tickgraph.protocol.worker.execution.LoadedShard;
 import io.tickgraph.protocol.worker.execution.ShardLoader;
 import io.tickgraph.protocol.worker.execution.ShardRunner;
+import io.tickgraph.protocol.worker.execution.TickTasks;
 import io.tickgraph.protocol.worker.execution.Topologies;
 import io.tickgraph.protocol.worker.execution.VerificationQueue;
 import io.tickgraph.protocol.worker.replica.Replica;
@@ -45,6 +46,7 @@ final class WorkerRun implements ReplicaStore.Listener {
     private final PeerMonitor peers;
     private final DeferredSends deferredSends;
     private final TickExchange exchange;
+    private final TickTasks tickTasks;
     private final LogSender logSender;
     private final LogFollower logFollower;
     private final VerificationQueue verifications;
@@ -74,6 +76,7 @@ final class WorkerRun implements ReplicaStore.Listener {
                 generation.resources());
         loader = new ShardLoader(
                 run, topologies, store.getDirectory(), services.memory(), generation.resources(), inputs::getProgram);
+        tickTasks = new TickTasks(scope, settings.coreCount());
         peers = new PeerMonitor(scope);
         deferredSends = new DeferredSends(scope);
         exchange = new TickExchange(
@@ -112,7 +115,7 @@ final class WorkerRun implements ReplicaStore.Listener {
         switch (order) {
             case Order.Placement placement when session.acceptPlacement(placement) -> applyPlacement(previous);
             case Order.PlacementChange change when session.acceptPlacementChange(change) -> applyPlacement(previous);
-            case Order.Release release -> exchange.handleRelease(release);
+            case Order.Release release -> tickTasks.collectTasks(() -> exchange.handleRelease(release));
             case Order.Poll poll -> handlePoll(poll);
             case Order.JobRequest request -> jobs.handleRequest(request);
             case Order.FlipBit flip
@@ -127,8 +130,8 @@ final class WorkerRun implements ReplicaStore.Listener {
             scope.send(address, new PeerMessage.Acknowledgement(run.generation()));
         }
         switch (message) {
-            case PeerMessage.Batches batches -> exchange.handleBatches(address, batches);
-            case PeerMessage.Bundle bundle -> exchange.handleBundle(address, bundle);
+            case PeerMessage.Batches batches -> tickTasks.collectTasks(() -> exchange.handleBatches(address, batches));
+            case PeerMessage.Bundle bundle -> tickTasks.collectTasks(() -> exchange.handleBundle(address, bundle));
             case PeerMessage.FetchBatches fetch -> exchange.handleFetch(address, fetch);
             case PeerMessage.Subscribe subscribe -> logSender.handleSubscribe(address, subscribe);
             case PeerMessage.Acknowledgement _ -> peers.handleAcknowledgement(address);
@@ -274,7 +277,7 @@ final class WorkerRun implements ReplicaStore.Listener {
     private ShardRunner getRunner(int shard) {
         ShardRunner runner = runners[shard];
         if (runner == null) {
-            runner = new ShardRunner(scope, session, store, loader, exchange, verifications, shard);
+            runner = new ShardRunner(scope, session, store, loader, exchange, tickTasks, verifications, shard);
             runners[shard] = runner;
         }
         return runner;

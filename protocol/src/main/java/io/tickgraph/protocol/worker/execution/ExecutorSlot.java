@@ -33,6 +33,11 @@ final class ExecutorSlot {
         RELEASING
     }
 
+    /** Starts a task, and later calls exactly one of the callbacks. */
+    interface Launcher<T> {
+        void startTask(Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure);
+    }
+
     ExecutorSlot(Environment environment, ShardLoader loader, int shard, Runnable onIdle) {
         this.environment = environment;
         this.loader = loader;
@@ -70,7 +75,7 @@ final class ExecutorSlot {
         state = loader.tryReserveMemory(shard) ? State.LOADING : State.OUT_OF_MEMORY;
         if (state == State.LOADING) {
             submitTask(
-                    lane,
+                    createLauncher(lane),
                     loader.createLoadTask(shard, hasCheckpoint),
                     result -> {
                         loaded = result;
@@ -83,10 +88,14 @@ final class ExecutorSlot {
 
     /** Requires {@link #isIdle}. A callback runs even if the executor is discarded meanwhile; a failure discards it. */
     <T> void runTask(Environment.Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+        runTask(this.<T>createLauncher(lane), task, onSuccess, onFailure);
+    }
+
+    <T> void runTask(Launcher<T> launcher, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
         LoadedShard current = Objects.requireNonNull(loaded);
         state = State.BUSY;
         submitTask(
-                lane,
+                launcher,
                 () -> {
                     try {
                         return task.call();
@@ -118,11 +127,14 @@ final class ExecutorSlot {
         onIdle.run();
     }
 
+    private <T> Launcher<T> createLauncher(Environment.Lane lane) {
+        return (task, onSuccess, onFailure) -> environment.submit(lane, task, onSuccess, onFailure);
+    }
+
     private <T> void submitTask(
-            Environment.Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+            Launcher<T> launcher, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
         addUser();
-        environment.submit(
-                lane,
+        launcher.startTask(
                 task,
                 result -> {
                     onSuccess.accept(result);

@@ -46,6 +46,7 @@ public final class LoadedShard implements AutoCloseable {
     /** The duration of the next tick's early work, or -1 before that work. */
     private long earlyNanos = -1;
 
+    private long lastTickNanos;
     private long busyNanosSinceCheckpoint;
 
     private volatile @Nullable StateCapture capture;
@@ -101,6 +102,10 @@ public final class LoadedShard implements AutoCloseable {
         return List.copyOf(unsealedRows);
     }
 
+    long getLastTickNanos() {
+        return lastTickNanos;
+    }
+
     long getBusyNanosSinceCheckpoint() {
         return busyNanosSinceCheckpoint;
     }
@@ -134,8 +139,8 @@ public final class LoadedShard implements AutoCloseable {
             unsealedRows.add(executed.output());
         }
         earlyNanos = -1;
-
-        busyNanosSinceCheckpoint += executed.getBusyNanos();
+        lastTickNanos = executed.getBusyNanos();
+        busyNanosSinceCheckpoint += lastTickNanos;
     }
 
     List<LogRecord> takeVerifiedRecords() {

@@ -38,6 +38,7 @@ public final class ShardRunner {
     private final CoordinatorView coordinator;
     private final ReplicaStore store;
     private final TickSource ticks;
+    private final TickTasks tickTasks;
     private final VerificationQueue verifications;
     private final int shard;
     private final Replica replica;
@@ -60,12 +61,14 @@ public final class ShardRunner {
             ReplicaStore store,
             ShardLoader loader,
             TickSource ticks,
+            TickTasks tickTasks,
             VerificationQueue verifications,
             int shard) {
         this.environment = environment;
         this.coordinator = coordinator;
         this.store = store;
         this.ticks = ticks;
+        this.tickTasks = tickTasks;
         this.verifications = verifications;
         this.shard = shard;
         run = loader.run;
@@ -266,7 +269,7 @@ public final class ShardRunner {
         var request = new ExecutedTick.Request(
                 shard, loaded.getPosition(), ready.tick(), ready.inputs(), null, loaded.getEarlyNanos());
         slot.runTask(
-                Environment.Lane.COMPUTE,
+                createTickLauncher(loaded),
                 () -> ExecutedTick.execute(environment, run, loaded.executor, request),
                 executed -> {
                     boolean isUrgent = isFirstExecution
@@ -281,9 +284,13 @@ public final class ShardRunner {
                         faults.handleFailure(ready.tick(), ShardFaults.attributeHeapExhaustion(run.spec(), failure)));
     }
 
+    private <T> ExecutorSlot.Launcher<T> createTickLauncher(LoadedShard loaded) {
+        return (task, onSuccess, onFailure) -> tickTasks.addTask(loaded.getLastTickNanos(), task, onSuccess, onFailure);
+    }
+
     private void prepareTick(LoadedShard loaded) {
         slot.runTask(
-                Environment.Lane.COMPUTE,
+                createTickLauncher(loaded),
                 () -> {
                     long startNanos = environment.getNanos();
                     loaded.executor.prepareNextTick();
