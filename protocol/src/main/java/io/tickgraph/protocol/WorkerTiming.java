@@ -7,7 +7,7 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
  * The intervals and timeouts of a worker.
  *
  * @param verificationIntervalNanos between two verifications of a primary's state, after which its records leave
- * @param maxSendDeferralNanos for which records and checkpoints wait for the end of a tick
+ * @param maxDeferralNanos for which records, captures and checkpoint chunks wait for the end of a tick
  * @param logSyncIntervalNanos the least mean time between two writes of the log
  * @param segmentAgeNanos after which the log continues in a new segment
  * @param resendIntervalNanos the unit of the timeouts of requests to peers
@@ -19,7 +19,7 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
  */
 public record WorkerTiming(
         long verificationIntervalNanos,
-        long maxSendDeferralNanos,
+        long maxDeferralNanos,
         long logSyncIntervalNanos,
         long segmentAgeNanos,
         long resendIntervalNanos,

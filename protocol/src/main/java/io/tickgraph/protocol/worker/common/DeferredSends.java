@@ -22,7 +22,7 @@ public final class DeferredSends {
         sends.add(send);
         if (sends.size() == 1) {
             long expectedFlushCount = flushCount;
-            environment.schedule(environment.getSettings().worker().maxSendDeferralNanos(), () -> {
+            environment.schedule(environment.getSettings().worker().maxDeferralNanos(), () -> {
                 if (flushCount == expectedFlushCount) {
                     flushSends();
                 }

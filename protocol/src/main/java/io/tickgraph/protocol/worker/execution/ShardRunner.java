@@ -53,7 +53,7 @@ public final class ShardRunner {
     /** The executor verifies its state when it is idle, and at the latest after this tick. */
     private int verificationDeadlineTick = NO_DEADLINE;
 
-    private record Operation(Consumer<LoadedShard> start, Runnable onAbort) {}
+    private record Operation(Consumer<LoadedShard> start, Runnable onAbort, long requestNanos) {}
 
     public ShardRunner(
             Environment environment,
@@ -132,7 +132,8 @@ public final class ShardRunner {
                     faults.handleFailure(loaded.getPosition().tick() + 1, failure);
                     onAbort.run();
                 }),
-                onAbort));
+                onAbort,
+                environment.getNanos()));
         startNextTask();
     }
 
@@ -195,11 +196,12 @@ public final class ShardRunner {
     private void advanceExecutor(LoadedShard loaded) {
         boolean isBehindLog =
                 replica.getLastPosition().tick() > loaded.getVerifiedPosition().tick();
-        boolean canExecute = isPrimary() && !isBehindLog && operations.isEmpty();
+        boolean isOperationDue = isOperationDue(loaded);
+        boolean canExecute = isPrimary() && !isBehindLog && !isOperationDue;
         int lastTick = loaded.getPosition().tick();
         if (loaded.hasUnverifiedRecords() && (!canExecute || lastTick >= verificationDeadlineTick)) {
             verifyState(loaded);
-        } else if (!operations.isEmpty()) {
+        } else if (isOperationDue) {
             operations.removeFirst().start().accept(loaded);
         } else if (isBehindLog) {
             replayLog(loaded);
@@ -213,6 +215,15 @@ public final class ShardRunner {
                 verifyState(loaded);
             }
         }
+    }
+
+    /** A capture undoes the early work of the next tick, so it waits briefly for that tick to be executed. */
+    private boolean isOperationDue(LoadedShard loaded) {
+        return !operations.isEmpty()
+                && (!isCapturing
+                        || loaded.needsPreparation()
+                        || environment.getNanos() - operations.getFirst().requestNanos()
+                                > environment.getSettings().worker().maxDeferralNanos());
     }
 
     /** A heavy state is restored on a disk thread, so that it does not hold up the ticks of other shards. */
