@@ -1,5 +1,7 @@
 # Stragglers: detection, takeover and balancing
 
+The timeouts, the balancer and the rule for slow workers below have been replaced; see [planner.md](planner.md).
+
 ## Waiting or taking over
 
 Under the standard fault load a worker pauses for 30 s every 300 ticks. Waiting would add 66 x 30 s = 33 minutes to the

@@ -11,15 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * Selects workers for the copies of one list of blobs, given one set of live workers.
  *
- * <p>The list uses a pool of m machines, sorted by name. Blob i prefers machine {@code i % m}, then machines at a
- * distance that depends on {@code i / m}. Every m consecutive blobs thus load all machines equally, and the blobs of one
- * machine have their other copies on many. Coordinators that place different blobs of a list agree without
- * communicating.
+ * <p>The list uses a pool of m machines, sorted by name. {@link ReplicaSets} ranks them for each blob, so
+ * coordinators that place different blobs of a list agree without communicating.
  */
 final class BlobPlacement {
     private static final int BASE_POOL_MACHINES = 32;
@@ -87,8 +84,8 @@ final class BlobPlacement {
 
     /** Selects an {@code eligible} worker for one more copy of the blob at {@code blobIndex} of the list. */
     Optional<Holder> selectWorker(int blobIndex, Predicate<Holder> eligible) {
-        List<String> preferred = IntStream.range(0, pool.size())
-                .mapToObj(rank -> getPoolMachine(blobIndex, rank))
+        List<String> preferred = ReplicaSets.rankMachines(blobIndex, pool.size())
+                .mapToObj(pool::get)
                 .toList();
         List<String> machines = new ArrayList<>(preferred);
         machines.removeIf(machine -> copyCountsByMachine.getOrDefault(machine, 0) >= maxCopiesPerMachine);
@@ -105,12 +102,6 @@ final class BlobPlacement {
                 .flatMap(machine -> workersByMachine.getOrDefault(machine, List.of()).stream())
                 .filter(eligible)
                 .findFirst();
-    }
-
-    private String getPoolMachine(int blobIndex, int rank) {
-        int round = blobIndex / pool.size();
-        int distance = rank == 0 ? 0 : 1 + ((BlobIndex.REPLICA_COUNT - 1) * round + rank - 1) % (pool.size() - 1);
-        return pool.get((blobIndex + distance) % pool.size());
     }
 
     private void recordCopy(Holder worker) {

@@ -8,6 +8,7 @@ import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.LiveNodes;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.blob.BlobCatalog;
+import io.tickgraph.protocol.blob.ReplicaSets;
 import io.tickgraph.storage.BlobRef;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Assigns the shards of one graph to one worker per machine, then replicates them. The job learns from the workers what
@@ -183,6 +185,7 @@ final class GenerationJob {
         List<Participant> selected = usable.stream()
                 .filter(participant -> machines.add(participant.worker.machine()))
                 .toList();
+        List<String> pool = machines.stream().sorted().toList();
         for (Participant participant : selected) {
             Map<Integer, Long> assigned = participant.assignedNanosByShard;
             // A fast machine may generate twice its share, because replication tops every machine up to three shares.
@@ -192,7 +195,12 @@ final class GenerationJob {
                             - participant.getStoredShards().size());
             int previousCount = assigned.size();
             while (assigned.size() < assignmentLimit && coveredShards.cardinality() < spec.shardCount()) {
-                int shard = coveredShards.nextClearBit(0);
+                int machineIndex = pool.indexOf(participant.worker.machine());
+                int shard = IntStream.range(0, spec.shardCount())
+                        .filter(index -> !coveredShards.get(index)
+                                && ReplicaSets.containsMachine(index, pool.size(), machineIndex))
+                        .findFirst()
+                        .orElse(coveredShards.nextClearBit(0));
                 if (assigned.putIfAbsent(shard, environment.getNanos()) != null) {
                     break; // This worker is the straggler.
                 }

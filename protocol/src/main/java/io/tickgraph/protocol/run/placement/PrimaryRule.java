@@ -65,6 +65,11 @@ final class PrimaryRule {
                 .map(view::getWorker)
                 .filter(canRebuild);
         return selectExecutor(shard, candidates)
+                .or(() -> selectExecutor(
+                        shard,
+                        assignment.members().stream()
+                                .map(view::getWorker)
+                                .filter(canRebuild.and(worker -> worker.health().isHealthy()))))
                 .or(() -> selectExecutor(shard, holders.stream()))
                 .map(worker -> new Outcome(demoted.withRole(worker.name(), ReplicaRole.PRIMARY, view)))
                 .orElseGet(() -> copyToWorkerWithMemory(demoted));

@@ -119,6 +119,8 @@ final class ReplicaRule {
                                         other -> view.getHealth(other).isHealthy())
                                 .size())
                         .thenComparing(member -> view.getWorker(member).isInPool())
+                        // The original replica sets are few, and their graph files are in memory.
+                        .thenComparingInt(member -> -member.firstVersion())
                         .thenComparingInt(member -> -occupancy
                                 .getMemberShards(view.getWorker(member))
                                 .size()))

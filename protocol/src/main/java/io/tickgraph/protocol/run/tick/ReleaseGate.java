@@ -19,6 +19,7 @@ public final class ReleaseGate {
     private int workerCount = 1;
     private double nanosPerLogByte;
     private long lastReleaseNanos;
+    private long releasedTick = -1;
     private long logBoundUntilTick = -1;
 
     public ReleaseGate(TickWindow window, long nowNanos) {
@@ -36,13 +37,17 @@ public final class ReleaseGate {
         }
     }
 
-    /** Returns whether the next tick may be released now, and if so counts it as released. */
+    /** Returns whether the next tick may be released now, and if so counts it and its setup rounds as released. */
     public boolean tryRelease(long nowNanos) {
+        if (releasedTick > window.getCompleted().tick()) {
+            return true;
+        }
         if (window.getFillFraction(workerCount) >= 1
                 || nowNanos - lastReleaseNanos < (long) (nanosPerLogByte * window.getLastTickLogBytes())) {
             logBoundUntilTick = (long) window.getCompleted().tick() + LOG_BOUND_TICK_COUNT;
             return false;
         }
+        releasedTick = window.getCompleted().tick() + 1L;
         lastReleaseNanos = nowNanos;
         return true;
     }
