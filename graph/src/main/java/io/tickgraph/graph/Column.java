@@ -1,5 +1,6 @@
 package io.tickgraph.graph;
 
+import org.agrona.UnsafeApi;
 /** A read-only array of 64-bit values, each stored as {@code base + (packed << shift)} in {@code bitWidth} bits. */
 public final class Column {
     private final Section data;
@@ -20,6 +21,35 @@ public final class Column {
     public long getLong(int index) {
         long bitOffset = (long) index * bitWidth;
         return base + (((data.getLong(bitOffset >>> 3) >>> (bitOffset & 7)) & mask) << shift);
+    }
+
+    /** Stores the values at {@code indexes[0..count)} in {@code output}, from {@code outputStart}. */
+    public void gatherValues(int[] indexes, int count, long[] output, int outputStart) {
+        touchValues(indexes, count);
+        for (int position = 0; position < count; position++) {
+            output[outputStart + position] = getLong(indexes[position]);
+        }
+    }
+
+    /** Stores {@code count} values, at every eighth index from {@code firstIndex}. They are whole bytes apart. */
+    void copyEveryEighthValue(int firstIndex, int count, long[] output) {
+        if (count <= 0) {
+            return;
+        }
+        long bitOffset = (long) firstIndex * bitWidth;
+        data.getAddress((bitOffset >>> 3) + (count - 1L) * bitWidth);
+        copyWords(data.getAddress(bitOffset >>> 3), bitWidth, count, output);
+        for (int index = 0; index < count; index++) {
+            output[index] = base + (((output[index] >>> (int) (bitOffset & 7)) & mask) << shift);
+        }
+    }
+
+    private static void copyWords(long address, long strideBytes, int count, long[] output) {
+        long source = address;
+        for (int index = 0; index < count; index++) {
+            output[index] = UnsafeApi.getLong(source);
+            source += strideBytes;
+        }
     }
 
     /** Returns a value of a {@link AttributeType#FLOAT} column. */

@@ -179,6 +179,19 @@ public final class GraphShard {
         return (firstContiguousId >= 0 ? firstContiguousId : vertexIdOffsets.getLong(vertex)) + vertex;
     }
 
+    /** Stores the ids of {@code vertices[0..count)} in {@code output}, from {@code outputStart}. */
+    public void gatherVertexIds(int[] vertices, int count, long[] output, int outputStart) {
+        vertexIdOffsets.touchValues(vertices, count);
+        for (int position = 0; position < count; position++) {
+            output[outputStart + position] = getVertexId(vertices[position]);
+        }
+    }
+
+    /** Stores {@code getVertexId(v) - v} for every eighth vertex {@code v} in {@code firstVertex..endVertex-1}. */
+    public void copyEveryEighthIdOffset(int firstVertex, int endVertex, long[] output) {
+        vertexIdOffsets.copyEveryEighthValue(firstVertex, Math.ceilDiv(endVertex - firstVertex, 8), output);
+    }
+
     /** Returns whether {@code getVertexId(v) == getVertexId(0) + v} for every vertex. */
     public boolean hasContiguousIds() {
         return vertexCount == 0 || getVertexId(vertexCount - 1) - getVertexId(0) == vertexCount - 1;

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.memory;
 
+import io.tickgraph.graph.Prefetcher;
 import java.util.Arrays;
 import org.agrona.UnsafeApi;
 
@@ -22,9 +23,6 @@ public class CheckedArray extends NativeArray implements CheckedState {
     private final byte[] accessFlags;
 
     private boolean tracksAccesses;
-
-    /** The sum of the prefetched bytes. Storing it keeps the compiler from removing the loads. */
-    int prefetchChecksum;
 
     public CheckedArray(int length, int elementBytes, NativeArena arena) {
         super(length, elementBytes, arena);
@@ -80,7 +78,9 @@ public class CheckedArray extends NativeArray implements CheckedState {
         long valueMask = getValueMask();
         long spanBytes = (long) (indexes[count - 1] - indexes[0]) << sizeShift;
         if (spanBytes < (long) count * MAX_STREAMED_BYTES_PER_ELEMENT) {
-            prefetchChecksum = NativeMemory.prefetchRange(getAddress(indexes[0]), (int) spanBytes);
+            Prefetcher.getCurrent().touchRange(getAddress(indexes[0]) & -Long.BYTES, (int) spanBytes);
+        } else {
+            Prefetcher.getCurrent().touchElements(address, 1L << sizeShift, indexes, 0, count);
         }
         for (int position = 0; position < count; position++) {
             values[position] = UnsafeApi.getLong(address + ((long) indexes[position] << sizeShift)) & valueMask;

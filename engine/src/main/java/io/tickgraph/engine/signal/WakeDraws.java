@@ -1,5 +1,6 @@
 package io.tickgraph.engine.signal;
 
+import io.tickgraph.graph.GraphShard;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.engine.memory.IndexSet;
@@ -9,7 +10,7 @@ import java.util.stream.LongStream;
 import org.agrona.UnsafeApi;
 
 /**
- * Rules out most wake draws of a range of vertices with consecutive ids, by their highest byte. Each loop applies 64-bit
+ * Rules out most wake draws of a range of vertices by their highest byte. Each loop applies 64-bit
  * operations to arrays at one index, so the JIT compiler vectorizes it. An element has one byte for each of 8 vertices.
  */
 final class WakeDraws {
@@ -28,16 +29,23 @@ final class WakeDraws {
     private final long[] counts = new long[MAX_GROUP_COUNT];
     private final long[] draws = new long[MAX_GROUP_COUNT];
 
-    /**
-     * Draws for {@code vertexCount} vertices, a multiple of 64, whose 8-bit counts start at {@code countsAddress}.
-     *
-     * @param firstState the input of the mixing function for the first vertex
-     */
-    void drawRange(long countsAddress, int vertexCount, long firstState, int unitsPerCount) {
+    /** For one vertex of each group, what its id adds to the input of the mixing function. */
+    private final long[] stateOffsets = new long[MAX_GROUP_COUNT];
+
+    /** Draws for {@code vertexCount} vertices, a multiple of 64, whose 8-bit counts start at {@code countsAddress}. */
+    void drawRange(GraphShard graph, int firstVertex, int vertexCount, long countsAddress, long tickKey, int unitsPerCount) {
         int groupCount = Objects.checkIndex(vertexCount, MAX_VERTEX_COUNT + 1) / Long.BYTES;
         UnsafeApi.copyMemory(null, countsAddress, counts, NativeMemory.LONG_ARRAY_OFFSET, vertexCount);
-        for (int lane = 0; lane < Long.BYTES; lane++) {
-            drawLane(draws, groupCount, firstState + lane * Hashing.GAMMA);
+        boolean hasContiguousIds = graph.hasContiguousIds();
+        int endVertex = Math.min(graph.getVertexCount(), firstVertex + vertexCount);
+        for (int vertex = firstVertex; vertex < firstVertex + Long.BYTES; vertex++) {
+            if (hasContiguousIds) {
+                drawLane(draws, groupCount, tickKey + (graph.getVertexId(0) + vertex) * Hashing.GAMMA, GROUP_OFFSETS);
+            } else {
+                graph.copyEveryEighthIdOffset(vertex, endVertex, stateOffsets);
+                convertToStateOffsets(stateOffsets, groupCount);
+                drawLane(draws, groupCount, tickKey + vertex * Hashing.GAMMA, stateOffsets);
+            }
         }
         compareDraws(counts, draws, groupCount, Math.ceilDiv(unitsPerCount, RandomWake.UNIT_COUNT >> Byte.SIZE));
     }
@@ -51,10 +59,16 @@ final class WakeDraws {
         return bits;
     }
 
-    /** Shifts the draw of one vertex of each group into {@code draws}. The compiler does not vectorize a larger body. */
-    private static void drawLane(long[] draws, int groupCount, long state) {
+    private static void convertToStateOffsets(long[] idOffsets, int groupCount) {
         for (int group = 0; group < groupCount; group++) {
-            draws[group] = (draws[group] >>> Byte.SIZE) | (Hashing.mix64(state + GROUP_OFFSETS[group]) & HIGH_BYTE);
+            idOffsets[group] = idOffsets[group] * Hashing.GAMMA + GROUP_OFFSETS[group];
+        }
+    }
+
+    /** Shifts the draw of one vertex of each group into {@code draws}. The compiler does not vectorize a larger body. */
+    private static void drawLane(long[] draws, int groupCount, long state, long[] offsets) {
+        for (int group = 0; group < groupCount; group++) {
+            draws[group] = (draws[group] >>> Byte.SIZE) | (Hashing.mix64(state + offsets[group]) & HIGH_BYTE);
         }
     }
 

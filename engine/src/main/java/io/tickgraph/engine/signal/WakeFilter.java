@@ -1,6 +1,5 @@
 package io.tickgraph.engine.signal;
 
-import io.tickgraph.api.Hashing;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.engine.memory.CheckedLong;
@@ -43,7 +42,7 @@ final class WakeFilter {
         this.nonWaking = nonWaking;
         stream = Objects.requireNonNull(plan.type().randomWake()).stream();
         supportsBulkDraws =
-                plan.hasWideVectors() && graph.hasContiguousIds() && unitsPerCount <= WakeDraws.MAX_UNITS_PER_COUNT;
+                plan.hasWideVectors() && unitsPerCount <= WakeDraws.MAX_UNITS_PER_COUNT;
         candidates = parts.addPart(new SourceList(0));
         preparedTick = parts.addPart(new CheckedLong());
     }
@@ -133,9 +132,7 @@ final class WakeFilter {
         WakeDraws draws = Workspace.getCurrent().wakeDraws;
         int firstVertex = firstWord << IndexSet.WORD_SHIFT;
         draws.drawRange(
-                counts.getAddress(firstVertex),
-                (endWord - firstWord) << IndexSet.WORD_SHIFT,
-                tickKey + graph.getVertexId(firstVertex) * Hashing.GAMMA,
+graph, firstVertex, (endWord - firstWord) << IndexSet.WORD_SHIFT, counts.getAddress(firstVertex), tickKey,
                 unitsPerCount);
         for (int word = firstWord; word < endWord; word++) {
             long bits = draws.getWord(word - firstWord) | counts.getCarriers().getWord(word);

@@ -64,9 +64,7 @@ public final class ColumnCache {
         clearSlots();
         System.arraycopy(source, start, vertices, 0, count);
         vertexCount = count;
-        for (int position = 0; position < count; position++) {
-            words[VERTEX_IDS + position] = graph.getVertexId(vertices[position]);
-        }
+        graph.gatherVertexIds(vertices, count, words, VERTEX_IDS);
     }
 
     public int getVertex(int position) {
@@ -104,10 +102,7 @@ public final class ColumnCache {
         if (!claimSlot(key, position)) {
             return attribute.getLong(vertices[position]);
         }
-        int offset = getValueOffset(getSlot(key));
-        for (int index = position; index < vertexCount; index++) {
-            words[offset + index] = attribute.getLong(vertices[index]);
-        }
+        attribute.gatherValues(vertices, vertexCount, words, getValueOffset(getSlot(key)));
         return getCached(key, position);
     }
 
