@@ -59,13 +59,17 @@ public final class Column {
 
     /** Prefetches the values at {@code indexes[0..count)}. */
     void touchValues(int[] indexes, int count) {
+        touchValues(indexes, 0, count);
+    }
+
+    void touchValues(int[] indexes, int start, int count) {
         if (isConstant()) {
             return;
         }
         Prefetcher prefetcher = Prefetcher.getCurrent();
         long[] addresses = prefetcher.reserveLines(count);
         for (int position = 0; position < count; position++) {
-            addresses[position] = data.getAddress(((long) indexes[position] * bitWidth) >>> 3);
+            addresses[position] = data.getAddress(((long) indexes[start + position] * bitWidth) >>> 3);
         }
         prefetcher.touchWords(addresses, count);
     }

@@ -179,9 +179,14 @@ public final class GraphShard {
         return (firstContiguousId >= 0 ? firstContiguousId : vertexIdOffsets.getLong(vertex)) + vertex;
     }
 
+    /** Prefetches the ids of {@code vertices[start..end)}. */
+    public void touchVertexIds(int[] vertices, int start, int end) {
+        vertexIdOffsets.touchValues(vertices, start, end - start);
+    }
+
     /** Stores the ids of {@code vertices[0..count)} in {@code output}, from {@code outputStart}. */
     public void gatherVertexIds(int[] vertices, int count, long[] output, int outputStart) {
-        vertexIdOffsets.touchValues(vertices, count);
+        touchVertexIds(vertices, 0, count);
         for (int position = 0; position < count; position++) {
             output[outputStart + position] = getVertexId(vertices[position]);
         }

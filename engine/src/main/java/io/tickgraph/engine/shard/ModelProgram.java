@@ -26,6 +26,12 @@ record ModelProgram(
         implements ShardProgram {
     private static final long FIXED_MEMORY_BYTES = 32 << 10;
 
+    /** The active sets, and the undo log of early updates at its limit. */
+    private static final double UPDATE_BYTES_PER_VERTEX = 5;
+
+    /** The draws that are computed ahead unless ids are consecutive. */
+    private static final double WAKE_DRAW_BYTES_PER_VERTEX = 8;
+
     /** A cloned loop must be compiled again, which a run on a smaller graph does not amortize. */
     private static final long MIN_SPECIALIZED_VERTEX_COUNT = 1_000_000;
 
@@ -75,8 +81,8 @@ record ModelProgram(
                 * (double) manifest.edgeCount()
                 / (double) Math.max(1, manifest.vertexCount());
         double cutDegree = meanDegree * manifest.cutFraction();
-        double vertexBytes = 1.0
-                + Integer.BYTES * model.counterTables().size()
+        double vertexBytes = UPDATE_BYTES_PER_VERTEX
+                + (model.signalTypes().stream().anyMatch(type -> type.randomWake() != null) ? WAKE_DRAW_BYTES_PER_VERTEX : 0)
                 + signalProgram.estimateVertexBytes(
                         meanDegree, cutDegree, manifest.schema().directed());
         return FIXED_MEMORY_BYTES + estimateStateBytes(shard) + (long) (vertexBytes * statistics.vertexCount());

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.signal;
 
+import io.tickgraph.api.RandomStream;
 import io.tickgraph.graph.GraphShard;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.api.RandomWake;
@@ -29,24 +30,41 @@ final class WakeDraws {
     private final long[] counts = new long[MAX_GROUP_COUNT];
     private final long[] draws = new long[MAX_GROUP_COUNT];
 
-    /** For one vertex of each group, what its id adds to the input of the mixing function. */
-    private final long[] stateOffsets = new long[MAX_GROUP_COUNT];
+    /** By lane and group, what the vertex's id adds to the input of the mixing function. */
+    private final long[][] stateOffsets = new long[Long.BYTES][MAX_GROUP_COUNT];
 
-    /** Draws for {@code vertexCount} vertices, a multiple of 64, whose 8-bit counts start at {@code countsAddress}. */
-    void drawRange(GraphShard graph, int firstVertex, int vertexCount, long countsAddress, long tickKey, int unitsPerCount) {
-        int groupCount = Objects.checkIndex(vertexCount, MAX_VERTEX_COUNT + 1) / Long.BYTES;
-        UnsafeApi.copyMemory(null, countsAddress, counts, NativeMemory.LONG_ARRAY_OFFSET, vertexCount);
-        boolean hasContiguousIds = graph.hasContiguousIds();
-        int endVertex = Math.min(graph.getVertexCount(), firstVertex + vertexCount);
-        for (int vertex = firstVertex; vertex < firstVertex + Long.BYTES; vertex++) {
-            if (hasContiguousIds) {
-                drawLane(draws, groupCount, tickKey + (graph.getVertexId(0) + vertex) * Hashing.GAMMA, GROUP_OFFSETS);
-            } else {
-                graph.copyEveryEighthIdOffset(vertex, endVertex, stateOffsets);
-                convertToStateOffsets(stateOffsets, groupCount);
-                drawLane(draws, groupCount, tickKey + vertex * Hashing.GAMMA, stateOffsets);
+    /** Draws for {@code groupCount} groups of vertices with consecutive ids. */
+    void drawForConsecutiveIds(long tickKey, long firstId, int groupCount) {
+        for (int lane = 0; lane < Long.BYTES; lane++) {
+            drawLane(draws, groupCount, tickKey + (firstId + lane) * Hashing.GAMMA, GROUP_OFFSETS);
+        }
+    }
+
+    /** Draws for {@code groupCount} groups from {@code firstVertex}, a multiple of {@link #MAX_VERTEX_COUNT}. */
+    void drawForAnyIds(GraphShard graph, RandomStream stream, int tick, int firstVertex, int groupCount, WakeDrawCache cache) {
+        if (cache.loadDraws(firstVertex, tick, draws, groupCount)) {
+            return;
+        }
+        int endVertex = Math.min(graph.getVertexCount(), firstVertex + MAX_VERTEX_COUNT);
+        for (int lane = 0; lane < Long.BYTES; lane++) {
+            graph.copyEveryEighthIdOffset(firstVertex + lane, endVertex, stateOffsets[lane]);
+            convertToStateOffsets(stateOffsets[lane], groupCount);
+        }
+        for (int ahead = WakeDrawCache.countTicksAhead(firstVertex, tick); ahead >= 0; ahead--) {
+            long tickKey = stream.computeTickKey(tick + ahead, 0);
+            for (int lane = 0; lane < Long.BYTES; lane++) {
+                drawLane(draws, groupCount, tickKey + ((long) firstVertex + lane) * Hashing.GAMMA, stateOffsets[lane]);
+            }
+            if (ahead > 0) {
+                cache.storeDraws(firstVertex, tick + ahead, draws, groupCount);
             }
         }
+    }
+
+    /** Compares the draws with the 8-bit counts at {@code countsAddress}, for {@link #getWord}. */
+    void compareWithCounts(long countsAddress, int groupCount, int unitsPerCount) {
+        long sizeBytes = (long) Objects.checkIndex(groupCount, MAX_GROUP_COUNT + 1) * Long.BYTES;
+        UnsafeApi.copyMemory(null, countsAddress, counts, NativeMemory.LONG_ARRAY_OFFSET, sizeBytes);
         compareDraws(counts, draws, groupCount, Math.ceilDiv(unitsPerCount, RandomWake.UNIT_COUNT >> Byte.SIZE));
     }
 

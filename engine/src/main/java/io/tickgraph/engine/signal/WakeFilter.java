@@ -1,5 +1,6 @@
 package io.tickgraph.engine.signal;
 
+import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.engine.memory.CheckedLong;
@@ -21,6 +22,7 @@ final class WakeFilter {
     private final IndexSet nonWaking;
     private final int unitsPerCount;
     private final boolean supportsBulkDraws;
+    private final WakeDrawCache drawCache;
 
     /** After {@link #prepareDraws}, a superset of the vertices to find, in any order and with duplicates. */
     private final SourceList candidates;
@@ -43,6 +45,7 @@ final class WakeFilter {
         stream = Objects.requireNonNull(plan.type().randomWake()).stream();
         supportsBulkDraws =
                 plan.hasWideVectors() && unitsPerCount <= WakeDraws.MAX_UNITS_PER_COUNT;
+        drawCache = parts.addPart(new WakeDrawCache(graph.getVertexCount(), NativeArena.createWithHugePages()));
         candidates = parts.addPart(new SourceList(0));
         preparedTick = parts.addPart(new CheckedLong());
     }
@@ -104,7 +107,7 @@ final class WakeFilter {
             int first = output.getSize();
             int endWord = Math.min(wordCount, word + BLOCK_WORD_COUNT);
             if (drawsInBulk) {
-                drawInBulk(tickKey, word, endWord, output);
+                drawInBulk(tick, word, endWord, output);
             } else {
                 listRecipients(word, endWord, output);
             }
@@ -128,12 +131,16 @@ final class WakeFilter {
     }
 
     /** Appends the waking vertices whose draw may succeed by the low byte of their count, or whose count has more. */
-    private void drawInBulk(long tickKey, int firstWord, int endWord, IndexList output) {
+    private void drawInBulk(int tick, int firstWord, int endWord, IndexList output) {
         WakeDraws draws = Workspace.getCurrent().wakeDraws;
         int firstVertex = firstWord << IndexSet.WORD_SHIFT;
-        draws.drawRange(
-graph, firstVertex, (endWord - firstWord) << IndexSet.WORD_SHIFT, counts.getAddress(firstVertex), tickKey,
-                unitsPerCount);
+        int groupCount = (endWord - firstWord) * Long.BYTES;
+        if (graph.hasContiguousIds()) {
+            draws.drawForConsecutiveIds(computeTickKey(tick), graph.getVertexId(firstVertex), groupCount);
+        } else {
+            draws.drawForAnyIds(graph, stream, tick, firstVertex, groupCount, drawCache);
+        }
+        draws.compareWithCounts(counts.getAddress(firstVertex), groupCount, unitsPerCount);
         for (int word = firstWord; word < endWord; word++) {
             long bits = draws.getWord(word - firstWord) | counts.getCarriers().getWord(word);
             output.appendBits(word << IndexSet.WORD_SHIFT, bits & ~nonWaking.getWord(word));
@@ -144,6 +151,7 @@ graph, firstVertex, (endWord - firstWord) << IndexSet.WORD_SHIFT, counts.getAddr
     private void retainSuccesses(long tickKey, IndexList vertices, int first) {
         int[] values = vertices.getValues();
         int end = vertices.getSize();
+        graph.touchVertexIds(values, first, end);
         int size = first;
         for (int index = first; index < end; index++) {
             int vertex = values[index];
