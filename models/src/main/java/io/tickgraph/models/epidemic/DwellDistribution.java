@@ -16,17 +16,14 @@ final class DwellDistribution {
 
     private static final int MAX_TABLE_SIZE = 4096;
     private static final int QUANTILE_BITS = 53;
-    private static final int GUIDE_BITS = 10;
+    private static final int GUIDE_BITS = 9;
     private static final long QUANTILE_COUNT = 1L << QUANTILE_BITS;
 
     private final IntToDoubleFunction survival;
     private final int minTicks;
     /** Element i is the number of quantiles that give at most {@code minTicks + i}; the last is a sentinel. */
     private final long[] thresholds;
-    /**
-     * By the high bits of the quantile, its index in {@link #thresholds} if they determine it, and otherwise the
-     * complement of the first index to examine.
-     */
+    /** The first index of {@link #thresholds} to examine, by the high bits of the quantile. */
     private final short[] guide = new short[1 << GUIDE_BITS];
 
     /** Creates the distribution with P(dwell > d) = {@code survival(d)} for d >= 1. */
@@ -45,8 +42,7 @@ final class DwellDistribution {
         int index = 0;
         for (int bucket = 0; bucket < guide.length; bucket++) {
             index = findIndex((long) bucket << (QUANTILE_BITS - GUIDE_BITS), index);
-            boolean isUnique = index < size && thresholds[index] >= (bucket + 1L) << (QUANTILE_BITS - GUIDE_BITS);
-            guide[bucket] = (short) (isUnique ? index : ~index);
+            guide[bucket] = (short) index;
         }
     }
 
@@ -98,12 +94,8 @@ final class DwellDistribution {
     }
 
     int sampleTicks(long randomBits) {
-        int entry = guide[(int) (randomBits >>> (Long.SIZE - GUIDE_BITS))];
-        return entry >= 0 ? minTicks + entry : sampleAfterMiss(randomBits >>> (Long.SIZE - QUANTILE_BITS), ~entry);
-    }
-
-    private int sampleAfterMiss(long quantile, int startIndex) {
-        int index = findIndex(quantile, startIndex);
+        long quantile = randomBits >>> (Long.SIZE - QUANTILE_BITS);
+        int index = findIndex(quantile, guide[(int) (randomBits >>> (Long.SIZE - GUIDE_BITS))]);
         return index < thresholds.length - 1 ? minTicks + index : searchTicks(quantile, minTicks + index);
     }
 
