@@ -22,8 +22,11 @@ public final class TimerIndex implements CheckedState {
     private final int[] regionBounds;
     private final int[] candidateBlocks = new int[FAN_OUT];
 
-    /** The regions in which so many timers fired last time that the bounds of their blocks would skip little. */
-    private final boolean[] denseRegions;
+    /**
+     * The regions in which so many timers fired last time that bounds would skip little. Their bounds are at most the
+     * tick after that, so no future timer lowers them.
+     */
+    private final IndexSet denseRegions;
 
     /** The expected sum of all bounds. */
     private int boundChecksum;
@@ -37,7 +40,7 @@ public final class TimerIndex implements CheckedState {
         column.setTimerIndex(this);
         blockBounds = new int[IndexSet.countWords(vertexCount)];
         regionBounds = new int[IndexSet.countWords(blockBounds.length)];
-        denseRegions = new boolean[regionBounds.length];
+        denseRegions = new IndexSet(regionBounds.length);
     }
 
     public FieldColumn getColumn() {
@@ -46,6 +49,9 @@ public final class TimerIndex implements CheckedState {
 
     /** Calls {@link #addTimer} for each of {@code count} vertices whose timer has changed. */
     void addTimers(int[] vertices, long[] oldTicks, long[] newTicks, int count) {
+        if (areRegionsDense(vertices[0] >>> IndexSet.REGION_SHIFT, vertices[count - 1] >>> IndexSet.REGION_SHIFT)) {
+            return;
+        }
         for (int position = 0; position < count; position++) {
             int dueTick = (int) newTicks[position];
             if (precedesBound(vertices[position], dueTick) && dueTick != oldTicks[position]) {
@@ -90,12 +96,12 @@ public final class TimerIndex implements CheckedState {
     /** Returns the earliest due tick after {@code lastTick}, or {@link TickResult#NEVER}. The result is exact. */
     public int findNextDueTick(int lastTick) {
         while (true) {
-            int bound = findMinimum(regionBounds, 0, regionBounds.length);
+            int bound = Math.max(lastTick + 1, findMinimum(regionBounds, 0, regionBounds.length));
             if (bound == TickResult.NEVER) {
                 return bound;
             }
             for (int region = 0; region < regionBounds.length; region++) {
-                if (regionBounds[region] == bound && tightenRegion(region, lastTick) == bound) {
+                if (regionBounds[region] <= bound && tightenRegion(region, bound, lastTick) == bound) {
                     return bound;
                 }
             }
@@ -104,7 +110,7 @@ public final class TimerIndex implements CheckedState {
 
     @Override
     public boolean isIntact() {
-        return boundChecksum
+        return denseRegions.isIntact() && boundChecksum
                 == sumBounds(blockBounds, 0, blockBounds.length) + sumBounds(regionBounds, 0, regionBounds.length);
     }
 
@@ -114,6 +120,15 @@ public final class TimerIndex implements CheckedState {
             int index = (int) (bitIndex / Integer.SIZE % (blockBounds.length + regionBounds.length));
             (index < blockBounds.length ? blockBounds : regionBounds)[index % blockBounds.length] ^= 1 << bitIndex;
         }
+    }
+
+    private boolean areRegionsDense(int firstRegion, int lastRegion) {
+        for (int region = firstRegion; region <= lastRegion; region++) {
+            if (!denseRegions.contains(region)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private boolean precedesBound(int vertex, int dueTick) {
@@ -127,10 +142,18 @@ public final class TimerIndex implements CheckedState {
     }
 
     private void fireRegion(int region, int tick, TimerMatcher matcher, IndexSet dueVertices) {
-        int dueCount = denseRegions[region]
+        int dueCount = denseRegions.contains(region)
                 ? fireAllBlocks(region, tick, matcher, dueVertices)
                 : fireCandidateBlocks(region, tick, matcher, dueVertices);
-        denseRegions[region] = dueCount >= MIN_DENSE_DUE_COUNT;
+        if (dueCount >= MIN_DENSE_DUE_COUNT && !denseRegions.contains(region)) {
+            denseRegions.add(region);
+            for (int block = region << FAN_OUT_SHIFT; block < getEndBlock(region); block++) {
+                setBound(blockBounds, block, tick + 1);
+            }
+            updateRegionBound(region);
+        } else if (dueCount < MIN_DENSE_DUE_COUNT) {
+            denseRegions.remove(region);
+        }
     }
 
     /** Compares all timers of a region and returns the number of due ones. Computes no minimum. */
@@ -146,9 +169,6 @@ public final class TimerIndex implements CheckedState {
             dueCount += Long.bitCount(due);
         }
         column.markAccessed(firstBlock << FAN_OUT_SHIFT, (firstBlock + blockCount) << FAN_OUT_SHIFT);
-        boundChecksum += blockCount * (tick + 1) - sumBounds(blockBounds, firstBlock, firstBlock + blockCount);
-        Arrays.fill(blockBounds, firstBlock, firstBlock + blockCount, tick + 1);
-        setBound(regionBounds, region, tick + 1);
         return dueCount;
     }
 
@@ -172,9 +192,10 @@ public final class TimerIndex implements CheckedState {
         return dueCount;
     }
 
-    /** Makes the bounds exact that determine the region's bound, and returns its new bound. */
-    private int tightenRegion(int region, int lastTick) {
-        int candidateCount = selectCandidates(region, regionBounds[region]);
+    /** Makes the region's bounds of at most {@code maxBound} exact, and returns its new bound. */
+    private int tightenRegion(int region, int maxBound, int lastTick) {
+        denseRegions.remove(region);
+        int candidateCount = selectCandidates(region, maxBound);
         for (int index = 0; index < candidateCount; index++) {
             setBound(blockBounds, candidateBlocks[index], computeBlockMinimum(candidateBlocks[index], lastTick));
         }
