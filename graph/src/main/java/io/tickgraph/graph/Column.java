@@ -1,6 +1,7 @@
 package io.tickgraph.graph;
 
 import org.agrona.UnsafeApi;
+
 /** A read-only array of 64-bit values, each stored as {@code base + (packed << shift)} in {@code bitWidth} bits. */
 public final class Column {
     private final Section data;

@@ -21,6 +21,10 @@ final class InliningDirective {
     /** Large methods, which would use up the compiler's budget. */
     private static final String EXCLUDED_PATTERNS = "\"-*.*AfterMiss\", \"-*.applyBatch\", \"-*Inbox.get*\"";
 
+    /** A loop that is inlined into its caller would lose its own directive. */
+    private static final String CALLER_DIRECTIVE =
+            "{match: [\"*/ShardVertex.*\", \"*/VertexUpdater*.*\", \"*/ColumnarExecutor*.*\"], inline: \"-*.updateVertices\"}";
+
     /** The prefixes of the names of the inlined classes. Only the newest directive applies, so it lists all of them. */
     private static final Set<String> CLASS_PREFIXES =
             new LinkedHashSet<>(List.of(ShardVertex.class.getName(), Vertex.class.getPackageName()));
@@ -38,8 +42,8 @@ final class InliningDirective {
                 .map(prefix -> "\"+" + prefix.replace('.', '/') + "*.*\"")
                 .collect(Collectors.joining(", "));
         try {
-            installDirective("[{match: \"*UpdateLoopTemplate+*.updateVertices\", c2: {inline: [%s, %s]}}]"
-                    .formatted(EXCLUDED_PATTERNS, patterns));
+            installDirective("[{match: \"*UpdateLoopTemplate+*.updateVertices\", c2: {inline: [%s, %s]}}, %s]"
+                    .formatted(EXCLUDED_PATTERNS, patterns, CALLER_DIRECTIVE));
         } catch (IOException | JMException | JMRuntimeException exception) {
             System.getLogger(InliningDirective.class.getName())
                     .log(System.Logger.Level.DEBUG, "Cannot add a compiler directive", exception);

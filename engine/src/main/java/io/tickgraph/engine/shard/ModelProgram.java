@@ -82,7 +82,9 @@ record ModelProgram(
                 / (double) Math.max(1, manifest.vertexCount());
         double cutDegree = meanDegree * manifest.cutFraction();
         double vertexBytes = UPDATE_BYTES_PER_VERTEX
-                + (model.signalTypes().stream().anyMatch(type -> type.randomWake() != null) ? WAKE_DRAW_BYTES_PER_VERTEX : 0)
+                + (model.signalTypes().stream().anyMatch(type -> type.randomWake() != null)
+                        ? WAKE_DRAW_BYTES_PER_VERTEX
+                        : 0)
                 + signalProgram.estimateVertexBytes(
                         meanDegree, cutDegree, manifest.schema().directed());
         return FIXED_MEMORY_BYTES + estimateStateBytes(shard) + (long) (vertexBytes * statistics.vertexCount());

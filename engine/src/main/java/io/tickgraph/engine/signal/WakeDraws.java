@@ -1,11 +1,11 @@
 package io.tickgraph.engine.signal;
 
-import io.tickgraph.api.RandomStream;
-import io.tickgraph.graph.GraphShard;
 import io.tickgraph.api.Hashing;
+import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeMemory;
+import io.tickgraph.graph.GraphShard;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.agrona.UnsafeApi;
@@ -41,7 +41,8 @@ final class WakeDraws {
     }
 
     /** Draws for {@code groupCount} groups from {@code firstVertex}, a multiple of {@link #MAX_VERTEX_COUNT}. */
-    void drawForAnyIds(GraphShard graph, RandomStream stream, int tick, int firstVertex, int groupCount, WakeDrawCache cache) {
+    void drawForAnyIds(
+            GraphShard graph, RandomStream stream, int tick, int firstVertex, int groupCount, WakeDrawCache cache) {
         if (cache.loadDraws(firstVertex, tick, draws, groupCount)) {
             return;
         }

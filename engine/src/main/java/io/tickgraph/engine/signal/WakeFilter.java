@@ -1,11 +1,11 @@
 package io.tickgraph.engine.signal;
 
-import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.graph.GraphShard;
 import java.util.Objects;
 
@@ -43,8 +43,7 @@ final class WakeFilter {
         this.unitsPerCount = unitsPerCount;
         this.nonWaking = nonWaking;
         stream = Objects.requireNonNull(plan.type().randomWake()).stream();
-        supportsBulkDraws =
-                plan.hasWideVectors() && unitsPerCount <= WakeDraws.MAX_UNITS_PER_COUNT;
+        supportsBulkDraws = plan.hasWideVectors() && unitsPerCount <= WakeDraws.MAX_UNITS_PER_COUNT;
         drawCache = parts.addPart(new WakeDrawCache(graph.getVertexCount(), NativeArena.createWithHugePages()));
         candidates = parts.addPart(new SourceList(0));
         preparedTick = parts.addPart(new CheckedLong());

@@ -4,7 +4,6 @@ import io.tickgraph.engine.TickResult;
 import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeMemory;
-import java.util.Arrays;
 
 /**
  * Finds the due vertices of one timer column by scanning it, skipping the ranges that cannot have one. It keeps a lower
@@ -110,8 +109,10 @@ public final class TimerIndex implements CheckedState {
 
     @Override
     public boolean isIntact() {
-        return denseRegions.isIntact() && boundChecksum
-                == sumBounds(blockBounds, 0, blockBounds.length) + sumBounds(regionBounds, 0, regionBounds.length);
+        return denseRegions.isIntact()
+                && boundChecksum
+                        == sumBounds(blockBounds, 0, blockBounds.length)
+                                + sumBounds(regionBounds, 0, regionBounds.length);
     }
 
     @Override
