@@ -1,6 +1,8 @@
 # A model that exits or fills the heap
 
-A jar's model runs in the workers' JVMs. One that called `System.exit`, or appended to a static list in every update,
+The heap guard of the first sections is superseded by [child processes](#child-processes); its code is in commit 5bd9ed4.
+
+A jar's model ran in the workers' JVMs. One that called `System.exit`, or appended to a static list in every update,
 ended a worker. The takeover then moved its shard to the next worker, until no run had workers left.
 
 ## Options
@@ -36,4 +38,36 @@ other libraries link after the rewrite as they do without it.
 The first attempt also showed that a worker with a full heap could fail to halt: its uncaught-exception handler itself
 ran out of memory. The likely cause is the first use of a string literal, which is now resolved beforehand.
 
-An infinite loop is still not stopped. The same tests could end it after a cancellation, but only if every loop had one.
+## Child processes
+
+The guard could not stop a loop, a reflective exit or a leak through a `ThreadLocal`. A looping model with 256 shards also
+stopped every other run, since each of its shards held a compute thread for 10 s. So each worker now executes a run's jar in a
+child JVM, behind the unchanged `ShardExecutor` interface. Built-in models stay in the worker.
+
+| Question | Options | Choice |
+|---|---|---|
+| Transport | The child's pipes need a multiplexing thread on each side. Shared memory needs its own wake-ups and a way to notice a dead peer | A Unix socket per concurrent call. The child's thread takes the caller's priority and CPU |
+| Graph file | Shared memory gets no huge pages under the default `shmem_enabled=never`, and a mapped file can change | The child copies it, and the worker frees its own copy |
+| Threads | Replacing blocked threads of the shared pool is the old mechanism. Unlimited threads behind a semaphore would count waiting as execution time, which placement reads | A jar's run has its own lanes |
+| CPU of a loop | A timeout would fail slow, correct models | A call that takes over 5 s gets a nice value 10 higher |
+| A crash | Reporting it as a fault of its tick would mark committed ticks as suspect when a standby crashes, and a leak never recurs at one tick | The worker restarts the child, and counts crashes itself |
+
+The alternatives were not built.
+
+### Cost
+
+The epidemic model, built in and as a jar, on 8 shards of 195,000 people, one worker with 2 threads, ticks 1,500 to 3,200, on new
+processes, alternating. All digests were equal.
+
+| Machine | | Built in, ms per tick | Jar, ms per tick |
+|---|---|---|---|
+| Load average 34 to 44 on 32 cores | Elapsed | 10.4, 13.3, 12.2 | 10.7, 12.1, 11.0 |
+| | CPU | 21.0, 21.8, 22.3 | 23.6, 23.5, 22.0 |
+
+### What failed
+
+The first report of a full heap had no frame of the model. The engine's handler built a message, ran out of memory itself and
+threw that second error. The wrapper of the jar's program now keeps the first.
+
+Without the rewritten `System.exit`, a model that exits with status 0 would make `reference` look successful. A shutdown hook
+prints the call's stack and changes the status to 1.

@@ -1,6 +1,7 @@
 package io.tickgraph.systemtests;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.state.RunState;
@@ -45,7 +46,7 @@ class UserModelTest extends SystemTestBase {
     void failsOnlyRunWhoseModelThrows() throws Exception {
         RunStatus failed = runFaultyModel(
                 "if (vertex.getTick() == 30 && vertex.getId() == 0) throw new IllegalStateException(\"planted defect\");");
-        assertMatches("shard 0 at tick 30.*planted defect", failed.reason());
+        assertMatches("shard 0 at tick 30.*planted defect\n +at FaultyModel", failed.reason());
         assertTrue(failed.committedTick() < 30, failed::toString);
     }
 
@@ -77,7 +78,7 @@ class UserModelTest extends SystemTestBase {
     @ValueSource(strings = {"vertex.setLong(value, new long[1_000_000_000].hashCode());", HEAP_EXHAUSTION})
     void failsOnlyRunWhoseModelExhaustsHeap(String statement) throws Exception {
         assertMatches(
-                "shard 0 at tick 30.*exhausted the .*heap",
+                "shard 0 at tick 30.*exhausted its heap",
                 runFaultyModel("if (vertex.getTick() == 30 && vertex.getId() == 0) {" + statement + "}")
                         .reason());
     }
@@ -85,7 +86,7 @@ class UserModelTest extends SystemTestBase {
     @Test
     void failsOnlyRunWhoseModelExits() throws Exception {
         assertMatches(
-                "at tick 30.*tried to exit the process with status 3",
+                "(?s)exited with status 3.*at FaultyModel",
                 runFaultyModel("if (vertex.getTick() == 30) System.exit(3);").reason());
     }
 
@@ -98,7 +99,7 @@ class UserModelTest extends SystemTestBase {
         Workload workload = createJarWorkload(jar, "FaultyModel");
         for (int attempt = 0; attempt < 2; attempt++) {
             RunStatus failed = submitRun(workload).waitForState(RunState.FAILED);
-            assertMatches("exhausted the heap.*static fields", failed.reason());
+            assertMatches("(?s)exhausted its heap.*at FaultyModel", failed.reason());
             assertEquals(-1, failed.firstSuspectTick());
         }
         assertRunContinues(healthy);
@@ -115,6 +116,40 @@ class UserModelTest extends SystemTestBase {
         healthy.waitForProgress();
         assertEquals(29, cluster.getClient().cancelRun(looping.id()).committedTick());
         assertRunContinues(healthy);
+        Polling.waitUntil(
+                "the exit of the model processes", () -> listModelProcesses().isEmpty());
+    }
+
+    @Test
+    void recoversFromKilledModelProcessesAndLeavesNoneBehind() throws Exception {
+        cluster.createCluster(1, 3);
+        TestRun run = submitRun(createJarWorkload(
+                buildFaultyJar("", "vertex.setLong(value, 3 * vertex.getLong(value) + vertex.getId());"),
+                "FaultyModel"));
+        for (int killIndex = 0; killIndex < 4; killIndex++) {
+            run.waitForProgress();
+            List<ProcessHandle> processes = listModelProcesses();
+            assertFalse(processes.isEmpty());
+            processes.forEach(ProcessHandle::destroyForcibly);
+        }
+        run.waitForProgress();
+        List<ProcessHandle> processes = listModelProcesses();
+        List<String> workers = cluster.listWorkers();
+        cluster.killProcesses(workers);
+        // An orphan that no init process reaps stays a zombie, which has no command.
+        Polling.waitUntil(
+                "the exit of the orphans",
+                () -> processes.stream()
+                        .allMatch(process -> process.info().command().isEmpty()));
+        cluster.startProcesses(workers);
+        assertRunContinues(run);
+    }
+
+    private List<ProcessHandle> listModelProcesses() {
+        return cluster.listWorkers().stream()
+                .flatMap(name -> ProcessHandle.of(cluster.getProcess(name).pid()).stream())
+                .flatMap(ProcessHandle::children)
+                .toList();
     }
 
     /** The command configures the model of a new run itself first, so only a fork shows what a coordinator does. */

@@ -182,7 +182,7 @@ class ModelDeterminismTest {
                 listHashOrder(configuredKeys.reversed())
                 new Key().hashCode() + " " + listHashOrder(Lazy.KEYS) + new Key()
                 listHashOrder(Lazy.KEYS.reversed()) + " " + System.identityHashCode(new Key())
-                listHashOrder(fields) + " " + listHashOrder(samples)
+                listHashOrder(fields) + " " + listHashOrder(signalTypes) + listHashOrder(samples)
                 listHashOrder(List.of(DayOfWeek.values()))
                 Stream.of(Stage.values()).collect(Collectors.groupingByConcurrent(x -> x)).keySet()
                 """.lines().toList();

@@ -4,7 +4,7 @@ import static io.tickgraph.engine.testing.JdkTools.runTool;
 
 import io.tickgraph.api.Model;
 import io.tickgraph.api.ModelDefinition;
-import io.tickgraph.engine.jar.runtime.IdentityHashes;
+import io.tickgraph.engine.jar.runtime.ScopedProgram;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +13,7 @@ final class ModelJars {
     private ModelJars() {}
 
     static Object getJarProgram(ModelDefinition definition) {
-        return ((IdentityHashes.ScopedProgram) definition.program()).program();
+        return ((ScopedProgram) definition.program()).program();
     }
 
     /** Writes {@code directory/model.jar}. {@code source} declares the model {@code lab.Custom}. */

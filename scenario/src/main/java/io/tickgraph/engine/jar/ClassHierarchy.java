@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Resolves internal class names without loading a jar's classes. Thread-safe. */
-public final class ClassHierarchy {
+final class ClassHierarchy {
     private final JarContent content;
     private final Map<String, Optional<Class<?>>> providedAncestors = new ConcurrentHashMap<>();
 
@@ -19,7 +19,7 @@ public final class ClassHierarchy {
     }
 
     /** Returns a class that is provided to every jar: one of the JDK, the model API or the package {@code runtime}. */
-    public static Optional<Class<?>> findProvidedClass(String name) {
+    static Optional<Class<?>> findProvidedClass(String name) {
         String binaryName = name.replace('/', '.');
         boolean isExported = binaryName.startsWith(Model.class.getPackageName() + ".")
                 || binaryName.startsWith(PlatformCalls.class.getPackageName() + ".");

@@ -5,15 +5,15 @@ import static io.tickgraph.engine.jar.MethodBodies.CLASS_FILE;
 import java.lang.classfile.ClassModel;
 
 /** Rewrites a jar's classes so that they compute the same in every process. See journal/model-determinism.md. */
-public final class ClassRewriter {
+final class ClassRewriter {
     private final CallTransform calls;
 
-    public ClassRewriter(JarContent content) {
+    ClassRewriter(JarContent content) {
         calls = new CallTransform(new ClassHierarchy(content));
     }
 
     /** Throws {@link IllegalArgumentException} if {@code classFile} is malformed or needs a later JDK. */
-    public byte[] rewriteClass(byte[] classFile) {
+    byte[] rewriteClass(byte[] classFile) {
         // Each transform reads the stack map frames of a parsed class, so they cannot be chained.
         ClassModel model = CLASS_FILE.parse(classFile);
         model = CLASS_FILE.parse(CLASS_FILE.transformClass(model, new MethodReferenceTransform(model, calls)));

@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Finds calls that had another result in release 0.1.0. It cannot know whether a stored run executed them. */
-public final class CorrectedCalls {
+final class CorrectedCalls {
     private static final Pattern MATH_INTRINSIC =
             Pattern.compile("java/lang/Math.(sin|cos|tanh?|exp|log|log10|pow|cbrt)");
     private static final Pattern RANDOM_ORDER_FACTORY =
@@ -20,7 +20,7 @@ public final class CorrectedCalls {
     private CorrectedCalls() {}
 
     /** Describes the first such call in the jar. */
-    public static Optional<String> findCall(JarContent content) {
+    static Optional<String> findCall(JarContent content) {
         return content.listClassFiles().stream()
                 .flatMap(classFile -> findInClass(classFile).stream())
                 .findFirst();

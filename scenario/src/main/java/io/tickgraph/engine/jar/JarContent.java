@@ -15,14 +15,14 @@ import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of a jar in memory. Immutable. */
-public final class JarContent {
+final class JarContent {
     private static final int MAX_UNCOMPRESSED_BYTES = 256 << 20;
     private static final int FIRST_VERSIONED_RELEASE = 9;
 
     private final Map<String, byte[]> entries = new TreeMap<>();
     private final boolean isMultiRelease;
 
-    public JarContent(byte[] jar) throws IOException {
+    JarContent(byte[] jar) throws IOException {
         int remainingBytes = MAX_UNCOMPRESSED_BYTES;
         try (var input = new ZipInputStream(new ByteArrayInputStream(jar))) {
             for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
@@ -49,7 +49,7 @@ public final class JarContent {
     }
 
     /** In a multi-release jar, returns the latest version of the entry up to {@link PlatformCalls#JAVA_RELEASE}. */
-    public byte @Nullable [] findEntry(String name) {
+    byte @Nullable [] findEntry(String name) {
         if (isMultiRelease && !name.startsWith("META-INF/")) {
             for (int release = PlatformCalls.JAVA_RELEASE; release >= FIRST_VERSIONED_RELEASE; release--) {
                 byte[] content = entries.get("META-INF/versions/" + release + "/" + name);

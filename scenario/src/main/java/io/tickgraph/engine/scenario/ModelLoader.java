@@ -9,8 +9,9 @@ import io.tickgraph.api.Models;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.api.VertexProgram;
-import io.tickgraph.engine.guard.ModelClassLoader;
+import io.tickgraph.engine.jar.ModelClassLoader;
 import io.tickgraph.engine.jar.runtime.IdentityHashes;
+import io.tickgraph.engine.jar.runtime.ScopedProgram;
 import io.tickgraph.graph.GraphManifest;
 import java.io.IOException;
 import java.util.List;
@@ -31,8 +32,7 @@ public final class ModelLoader {
             if (builder.getParameters().getHistory().version() == ScenarioHistory.FIRST_VERSION) {
                 loader.findCorrectedCall().ifPresent(builder::requireCorrectedRule);
             }
-            return new IdentityHashes.ScopedProgram(
-                    Objects.requireNonNull(model.configure(builder), "configure returned null"));
+            return new ScopedProgram(Objects.requireNonNull(model.configure(builder), "configure returned null"));
         }
     }
 
@@ -82,10 +82,8 @@ public final class ModelLoader {
         ModelClassLoader loader = openJar(parameters.get(Scenario.JAR_HASH_KEY), modelJar);
         IdentityHashes.enterInitializer(CONFIGURE_SCOPE_NAME);
         try {
-            ModelDefinition definition = ModelDefinition.configure(
+            return ModelDefinition.configure(
                     new JarModel(findJarModel(parameters, loader), loader), parameters, graph, seed);
-            loader.recordDefinition(definition);
-            return definition;
         } finally {
             IdentityHashes.exitInitializer(CONFIGURE_SCOPE_NAME);
         }

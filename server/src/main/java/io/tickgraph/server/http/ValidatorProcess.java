@@ -2,12 +2,14 @@ package io.tickgraph.server.http;
 
 import io.javalin.http.ServiceUnavailableResponse;
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.engine.jar.ExitReporter;
 import io.tickgraph.engine.shard.ShardedEngine;
-import io.tickgraph.server.process.JvmOptions;
+import io.tickgraph.server.jar.ChildJvm;
 import io.tickgraph.storage.RecordCodec;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -23,6 +25,14 @@ final class ValidatorProcess {
     private static final Semaphore PROCESS_PERMITS = new Semaphore(2, true);
     private static final RecordCodec<ModelValidator> REQUEST_CODEC = RecordCodec.create(ModelValidator.class);
     private static final RecordCodec<Response> RESPONSE_CODEC = RecordCodec.create(Response.class);
+
+    /** The process is short-lived, and its stdout carries data. */
+    private static final List<String> JVM_OPTIONS = List.of(
+            "-XX:+UseG1GC",
+            "-XX:-UsePerfData",
+            "-XX:TieredStopAtLevel=1",
+            "-XX:ActiveProcessorCount=2",
+            "-Xlog:disable");
 
     record Response(Optional<ModelValidator.Result> result, String error) {}
 
@@ -42,7 +52,7 @@ final class ValidatorProcess {
 
     private static byte[] runProcess(byte[] request) throws IOException {
         Process process = new ProcessBuilder(
-                        JvmOptions.createCommand(JvmOptions.listValidatorOptions(), ValidatorProcess.class))
+                        ChildJvm.createCommand(JVM_OPTIONS, ChildJvm.MIN_HEAP_BYTES, ValidatorProcess.class))
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         try {
@@ -68,6 +78,7 @@ final class ValidatorProcess {
         ModelValidator validator = REQUEST_CODEC.decode(System.in.readAllBytes());
         CompletableFuture.delayedExecutor(TIMEOUT_SECONDS, TimeUnit.SECONDS, Runnable::run)
                 .execute(() -> Runtime.getRuntime().halt(TIMEOUT_EXIT_STATUS));
+        ExitReporter.keepExitStatus();
         PrintStream output = System.out;
         System.setOut(System.err);
         Response response;

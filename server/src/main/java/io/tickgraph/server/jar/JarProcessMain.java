@@ -2,12 +2,14 @@ package io.tickgraph.server.jar;
 
 import io.tickgraph.engine.jar.ExitReporter;
 import io.tickgraph.engine.jar.JarStackTraces;
+import io.tickgraph.engine.jar.runtime.ScopedProgram;
 import io.tickgraph.server.transport.ThreadScheduling;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +56,8 @@ public final class JarProcessMain {
     private static synchronized void haltAfterFailure(Throwable failure) {
         heapReserve = null;
         try {
-            System.err.println(JarStackTraces.appendFrames(failure.toString(), failure));
+            System.err.println(JarStackTraces.appendFrames(
+                    failure.toString(), Objects.requireNonNullElse(ScopedProgram.getLastMemoryError(), failure)));
         } finally {
             Runtime.getRuntime()
                     .halt(failure instanceof OutOfMemoryError ? OUT_OF_MEMORY_EXIT_STATUS : FAILURE_EXIT_STATUS);

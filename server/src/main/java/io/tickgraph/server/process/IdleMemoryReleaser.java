@@ -21,13 +21,8 @@ final class IdleMemoryReleaser {
     private static final String MIN_FREE_OPTION = "MinHeapFreeRatio";
     private static final String MAX_FREE_OPTION = "MaxHeapFreeRatio";
 
-    private final Runnable stopIdleThreads;
     private long delayNanos = MIN_DELAY_NANOS;
     private long delayStartNanos = System.nanoTime();
-
-    IdleMemoryReleaser(Runnable stopIdleThreads) {
-        this.stopIdleThreads = stopIdleThreads;
-    }
 
     /** Called periodically, outside the event loop. */
     void releaseIfDue(boolean isIdle) {
@@ -39,9 +34,6 @@ final class IdleMemoryReleaser {
             delayStartNanos = System.nanoTime();
             shrinkJavaHeap();
             trimNativeHeap();
-        } else if (System.nanoTime() - delayStartNanos >= delayNanos - SECOND_NANOS) {
-            // The threads must have ended before the collection can free their thread-local buffers.
-            stopIdleThreads.run();
         }
     }
 

@@ -1,6 +1,6 @@
 package io.tickgraph.server.process;
 
-import java.nio.file.Path;
+import io.tickgraph.server.jar.ChildJvm;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -8,7 +8,6 @@ import java.util.List;
 public final class JvmOptions {
     private static final long MIN_HEAP_LIMIT_BYTES = 2L << 30;
     private static final long MAX_HEAP_LIMIT_BYTES = 16L << 30;
-    private static final long VALIDATOR_HEAP_BYTES = 1L << 30;
 
     private JvmOptions() {}
 
@@ -52,47 +51,14 @@ public final class JvmOptions {
                 "-XX:MinHeapFreeRatio=60");
     }
 
-    /** For the process in which a worker executes the model of a jar. A later {@code -Xmx} overrides an earlier one. */
-    static List<String> listJarProcessOptions(WorkerLimits limits) {
-        var options = new ArrayList<>(listWorkerOptions(limits));
-        options.addAll(List.of(
-                "-Xmx" + (computeJarHeapBytes(limits) >> 20) + "m",
-                "-XX:-OmitStackTraceInFastThrow",
-                "-XX:-CreateCoredumpOnCrash",
-                "-XX:ErrorFile=/dev/null"));
-        return options;
-    }
-
-    /** At least the heap in which the model was configured at its submission. */
+    /** Returns the heap limit of each process in which the worker executes a model jar. */
     static long computeJarHeapBytes(WorkerLimits limits) {
-        return Math.clamp(limits.memoryBytes() / 4, VALIDATOR_HEAP_BYTES, MAX_HEAP_LIMIT_BYTES);
-    }
-
-    /** Returns the command that runs {@code mainClass} on the JDK and the class path of this process. */
-    public static List<String> createCommand(List<String> options, Class<?> mainClass) {
-        var command = new ArrayList<String>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(options);
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
-        return command;
-    }
-
-    /** For the short-lived process in which a coordinator configures the model of a jar. Its stdout carries data. */
-    public static List<String> listValidatorOptions() {
-        return addCommonOptions(
-                0,
-                "-Xmx" + (VALIDATOR_HEAP_BYTES >> 20) + "m",
-                "-XX:TieredStopAtLevel=1",
-                "-XX:ActiveProcessorCount=2",
-                "-Xlog:disable");
+        return Math.clamp(limits.memoryBytes() / 4, ChildJvm.MIN_HEAP_BYTES, MAX_HEAP_LIMIT_BYTES);
     }
 
     private static List<String> addCommonOptions(long heapLimitBytes, String... roleOptions) {
-        var options = new ArrayList<>(List.of(
-                "-Djava.library.path=" + System.getProperty("java.library.path"),
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
+        var options = new ArrayList<>(ChildJvm.ENGINE_OPTIONS);
+        options.addAll(List.of(
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=10",
                 "-XX:InitialHeapSize=32m",

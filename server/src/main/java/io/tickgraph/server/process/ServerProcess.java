@@ -11,6 +11,9 @@ import io.tickgraph.protocol.worker.Worker;
 import io.tickgraph.protocol.worker.WorkerSettings;
 import io.tickgraph.server.config.ClusterFile;
 import io.tickgraph.server.http.HttpApi;
+import io.tickgraph.server.jar.ChildJvm;
+import io.tickgraph.server.jar.IsolatingEngine;
+import io.tickgraph.server.jar.JarProcessMain;
 import io.tickgraph.server.raft.RaftSettings;
 import io.tickgraph.server.raft.RatisCommitLog;
 import io.tickgraph.server.security.ClusterCredentials;
@@ -62,7 +65,7 @@ public final class ServerProcess {
     public static void runWorker(ProcessOptions options, WorkerLimits limits) throws IOException, InterruptedException {
         var process = new ServerProcess(options, ClusterFile.ProcessEntry.WORKER, limits.threadCount());
         Worker worker = process.startWorker(limits);
-        var releaser = new IdleMemoryReleaser(process.runtime::stopIdleComputeThreads);
+        var releaser = new IdleMemoryReleaser();
         process.superviseProcess(() -> releaser.releaseIfDue(!worker.hasRuns()));
     }
 
@@ -91,8 +94,13 @@ public final class ServerProcess {
                 limits.threadCount(),
                 limits.memoryBytes() >> 20,
                 limits.machineMemoryBytes() >> 20);
-        var worker =
-                new Worker(runtime, new LocalDisk(dataDirectory.getStorePath(), limits.diskBytes()), engine, settings);
+        long jarHeapBytes = JvmOptions.computeJarHeapBytes(limits);
+        var isolatingEngine = addResource(new IsolatingEngine(
+                engine,
+                ChildJvm.createCommand(JvmOptions.listWorkerOptions(limits), jarHeapBytes, JarProcessMain.class),
+                Math.max(limits.memoryBytes(), 2 * jarHeapBytes)));
+        var worker = new Worker(
+                runtime, new LocalDisk(dataDirectory.getStorePath(), limits.diskBytes()), isolatingEngine, settings);
         runtime.start(worker);
         return worker;
     }

@@ -23,8 +23,9 @@ final class LaneExecutors implements AutoCloseable {
     private static final int BACKGROUND_NICE_INCREMENT = 16;
 
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 60;
-    private static final Duration COMPUTE_TASK_TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration BACKGROUND_TASK_TIMEOUT = Duration.ofSeconds(60);
+
+    /** Shorter than the time after which an idle worker collects its garbage, so that this frees the threads' buffers. */
+    private static final Duration IDLE_COMPUTE_THREAD_TIMEOUT = Duration.ofSeconds(8);
 
     private final ComputePool computePool;
     private final ComputePool backgroundComputePool;
@@ -34,10 +35,10 @@ final class LaneExecutors implements AutoCloseable {
             createElasticPool(DISK_THREAD_COUNT, createThreadFactory("background-", BACKGROUND_NICE_INCREMENT));
 
     LaneExecutors(int computeThreadCount) {
-        computePool = new ComputePool(
-                computeThreadCount, createThreadFactory("compute-", COMPUTE_NICE_INCREMENT), COMPUTE_TASK_TIMEOUT);
-        backgroundComputePool = new ComputePool(
-                computeThreadCount, createThreadFactory("replay-", BACKGROUND_NICE_INCREMENT), BACKGROUND_TASK_TIMEOUT);
+        int[] cpus = ThreadScheduling.selectCpus(computeThreadCount);
+        computePool = new ComputePool("compute-", cpus, COMPUTE_NICE_INCREMENT, IDLE_COMPUTE_THREAD_TIMEOUT);
+        backgroundComputePool =
+                new ComputePool("replay-", cpus, BACKGROUND_NICE_INCREMENT, IDLE_COMPUTE_THREAD_TIMEOUT);
         diskPool = createElasticPool(
                 Math.max(DISK_THREAD_COUNT, computeThreadCount), createThreadFactory("disk-", DISK_NICE_INCREMENT));
     }
@@ -52,25 +53,18 @@ final class LaneExecutors implements AutoCloseable {
 
     void executeTask(Lane lane, Runnable task) {
         switch (lane) {
-            case COMPUTE -> computePool.executeTask(task);
-            case BACKGROUND_COMPUTE -> backgroundComputePool.executeTask(task);
+            case COMPUTE -> computePool.execute(task);
+            case BACKGROUND_COMPUTE -> backgroundComputePool.execute(task);
             case BACKGROUND -> backgroundPool.execute(task);
             case LOG -> logPool.execute(task);
             case DISK -> diskPool.execute(task);
         }
     }
 
-    void stopIdleComputeThreads() {
-        computePool.stopIdleThreads();
-        backgroundComputePool.stopIdleThreads();
-    }
-
     /** Discards the queued tasks and waits briefly for the running ones, which may still write to the disk. */
     @Override
     public void close() {
-        computePool.close();
-        backgroundComputePool.close();
-        List<ExecutorService> pools = List.of(logPool, diskPool, backgroundPool);
+        List<ExecutorService> pools = List.of(computePool, backgroundComputePool, logPool, diskPool, backgroundPool);
         pools.forEach(ExecutorService::shutdownNow);
         try {
             for (ExecutorService pool : pools) {

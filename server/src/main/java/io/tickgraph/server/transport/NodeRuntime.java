@@ -7,10 +7,14 @@ import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.Node;
+import io.tickgraph.protocol.TaskSubmitter;
 import io.tickgraph.server.security.ClusterCredentials;
 import io.tickgraph.server.security.Tls;
 import io.tickgraph.storage.RecordCodec;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -25,7 +29,10 @@ public final class NodeRuntime implements Environment, Executor, AutoCloseable {
     private static final int HALT_EXIT_STATUS = 70;
 
     private final NodeLoop loop;
+    private final int computeThreadCount;
     private final LaneExecutors lanes;
+    private final Set<LaneExecutors> separateLanes =
+            Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
     private final Sockets sockets;
     private final Transport transport;
 
@@ -56,7 +63,8 @@ public final class NodeRuntime implements Environment, Executor, AutoCloseable {
     NodeRuntime(Options options, RecordCodec<Message> codec, Predicate<String> requiresTls, Consumer<String> terminator)
             throws IOException {
         loop = new NodeLoop(terminator);
-        lanes = new LaneExecutors(options.computeThreadCount());
+        computeThreadCount = options.computeThreadCount();
+        lanes = new LaneExecutors(computeThreadCount);
         sockets = new Sockets(loop.getEventLoop(), options.credentials(), requiresTls);
         try {
             transport = new Transport(loop, options, codec, sockets);
@@ -77,11 +85,6 @@ public final class NodeRuntime implements Environment, Executor, AutoCloseable {
             transport.start(node);
             node.start();
         });
-    }
-
-    /** Ends the threads of idle compute lanes until their next task, to free their buffers. Callable from any thread. */
-    public void stopIdleComputeThreads() {
-        lanes.stopIdleComputeThreads();
     }
 
     /** Runs {@code callback} on the event loop. Callable from any thread; ignored after {@link #close}. */
@@ -126,7 +129,28 @@ public final class NodeRuntime implements Environment, Executor, AutoCloseable {
 
     @Override
     public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-        lanes.executeTask(lane, () -> {
+        submitTask(lanes, lane, task, onSuccess, onFailure);
+    }
+
+    @Override
+    public TaskSubmitter createSeparateLanes() {
+        var separate = new LaneExecutors(computeThreadCount);
+        separateLanes.add(separate);
+        return new TaskSubmitter() {
+            @Override
+            public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+                submitTask(separate, lane, task, onSuccess, onFailure);
+            }
+        };
+    }
+
+    private <T> void submitTask(
+            LaneExecutors executors,
+            Lane lane,
+            Callable<T> task,
+            Consumer<T> onSuccess,
+            Consumer<Throwable> onFailure) {
+        executors.executeTask(lane, () -> {
             try {
                 T result = task.call();
                 loop.execute(() -> onSuccess.accept(result));
@@ -147,5 +171,6 @@ public final class NodeRuntime implements Environment, Executor, AutoCloseable {
         loop.close();
         sockets.close();
         lanes.close();
+        separateLanes.forEach(LaneExecutors::close);
     }
 }

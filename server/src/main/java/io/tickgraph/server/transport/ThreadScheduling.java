@@ -12,6 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * The Linux priority and CPU affinity of a thread. On other systems they have no effect.
@@ -73,16 +74,18 @@ public record ThreadScheduling(int niceIncrement, int cpu) {
         }
     }
 
-    /** Returns a CPU of its own for thread {@code threadIndex}, if the calling thread may use exactly {@code threadCount} CPUs. */
-    static int selectCpu(int threadIndex, int threadCount) {
-        if (!CLibrary.IS_LINUX) {
-            return ANY_CPU;
+    /** Returns a CPU for each thread if the calling thread may use exactly {@code threadCount}, and otherwise {@link #ANY_CPU}. */
+    static int[] selectCpus(int threadCount) {
+        if (CLibrary.IS_LINUX) {
+            try (Arena arena = Arena.ofConfined()) {
+                MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORD_COUNT);
+                CLibrary.callFunction("sched_getaffinity", AFFINITY_SIGNATURE, 0, mask.byteSize(), mask);
+                int[] cpus = BitSet.valueOf(mask.toArray(JAVA_LONG)).stream().toArray();
+                if (cpus.length == threadCount) {
+                    return cpus;
+                }
+            }
         }
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORD_COUNT);
-            CLibrary.callFunction("sched_getaffinity", AFFINITY_SIGNATURE, 0, mask.byteSize(), mask);
-            int[] cpus = BitSet.valueOf(mask.toArray(JAVA_LONG)).stream().toArray();
-            return cpus.length == threadCount ? cpus[threadIndex % threadCount] : ANY_CPU;
-        }
+        return IntStream.generate(() -> ANY_CPU).limit(threadCount).toArray();
     }
 }

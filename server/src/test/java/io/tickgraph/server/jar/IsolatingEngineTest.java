@@ -20,7 +20,6 @@ import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.graph.generate.Profile;
-import io.tickgraph.server.process.JvmOptions;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -90,11 +89,9 @@ class IsolatingEngineTest {
 
     private final IsolatingEngine engine = new IsolatingEngine(
             new ShardedEngine(),
-            JvmOptions.createCommand(
-                    Stream.concat(
-                                    JvmOptions.listValidatorOptions().stream(),
-                                    Stream.of("-Xmx96m", "-XX:MaxDirectMemorySize=1g"))
-                            .toList(),
+            ChildJvm.createCommand(
+                    List.of("-XX:ActiveProcessorCount=2", "-XX:-UsePerfData", "-XX:MaxDirectMemorySize=1g"),
+                    96 << 20,
                     JarProcessMain.class),
             400 << 20);
 
@@ -166,6 +163,9 @@ class IsolatingEngineTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
+            exit        | exited with status 0.*at Custom.update
+            halt        | exited with status 3
+            heap-leak   | exhausted its heap.*at Custom.update
             native-leak | memory limit of 400 MiB
             """)
     void reportsSecondCrashAsRecurrent(String defect, String expectedMessage) throws IOException {

@@ -1,9 +1,9 @@
 package io.tickgraph.protocol.worker.execution;
 
+import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ExecutorLostException;
 import io.tickgraph.engine.ModelException;
-import io.tickgraph.engine.guard.HeapExhaustionError;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
@@ -72,7 +72,7 @@ final class ShardFaults {
     }
 
     void handleReplayFailure(int tick, Throwable failure) {
-        if (failure instanceof ModelException && !isPermanent(failure)) {
+        if (failure instanceof ModelException) {
             handleMismatch(tick, "a replay failed where the recorded execution did not: " + failure.getMessage());
         } else {
             handleFailure(tick, failure);
@@ -82,19 +82,19 @@ final class ShardFaults {
     /** The executor has been discarded. Unless this sets a fault, the next one replays from the checkpoint. */
     void handleFailure(int tick, Throwable failure) {
         String message = String.valueOf(failure.getMessage());
-        Report.Fault.Kind kind = isPermanent(failure) ? Report.Fault.Kind.PERMANENT : Report.Fault.Kind.UNCONFIRMED;
         switch (failure) {
             case OutOfMemoryError _ -> {}
             case ExecutorLostException lost when !lost.isRecurrent() -> {}
-            case ExecutorLostException _, BatchLimitException _ -> setFault(tick, message, Report.Fault.Kind.PERMANENT);
+            case ExecutorLostException _, BatchLimitException _, InvalidInputException _ ->
+                setFault(tick, message, Report.Fault.Kind.PERMANENT);
             case CorruptStateException _
             when lastExecutedTick > coordinator.getCommittedTick() ->
                 setFault(tick, message, Report.Fault.Kind.CORRUPTION);
             case CorruptStateException _ -> coordinator.reportCorruption(shard, tick, message);
             case Topologies.UnreadableException unreadable -> topologies.repairFile(shard, unreadable);
             case IOException _ -> store.dropDamagedReplica(shard, failure);
-            case ModelException _ -> setFault(tick, message, kind);
-            default -> setFault(tick, failure.toString(), kind);
+            case ModelException _ -> setFault(tick, message, Report.Fault.Kind.UNCONFIRMED);
+            default -> setFault(tick, failure.toString(), Report.Fault.Kind.UNCONFIRMED);
         }
     }
 
@@ -114,9 +114,5 @@ final class ShardFaults {
             LoggerFactory.getLogger(ShardFaults.class)
                     .warn("runId={}: {}", coordinator.getSender().run().runId(), fault);
         }
-    }
-
-    private static boolean isPermanent(Throwable failure) {
-        return failure.getCause() instanceof HeapExhaustionError;
     }
 }

@@ -1,8 +1,6 @@
 package io.tickgraph.engine.jar.runtime;
 
 import io.tickgraph.api.Hashing;
-import io.tickgraph.api.Vertex;
-import io.tickgraph.api.VertexProgram;
 import java.lang.reflect.Field;
 import java.util.Arrays;
 import java.util.Optional;
@@ -142,48 +140,15 @@ public final class IdentityHashes {
         }
     }
 
-    /** Executes each call of {@code program} in a vertex scope. A record, so that the JIT compiler inlines through it. */
-    public record ScopedProgram(VertexProgram program) implements VertexProgram {
-        @Override
-        public void initialize(Vertex vertex) {
-            enterVertex();
-            try {
-                program.initialize(vertex);
-            } finally {
-                exitVertex();
-            }
+    static void enterVertex() {
+        if (usesVertexScopes) {
+            openScope(VERTEX_SCOPE_NAME);
         }
+    }
 
-        @Override
-        public void update(Vertex vertex) {
-            enterVertex();
-            try {
-                program.update(vertex);
-            } finally {
-                exitVertex();
-            }
-        }
-
-        @Override
-        public void adaptToFork(Vertex vertex) {
-            enterVertex();
-            try {
-                program.adaptToFork(vertex);
-            } finally {
-                exitVertex();
-            }
-        }
-
-        private static void enterVertex() {
-            if (usesVertexScopes) {
-                openScope(VERTEX_SCOPE_NAME);
-            }
-        }
-
-        private static void exitVertex() {
-            if (usesVertexScopes) {
-                closeScope(VERTEX_SCOPE_NAME);
-            }
+    static void exitVertex() {
+        if (usesVertexScopes) {
+            closeScope(VERTEX_SCOPE_NAME);
         }
     }
 

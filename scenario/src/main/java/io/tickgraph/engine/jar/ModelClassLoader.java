@@ -1,11 +1,6 @@
-package io.tickgraph.engine.guard;
+package io.tickgraph.engine.jar;
 
 import io.tickgraph.api.InvalidInputException;
-import io.tickgraph.api.ModelDefinition;
-import io.tickgraph.engine.jar.ClassHierarchy;
-import io.tickgraph.engine.jar.ClassRewriter;
-import io.tickgraph.engine.jar.CorrectedCalls;
-import io.tickgraph.engine.jar.JarContent;
 import io.tickgraph.engine.jar.runtime.NondeterminismError;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -18,19 +13,17 @@ import java.net.URLConnection;
 import java.net.URLStreamHandler;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.TimeZone;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a user's jar from memory. Its classes link against the JDK and the model API only, so the jar may bundle any
- * version of a library that tickgraph also uses. They are instrumented against mistakes that would end the process.
+ * version of a library that tickgraph also uses. They are rewritten to be deterministic.
  * This is not a sandbox: model code has the process's permissions.
  */
 public final class ModelClassLoader extends ClassLoader {
@@ -38,12 +31,11 @@ public final class ModelClassLoader extends ClassLoader {
         // The JDK reads these defaults in too many methods to replace each call.
         Locale.setDefault(Locale.US);
         TimeZone.setDefault(TimeZone.getTimeZone("UTC"));
+        ExitReporter.installHook();
     }
 
     private final JarContent entries;
     private final ClassRewriter rewriter;
-    private final Collection<Class<?>> classes = new ConcurrentLinkedQueue<>();
-    private volatile @Nullable RetainedMemory retainedMemory;
 
     public ModelClassLoader(byte[] jar) throws IOException {
         super(NondeterminismError.JAR_LOADER_NAME, ClassLoader.getPlatformClassLoader());
@@ -61,24 +53,8 @@ public final class ModelClassLoader extends ClassLoader {
         return CorrectedCalls.findCall(entries);
     }
 
-    /**
-     * Records how much heap the configured model retains. If the heap fills up, growth beyond that is attributed to it.
-     */
-    public void recordDefinition(ModelDefinition definition) {
-        retainedMemory = new RetainedMemory(definition, classes);
-    }
-
-    /** Returns null while the model is being configured. */
-    @Nullable
-    RetainedMemory getRetainedMemory() {
-        return retainedMemory;
-    }
-
     @Override
     protected Class<?> findClass(String name) throws ClassNotFoundException {
-        if (name.equals(ModelHooks.class.getName())) {
-            return ModelHooks.class;
-        }
         Optional<Class<?>> provided = ClassHierarchy.findProvidedClass(name);
         if (provided.isPresent()) {
             return provided.get();
@@ -88,14 +64,12 @@ public final class ModelClassLoader extends ClassLoader {
             throw new ClassNotFoundException(name);
         }
         try {
-            classFile = ModelInstrumenter.instrumentClass(rewriter.rewriteClass(classFile));
+            classFile = rewriter.rewriteClass(classFile);
         } catch (IllegalArgumentException exception) {
             throw new LinkageError(
                     "Cannot load class " + name + " of the model jar: " + exception.getMessage(), exception);
         }
-        Class<?> type = defineClass(name, classFile, 0, classFile.length);
-        classes.add(type);
-        return type;
+        return defineClass(name, classFile, 0, classFile.length);
     }
 
     @Override

@@ -1,0 +1,37 @@
+package io.tickgraph.server.jar;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The command of a JVM that executes a jar's code. */
+public final class ChildJvm {
+    /** The heap in which a model is configured at its submission, and the least in which it is executed. */
+    public static final long MIN_HEAP_BYTES = 1L << 30;
+
+    /** The options without which the engine does not run. */
+    public static final List<String> ENGINE_OPTIONS = List.of(
+            "-Djava.library.path=" + System.getProperty("java.library.path"),
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED");
+
+    private ChildJvm() {}
+
+    /** Returns the command that runs {@code mainClass} on the JDK and the class path of this process. */
+    public static List<String> createCommand(List<String> options, long heapBytes, Class<?> mainClass) {
+        var command = new ArrayList<String>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(ENGINE_OPTIONS);
+        command.addAll(options);
+        command.addAll(List.of(
+                "-Xmx" + (heapBytes >> 20) + "m",
+                "-XX:-OmitStackTraceInFastThrow",
+                "-XX:-CreateCoredumpOnCrash",
+                "-XX:ErrorFile=/dev/null",
+                "-cp",
+                System.getProperty("java.class.path"),
+                mainClass.getName()));
+        return command;
+    }
+}
