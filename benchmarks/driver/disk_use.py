@@ -25,7 +25,7 @@ def main() -> None:
         run_id = run_command(arguments.launcher, "run", *inputs, "--detach", f"--cluster={directory}/cluster.json")
         worker = next(Path(entry["data_directory"]) for entry in cluster["processes"] if entry["role"] == "worker")
         peak_bytes = 0
-        while get_json(cluster, f"runs/{run_id}")["state"] not in TERMINAL_STATES or any(worker.glob("runs/*")):
+        while get_json(cluster, f"runs/{run_id}")["state"] not in TERMINAL_STATES or any(worker.glob("*/runs/*")):
             peak_bytes = max(peak_bytes, measure_directory_bytes(worker))
             time.sleep(0.1)
     print(*(f"{key}={estimate[key]}" for key in ("graph_bytes", "state_bytes", "disk_bytes_per_copy")), end=" ")

@@ -66,10 +66,11 @@ def print_usage(cluster: dict[str, Any], label: str, start_time: float) -> None:
     jcmd = Path(f"/proc/{process['pid']}/exe").resolve().with_name("jcmd")
     heap_bytes = int(re.findall(r"\d+", run_command(jcmd, process["pid"], "GC.class_histogram"))[-1])
     directory = Path(process["data_directory"])
-    log_bytes = sum(measure_directory_bytes(entry) for entry in directory.iterdir() if entry.name != "blobs")
+    blob_bytes = sum(measure_directory_bytes(entry) for entry in directory.glob("*/blobs"))
+    log_bytes = measure_directory_bytes(directory) - blob_bytes
     print(
         f"{label} elapsed_s={time.monotonic() - start_time:.0f} live_heap_mb={heap_bytes / 1e6:.0f}",
-        f"commit_log_mb={log_bytes / 1e6:.1f} blob_mb={measure_directory_bytes(directory / 'blobs') / 1e6:.1f}",
+        f"commit_log_mb={log_bytes / 1e6:.1f} blob_mb={blob_bytes / 1e6:.1f}",
         flush=True,
     )
 
@@ -109,9 +110,9 @@ def run_workload(cluster: dict[str, Any], graph_id: str, workload: str) -> None:
         if [row["tick"] for row in get_json(cluster, f"runs/{run_ids[0]}/ticks?from={tick}&to={tick}")] != [tick]:
             raise SystemExit(f"The cluster does not return tick={tick}")
     coordinator = Coordinator(cluster, cluster["api_urls"][0], timeout_seconds=5)
-    for run_id in run_ids:
-        while coordinator.send_request("DELETE", f"/api/v1/runs/{run_id}") is None:
-            time.sleep(0.1)
+    while statuses := get_json(cluster, "runs"):
+        for status in statuses:
+            coordinator.send_request("DELETE", f"/api/v1/runs/{status['run_id']}")
     time.sleep(COLLECTION_DELAY_SECONDS)
     print_usage(cluster, "deleted", start_time)
 

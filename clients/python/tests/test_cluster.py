@@ -208,3 +208,19 @@ def test_wait_outlasts_the_loss_of_the_quorum(local_cluster: LocalCluster, activ
                     run.get_status()
         active_run.cancel_run()
         assert isinstance(waiting.exception(), RunFailedError)
+
+
+def test_labels_and_audit_log(cluster: Cluster, graph_directory: Path) -> None:
+    parent = cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, {"ticks": 5}, name="baseline", owner="lab")
+    parent_status = parent.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS).get_status()
+    assert (parent_status.name, parent_status.owner, parent_status.priority) == ("baseline", "lab", "normal")
+    with pytest.raises(InvalidInputError, match="control character"):
+        parent.fork_at_tick(5, name="two\nlines")
+
+    fork = parent.fork_at_tick(5, {"ticks": 100_000_000}, name="prévision", priority="low")
+    assert fork.get_status().priority == "low"
+    status = fork.set_priority("high")
+    assert (status.name, status.priority, status.parent_run_id) == ("prévision", "high", parent.run_id)
+    fork.delete_run()
+    entry = cluster.list_audit_entries()[-1]
+    assert (entry["action"], entry["run_id"], entry["user"]) == ("delete", fork.run_id, status.owner)

@@ -9,8 +9,9 @@ import time
 from contextlib import closing
 from pathlib import Path
 from typing import Any
-from urllib.parse import SplitResult, urlsplit
+from urllib.parse import SplitResult, quote, urlsplit
 
+from tickgraph._labels import get_login_name
 from tickgraph.errors import ClusterUnavailableError, InvalidInputError, TickgraphError
 
 INITIAL_SOCKET_TIMEOUT_SECONDS = 2.0
@@ -52,9 +53,9 @@ class Session:
                 url = self._urls[index % len(self._urls)]
                 try:
                     with closing(self._create_connection(url, socket_timeout_seconds)) as connection:
-                        query = ""
+                        query = "" if method == "GET" else f"?user={quote(get_login_name())}"
                         if is_fenced:
-                            query = f"?sequence={self._exchange_json(connection, 'GET', '/health/ready')['sequence']}"
+                            query += f"&sequence={self._exchange_json(connection, 'GET', '/health/ready')['sequence']}"
                         response = self._exchange_json(connection, method, f"/api/v1/{path}{query}", body)
                 except (OSError, http.client.HTTPException) as error:
                     failures_by_url[url.geturl()] = str(error)

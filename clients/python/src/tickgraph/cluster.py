@@ -4,6 +4,7 @@ import os
 import uuid
 from typing import Any
 
+from tickgraph._labels import Labels, Priority
 from tickgraph._launcher import PathArgument, resolve_path, run_command
 from tickgraph._overrides import Overrides, format_overrides
 from tickgraph._session import Session
@@ -39,6 +40,10 @@ class Cluster:
     def list_runs(self) -> list[RunStatus]:
         return [RunStatus.from_json(run) for run in self._session.send_request("GET", "runs")]
 
+    def list_audit_entries(self) -> list[dict[str, Any]]:
+        """Returns who paused, resumed, reprioritized, cancelled or deleted runs, oldest first."""
+        return list(self._session.send_request("GET", "audit-log"))
+
     def get_run(self, run_id: int) -> Run:
         run = Run(self._session, int(run_id))
         run.get_status()
@@ -55,6 +60,9 @@ class Cluster:
         overrides: Overrides | None = None,
         *,
         request_id: str | None = None,
+        name: str = "",
+        owner: str | None = None,
+        priority: Priority = "normal",
     ) -> Run:
         """Validates the scenario, uploads what the cluster lacks and queues the run."""
         run_id = run_command(
@@ -64,6 +72,7 @@ class Cluster:
                 f"--graph={resolve_path(graph_directory)}",
                 f"--request-id={request_id or uuid.uuid4()}",
                 "--detach",
+                *Labels(name, owner, priority).format_options(),
                 *(f"--set={override}" for override in format_overrides(overrides)),
                 *self.command_options,
             ]
@@ -71,9 +80,21 @@ class Cluster:
         return Run(self._session, int(run_id))
 
     def submit_toml(
-        self, scenario_toml: str, graph_id: str, overrides: Overrides | None = None, *, request_id: str | None = None
+        self,
+        scenario_toml: str,
+        graph_id: str,
+        overrides: Overrides | None = None,
+        *,
+        request_id: str | None = None,
+        name: str = "",
+        owner: str | None = None,
+        priority: Priority = "normal",
     ) -> Run:
         """Queues a scenario that refers to no file on an uploaded graph. Does not need the tickgraph command."""
         return Run.submit_request(
-            self._session, "runs", {"scenario_toml": scenario_toml, "graph_id": graph_id}, overrides, request_id
+            self._session,
+            "runs",
+            {"scenario_toml": scenario_toml, "graph_id": graph_id, **Labels(name, owner, priority).to_json()},
+            overrides,
+            request_id,
         )

@@ -13,6 +13,7 @@ from typing import Any, Literal
 import pandas as pd
 from tqdm.auto import tqdm
 
+from tickgraph._labels import Labels, Priority
 from tickgraph._launcher import PathArgument, resolve_path, run_command
 from tickgraph._overrides import Overrides, format_overrides
 from tickgraph._session import Session
@@ -24,7 +25,7 @@ POLL_INTERVAL_SECONDS = 0.2
 
 @dataclasses.dataclass(frozen=True)
 class RunStatus:
-    """reason says why the run is paused or has failed. committed_tick is -1 before tick 0, fork_tick if not a fork."""
+    """reason says why the run is queued, is paused or has failed. A number that does not apply is -1."""
 
     run_id: int
     state: Literal["QUEUED", "RUNNING", "PAUSED", "COMPLETED", "FAILED", "CANCELLED"]
@@ -37,6 +38,10 @@ class RunStatus:
     graph_id: str
     first_suspect_tick: int
     parent_run_id: int
+    name: str
+    owner: str
+    priority: Priority
+    queue_position: int
 
     def check_no_suspect_ticks(self) -> None:
         """Raises RunFailedError if committed ticks may be wrong, which is also possible in a COMPLETED run."""
@@ -94,10 +99,23 @@ class Run:
                     raise TimeoutError(f"Run {self.run_id} did not end within {timeout_seconds} s: {description}")
                 time.sleep(POLL_INTERVAL_SECONDS)
 
-    def fork_at_tick(self, tick: int, overrides: Overrides | None = None, *, request_id: str | None = None) -> "Run":
+    def fork_at_tick(
+        self,
+        tick: int,
+        overrides: Overrides | None = None,
+        *,
+        request_id: str | None = None,
+        name: str = "",
+        owner: str | None = None,
+        priority: Priority = "normal",
+    ) -> "Run":
         """Queues a run that shares the ticks 0..tick with this one. The overrides cannot refer to files."""
         return Run.submit_request(
-            self._session, f"{self._path}/fork", {"tick": operator.index(tick)}, overrides, request_id
+            self._session,
+            f"{self._path}/fork",
+            {"tick": operator.index(tick), **Labels(name, owner, priority).to_json()},
+            overrides,
+            request_id,
         )
 
     def pause_run(self) -> RunStatus:
@@ -105,6 +123,9 @@ class Run:
 
     def resume_run(self) -> RunStatus:
         return self._send_action("resume")
+
+    def set_priority(self, priority: Priority) -> RunStatus:
+        return self._send_action("priority", {"priority": priority})
 
     def cancel_run(self) -> RunStatus:
         return self._send_action("cancel")
@@ -149,8 +170,8 @@ class Run:
             columns = self._run_command("export", f"--tick={tick}", f"--output={path}", "--print-columns")
             return read_csv_table(path, json.loads(columns))
 
-    def _send_action(self, action: str) -> RunStatus:
-        return RunStatus.from_json(self._session.send_request("POST", f"{self._path}/{action}", is_fenced=True))
+    def _send_action(self, action: str, body: object = None) -> RunStatus:
+        return RunStatus.from_json(self._session.send_request("POST", f"{self._path}/{action}", body, is_fenced=True))
 
     def _run_command(self, command: str, *options: str) -> str:
         return run_command([command, str(self.run_id), *options, *self._session.command_options])

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pandas as pd
 
+from tickgraph._labels import Labels, Priority
 from tickgraph._launcher import PathArgument, resolve_path, run_command
 from tickgraph._tables import read_result_file
 from tickgraph.cluster import Cluster
@@ -40,6 +41,9 @@ def run_sweep(
     *,
     cluster: Cluster | None = None,
     shows_progress: bool = True,
+    name: str = "",
+    owner: str | None = None,
+    priority: Priority = "normal",
 ) -> SweepResults:
     """Executes the runs that output_directory lacks, on cluster or else on this machine."""
     directory = resolve_path(output_directory)
@@ -48,6 +52,7 @@ def run_sweep(
         str(resolve_path(sweep_file)),
         f"--graph={resolve_path(graph_directory)}",
         f"--output={directory}",
+        *Labels(name, owner, priority).format_options(),
     ]
     run_command(arguments + (cluster.command_options if cluster else []), shows_progress=shows_progress)
     return SweepResults(directory)

@@ -5,6 +5,7 @@ import io.tickgraph.cli.cluster.ClusterCommand;
 import io.tickgraph.cli.cluster.CoordinatorCommand;
 import io.tickgraph.cli.cluster.WorkerCommand;
 import io.tickgraph.cli.demo.DemoCommand;
+import io.tickgraph.cli.run.AuditLogCommand;
 import io.tickgraph.cli.run.ControlCommands;
 import io.tickgraph.cli.run.DrainCommand;
 import io.tickgraph.cli.run.EstimateCommand;
@@ -36,6 +37,7 @@ final class Subcommands {
                 ControlCommands.Wait.class,
                 ControlCommands.Pause.class,
                 ControlCommands.Resume.class,
+                ControlCommands.SetPriority.class,
                 ControlCommands.Cancel.class,
                 ControlCommands.Delete.class,
                 ResultsCommand.class,
@@ -49,6 +51,7 @@ final class Subcommands {
                 CoordinatorCommand.class,
                 WorkerCommand.class,
                 DrainCommand.class,
+                AuditLogCommand.class,
                 // Shell integration
                 CompletionCommand.class);
     }

@@ -20,8 +20,8 @@ public record WorkerCapacity(
         long checkpointBytesWritten,
         List<RunUsage> runs) {
 
-    /** The memory that one run's executors have reserved. */
-    public record RunUsage(long runId, long memoryBytes) {}
+    /** The memory that one run's executors have reserved, and the size of its checkpoints, logs and temporary files. */
+    public record RunUsage(long runId, long memoryBytes, long diskBytes) {}
 
     public long getUsedMemoryBytes() {
         return runs.stream().mapToLong(RunUsage::memoryBytes).sum();

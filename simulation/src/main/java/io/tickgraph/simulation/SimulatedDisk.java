@@ -195,6 +195,13 @@ final class SimulatedDisk implements Disk {
         return isFull ? 0 : Math.max(0, capacityBytes - usedBytes);
     }
 
+    @Override
+    public long measureDirectory(String directory) {
+        return selectTree(files, directory).values().stream()
+                .mapToLong(inode -> inode.sizeBytes)
+                .sum();
+    }
+
     DiskFile openInode(Inode inode) {
         return new DiskFile() {
             private boolean isClosed;

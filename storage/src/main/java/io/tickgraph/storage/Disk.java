@@ -37,4 +37,7 @@ public interface Disk {
 
     /** Returns how many more bytes this process may store. */
     long getFreeBytes() throws IOException;
+
+    /** Returns the total size of the files under {@code directory}, without those that are deleted meanwhile. */
+    long measureDirectory(String directory) throws IOException;
 }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.EOFException;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -17,6 +18,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -118,6 +120,19 @@ public final class LocalDisk implements Disk {
     @Override
     public long getFreeBytes() throws IOException {
         return Math.min(fileStore.getUsableSpace(), quota.getFreeBytes());
+    }
+
+    @Override
+    public long measureDirectory(String directory) throws IOException {
+        return measureTree(resolvePath(directory).toFile());
+    }
+
+    /** Unlike {@link Files}, {@link File} reports a deleted entry as empty. */
+    private static long measureTree(File file) {
+        File[] entries = file.listFiles();
+        return entries == null
+                ? file.length()
+                : Arrays.stream(entries).mapToLong(LocalDisk::measureTree).sum();
     }
 
     private Path resolvePath(String path) throws IOException {

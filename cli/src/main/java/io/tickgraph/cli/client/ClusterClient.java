@@ -9,14 +9,18 @@ import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.protocol.generation.GenerationProgress;
 import io.tickgraph.protocol.state.GraphRecord;
+import io.tickgraph.protocol.state.Priority;
+import io.tickgraph.protocol.state.RunLabels;
 import io.tickgraph.protocol.state.TickTimings;
 import io.tickgraph.server.api.ApiJson;
+import io.tickgraph.server.api.AuditStatus;
 import io.tickgraph.server.api.ClusterStatus;
 import io.tickgraph.server.api.CommittedTick;
 import io.tickgraph.server.api.DrainStatus;
 import io.tickgraph.server.api.EventStatus;
 import io.tickgraph.server.api.GraphStatus;
 import io.tickgraph.server.api.OutputStatus;
+import io.tickgraph.server.api.PriorityRequest;
 import io.tickgraph.server.api.Readiness;
 import io.tickgraph.server.api.RunInputs;
 import io.tickgraph.server.api.RunRequest;
@@ -52,6 +56,10 @@ import java.util.function.Predicate;
 public final class ClusterClient implements AutoCloseable {
     public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
 
+    /** The JDK gives "?" for a user id without an account, as in many containers. */
+    public static final String LOGIN_NAME = System.getProperty("user.name");
+
+    private static final String USER_PARAMETER = "user=" + encodeSegment(LOGIN_NAME);
     private static final String RUNS_PATH = "/api/v1/runs";
     private static final String GRAPHS_PATH = "/api/v1/graphs";
     private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
@@ -134,11 +142,12 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Queues a run on a registered graph, or returns the run that has {@code requestId}. */
     public RunStatus submitRun(String requestId, String graphId, Scenario scenario) throws IOException {
-        return submitRun(requestId, graphId, scenario, false);
+        return submitRun(requestId, graphId, scenario, false, RunLabels.NONE);
     }
 
     /** With {@code vertexIdsChecked}, the coordinator does not fetch shards to look up the scenario's vertex ids. */
-    public RunStatus submitRun(String requestId, String graphId, Scenario scenario, boolean vertexIdsChecked)
+    public RunStatus submitRun(
+            String requestId, String graphId, Scenario scenario, boolean vertexIdsChecked, RunLabels labels)
             throws IOException {
         return sendScenario(
                 RUNS_PATH,
@@ -151,7 +160,10 @@ public final class ClusterClient implements AutoCloseable {
                         null,
                         modelJar.orElse(null),
                         null,
-                        vertexIdsChecked));
+                        vertexIdsChecked,
+                        labels.name(),
+                        labels.owner(),
+                        labels.priority().formatName()));
     }
 
     /**
@@ -159,20 +171,32 @@ public final class ClusterClient implements AutoCloseable {
      *
      * @param overrides {@code KEY=VALUE} changes to the parent's scenario; paths are relative to the working directory
      */
-    public RunStatus forkRun(String requestId, long parentRunId, int tick, List<String> overrides) throws IOException {
+    public RunStatus forkRun(String requestId, long parentRunId, int tick, List<String> overrides, RunLabels labels)
+            throws IOException {
         Scenario scenario = Scenario.parseJson(
                         getInputs(parentRunId).segments().getLast().scenarioJson())
                 .withOverrides(overrides, Path.of(""));
-        return forkRun(requestId, parentRunId, tick, scenario);
+        return forkRun(requestId, parentRunId, tick, scenario, labels);
     }
 
     /** Queues a fork that continues under {@code scenario}, or returns the run that has {@code requestId}. */
-    public RunStatus forkRun(String requestId, long parentRunId, int tick, Scenario scenario) throws IOException {
+    public RunStatus forkRun(String requestId, long parentRunId, int tick, Scenario scenario, RunLabels labels)
+            throws IOException {
         return sendScenario(
                 getRunPath(parentRunId, "/fork"),
                 scenario,
                 modelJar -> new RunRequest(
-                        requestId, null, null, scenario.toJson(), null, modelJar.orElse(null), tick, false));
+                        requestId,
+                        null,
+                        null,
+                        scenario.toJson(),
+                        null,
+                        modelJar.orElse(null),
+                        tick,
+                        false,
+                        labels.name(),
+                        labels.owner(),
+                        labels.priority().formatName()));
     }
 
     public List<RunStatus> listRuns() throws IOException {
@@ -219,16 +243,30 @@ public final class ClusterClient implements AutoCloseable {
     /** Pauses or resumes a run. A run that has ended is returned unchanged. */
     public RunStatus setPaused(long runId, boolean isPaused) throws IOException {
         return Endpoint.parseJson(
-                sendFenced("POST", getRunPath(runId, isPaused ? "/pause" : "/resume"), BodyPublishers.noBody()),
+                sendFenced(
+                        "POST",
+                        getRunPath(runId, (isPaused ? "/pause?" : "/resume?") + USER_PARAMETER),
+                        BodyPublishers.noBody()),
                 RunStatus.class);
     }
 
     public RunStatus cancelRun(long runId) throws IOException {
-        return Endpoint.parseJson(sendRequest("POST", getRunPath(runId, "/cancel")), RunStatus.class);
+        return Endpoint.parseJson(sendRequest("POST", getRunPath(runId, "/cancel?" + USER_PARAMETER)), RunStatus.class);
+    }
+
+    public RunStatus setPriority(long runId, Priority priority) throws IOException {
+        byte[] body = ApiJson.MAPPER.writeValueAsBytes(new PriorityRequest(priority.formatName()));
+        return Endpoint.parseJson(
+                sendFenced("POST", getRunPath(runId, "/priority?" + USER_PARAMETER), BodyPublishers.ofByteArray(body)),
+                RunStatus.class);
+    }
+
+    public List<AuditStatus> listAuditEntries() throws IOException {
+        return List.of(getJson("/api/v1/audit-log", AuditStatus[].class));
     }
 
     public void deleteRun(long runId) throws IOException {
-        sendRequest("DELETE", getRunPath(runId, ""));
+        sendRequest("DELETE", getRunPath(runId, "?" + USER_PARAMETER));
     }
 
     /** Starts the recomputation of a snapshot if necessary. The caller repeats the call until the result is ready. */
@@ -327,7 +365,8 @@ public final class ClusterClient implements AutoCloseable {
     private byte[] sendFenced(String method, String path, BodyPublisher body) throws IOException {
         return session.executeCall(endpoint -> {
             Readiness readiness = Endpoint.parseJson(endpoint.sendRequest("GET", "/health/ready"), Readiness.class);
-            return endpoint.sendRequest(method, path + "?sequence=" + readiness.sequence(), body);
+            return endpoint.sendRequest(
+                    method, path + (path.contains("?") ? "&" : "?") + "sequence=" + readiness.sequence(), body);
         });
     }
 

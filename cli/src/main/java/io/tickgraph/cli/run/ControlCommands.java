@@ -2,11 +2,13 @@ package io.tickgraph.cli.run;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.protocol.state.Priority;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Parameters;
 
 /** The commands that change or await the state of a run. */
 public final class ControlCommands {
@@ -40,6 +42,20 @@ public final class ControlCommands {
                 throw new InvalidInputException("Cannot resume run " + runId + ", which is " + status.state()
                         + ". To continue from its last committed tick, use 'tickgraph fork'.");
             }
+            return reportState(status);
+        }
+    }
+
+    /** {@code tickgraph priority}. */
+    @Command(name = "priority", description = "Change the priority of a run.")
+    public static final class SetPriority extends ExistingRunCommand {
+        @Parameters(index = "1", paramLabel = "LEVEL", description = "low, normal or high.")
+        private String level;
+
+        @Override
+        int executeCommand(ClusterClient client) throws IOException {
+            RunStatus status = client.setPriority(runId, Priority.parseName(level));
+            System.err.println("Run " + runId + " has priority " + status.priority());
             return reportState(status);
         }
     }

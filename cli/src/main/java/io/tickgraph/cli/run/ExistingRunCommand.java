@@ -4,6 +4,6 @@ import picocli.CommandLine.Parameters;
 
 /** A command that operates on one run. */
 abstract class ExistingRunCommand extends ClientCommand {
-    @Parameters(paramLabel = "RUN", description = "The run id.")
+    @Parameters(index = "0", paramLabel = "RUN", description = "The run id.")
     long runId;
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code tickgraph fork}. */
@@ -23,9 +24,12 @@ public final class ForkCommand extends ExistingRunCommand {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = ScenarioOptions.SET_DESCRIPTION)
     private List<String> overrides = new ArrayList<>();
 
+    @Mixin
+    private LabelOptions labels;
+
     @Override
     int executeCommand(ClusterClient client) throws IOException {
-        System.out.println(client.forkRun(UUID.randomUUID().toString(), runId, tick, overrides)
+        System.out.println(client.forkRun(UUID.randomUUID().toString(), runId, tick, overrides, labels.parseLabels())
                 .runId());
         return ExitCode.OK;
     }

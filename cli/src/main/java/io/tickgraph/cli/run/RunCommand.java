@@ -54,6 +54,9 @@ public final class RunCommand implements Callable<Integer> {
     private @Nullable String requestId;
 
     @Mixin
+    private LabelOptions labels;
+
+    @Mixin
     private ClusterOptions cluster;
 
     private boolean vertexIdsChecked;
@@ -68,6 +71,7 @@ public final class RunCommand implements Callable<Integer> {
             throw new InvalidInputException(
                     "--detach excludes --output. Get the results later with 'tickgraph results'.");
         }
+        labels.parseLabels(); // Refuses invalid labels before any upload.
         Scenario scenario = inputs.readScenario();
         GraphManifest graph = GraphDirectory.readManifest(inputs.graphDirectory);
         vertexIdsChecked = validateLocally(scenario, graph);
@@ -152,6 +156,7 @@ public final class RunCommand implements Callable<Integer> {
                 id,
                 StoredGraphCommands.uploadGraph(client, inputs.graphDirectory).graphId(),
                 scenario,
-                vertexIdsChecked);
+                vertexIdsChecked,
+                labels.parseLabels());
     }
 }

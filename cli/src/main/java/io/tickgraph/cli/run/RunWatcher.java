@@ -60,12 +60,15 @@ public final class RunWatcher {
     public static String formatState(RunStatus status) {
         return "Run " + status.runId() + " is " + status.state()
                 + (status.committedTick() < 0 ? "" : " at tick " + status.committedTick())
-                + formatSuspectTicks(status)
+                + formatStateSuffix(status)
                 + (status.reason().isEmpty() ? "" : ": " + TextTable.sanitizeText(status.reason()));
     }
 
-    /** Returns the text that must follow the state of a run with suspect ticks; otherwise an empty string. */
-    static String formatSuspectTicks(RunStatus status) {
+    /** Returns the queue position or the first suspect tick, which must follow a run's state; or an empty string. */
+    static String formatStateSuffix(RunStatus status) {
+        if (status.queuePosition() > 0) {
+            return " (position " + status.queuePosition() + ")";
+        }
         return status.hasSuspectTicks() ? " (SUSPECT from tick " + status.firstSuspectTick() + ")" : "";
     }
 }

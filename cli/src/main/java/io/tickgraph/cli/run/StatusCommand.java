@@ -75,10 +75,13 @@ public final class StatusCommand extends ClientCommand {
     }
 
     private static void printRuns(List<RunStatus> runs) {
-        var table = new TextTable("RUN", "STATE", "TICK", "GRAPH", "SUBMITTED", "REASON");
+        var table = new TextTable("RUN", "NAME", "OWNER", "PRIORITY", "STATE", "TICK", "GRAPH", "SUBMITTED", "REASON");
         runs.forEach(run -> table.addRow(
                 run.runId(),
-                run.state() + RunWatcher.formatSuspectTicks(run),
+                run.name(),
+                run.owner(),
+                run.priority(),
+                run.state() + RunWatcher.formatStateSuffix(run),
                 run.committedTick() + "/" + run.finalTick(),
                 StoredGraphCommands.abbreviateId(run.graphId()),
                 run.submittedAt(),
@@ -96,7 +99,10 @@ public final class StatusCommand extends ClientCommand {
                                         + " at tick " + run.forkTick() + ")"));
         table.addRow(
                 "State",
-                run.state() + RunWatcher.formatSuspectTicks(run) + (run.reason().isEmpty() ? "" : ": " + run.reason()));
+                run.state() + RunWatcher.formatStateSuffix(run) + (run.reason().isEmpty() ? "" : ": " + run.reason()));
+        table.addRow("Name", run.name());
+        table.addRow("Owner", run.owner());
+        table.addRow("Priority", run.priority());
         table.addRow("Committed tick", run.committedTick() + " of " + run.finalTick());
         table.addRow("Submitted", run.submittedAt());
         table.addRow("Graph", StoredGraphCommands.abbreviateId(run.graphId()));

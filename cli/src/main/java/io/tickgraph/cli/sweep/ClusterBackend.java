@@ -5,6 +5,7 @@ import io.tickgraph.cli.client.ClusterUnavailableException;
 import io.tickgraph.cli.client.RunResults;
 import io.tickgraph.cli.client.TransferListener;
 import io.tickgraph.cli.run.RunWatcher;
+import io.tickgraph.protocol.state.RunLabels;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.server.api.ClusterStatus;
 import io.tickgraph.server.api.RunStatus;
@@ -31,6 +32,7 @@ final class ClusterBackend implements RunBackend {
     private final Consumer<String> messageListener;
     private final int parallelism;
     private final String graphId;
+    private final RunLabels labels;
     private final String requestIdPrefix;
 
     /** The request ids of runs that had failed, been cancelled or become suspect when this command started. */
@@ -40,12 +42,14 @@ final class ClusterBackend implements RunBackend {
             ClusterClient client,
             String graphId,
             String sweepId,
+            RunLabels labels,
             Consumer<String> messageListener,
             @Nullable Integer requestedParallelism)
             throws IOException {
         this.client = client;
         this.messageListener = messageListener;
         this.graphId = graphId;
+        this.labels = labels;
         parallelism = requestedParallelism != null
                 ? requestedParallelism
                 : Math.clamp((long) RUNS_PER_CORE * countCores(client), MIN_PARALLELISM, MAX_PARALLELISM);
@@ -122,9 +126,13 @@ final class ClusterBackend implements RunBackend {
     private long completeRun(RunTask task) throws IOException {
         RunTask.ForkPoint forkPoint = task.forkPoint().orElse(null);
         RunStatus submitted = forkPoint == null
-                ? client.submitRun(createRequestId(task), graphId, task.scenario())
+                ? client.submitRun(createRequestId(task), graphId, task.scenario(), false, labels)
                 : client.forkRun(
-                        createRequestId(task), completeRun(forkPoint.parent()), forkPoint.tick(), task.scenario());
+                        createRequestId(task),
+                        completeRun(forkPoint.parent()),
+                        forkPoint.tick(),
+                        task.scenario(),
+                        labels);
         var reportedReason = new AtomicReference<>("");
         RunStatus ended = client.waitUntil(submitted.runId(), status -> {
             if (!status.reason().equals(reportedReason.getAndSet(status.reason()))

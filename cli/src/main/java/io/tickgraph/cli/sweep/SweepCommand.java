@@ -4,6 +4,7 @@ import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.cli.run.ClusterOptions;
+import io.tickgraph.cli.run.LabelOptions;
 import io.tickgraph.cli.run.StoredGraphCommands;
 import io.tickgraph.engine.scenario.Sweep;
 import io.tickgraph.engine.scenario.SweepFile;
@@ -56,6 +57,9 @@ public final class SweepCommand implements Callable<Integer> {
     private boolean deletesRuns;
 
     @Mixin
+    private LabelOptions labels;
+
+    @Mixin
     private ClusterOptions cluster;
 
     @Override
@@ -66,6 +70,7 @@ public final class SweepCommand implements Callable<Integer> {
         if (deletesRuns && !cluster.isSpecified()) {
             throw new InvalidInputException("--delete-runs requires a cluster");
         }
+        labels.parseLabels(); // Refuses invalid labels before any upload.
         Sweep sweep = SweepFile.readSweep(sweepFile);
         GraphManifest graph = GraphDirectory.readManifest(graphDirectory);
         SweepModels models = SweepModels.validateSweep(sweep, graph);
@@ -95,7 +100,12 @@ public final class SweepCommand implements Callable<Integer> {
             String graphId = uploadGraph(client, models, sweep.countRuns());
             models.checkSameGraph(graphDirectory, client.getGraphManifest(graphId));
             var backend = new ClusterBackend(
-                    client, graphId, store.readSweepId(), progressBar::printMessage, parallelRunCount);
+                    client,
+                    graphId,
+                    store.readSweepId(),
+                    labels.parseLabels(),
+                    progressBar::printMessage,
+                    parallelRunCount);
             executeSweep(sweep, models, store, backend, progressBar);
             if (deletesRuns) {
                 backend.deleteRuns();

@@ -173,6 +173,10 @@ class CheckCommandTest {
                     -1,
                     "",
                     -1,
+                    -1,
+                    "",
+                    "",
+                    "normal",
                     -1);
         }
         Matcher range = TICK_RANGE.matcher(uri);

@@ -6,11 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.server.api.ApiJson;
+import io.tickgraph.server.api.AuditStatus;
 import io.tickgraph.server.api.RunStatus;
 import io.tickgraph.server.config.ClusterFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -85,7 +87,15 @@ class ClusterCommandsTest {
     void unchangedForkEqualsParent() throws Exception {
         String fork = completeFork(completedRun + " --tick 12", "unchanged");
         assertNotEquals(completedRun, fork);
-        cli.assertSameFiles("expected", "unchanged", RESULT_FILES);
+        cli.assertSameFiles("expected", "unchanged", "ticks.csv", "transitions.csv", "counts_by_region.csv", "rt.csv");
+        // The manifests differ, because that of the fork has its lineage.
+        assertEquals(
+                ApiJson.MAPPER
+                        .readTree(directory.resolve("expected/manifest.json").toFile())
+                        .required("final_digest"),
+                ApiJson.MAPPER
+                        .readTree(directory.resolve("unchanged/manifest.json").toFile())
+                        .required("final_digest"));
     }
 
     @Test
@@ -125,6 +135,29 @@ class ClusterCommandsTest {
         cli.assertSuccess("results " + run + " --output cancelled" + CLUSTER);
         cli.assertSuccess("delete " + run + CLUSTER);
         cli.assertFailure(2, "does not exist", "status " + run + CLUSTER);
+    }
+
+    @Test
+    void labelsRunAndLogsWhoChangedIt() throws Exception {
+        String command = "fork " + completedRun + " --tick 40 --set ticks=100000000 --name forecast --priority ";
+        cli.assertFailure(2, "low, normal or high", command + "urgent" + CLUSTER);
+        String run = cli.assertSuccess(command + "low" + CLUSTER);
+        cli.assertSuccess("priority " + run + " high" + CLUSTER);
+        RunStatus status =
+                ApiJson.MAPPER.readValue(cli.assertSuccess("status --json " + run + CLUSTER), RunStatus.class);
+        assertEquals(
+                List.of("forecast", ClusterClient.LOGIN_NAME, "high", completedRun),
+                List.of(status.name(), status.owner(), status.priority(), Long.toString(status.parentRunId())));
+        cli.assertSuccess("cancel " + run + CLUSTER);
+        cli.assertSuccess("delete " + run + CLUSTER);
+        assertEquals(
+                List.of("priority high", "cancel", "delete"),
+                Stream.of(ApiJson.MAPPER.readValue(
+                                cli.assertSuccess("audit-log --json" + CLUSTER), AuditStatus[].class))
+                        .filter(entry ->
+                                entry.name().equals("forecast") && entry.user().equals(ClusterClient.LOGIN_NAME))
+                        .map(AuditStatus::action)
+                        .toList());
     }
 
     @Test

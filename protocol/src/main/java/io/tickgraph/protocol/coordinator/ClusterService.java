@@ -2,6 +2,7 @@ package io.tickgraph.protocol.coordinator;
 
 import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.admission.QueueEntry;
 import io.tickgraph.protocol.blob.BlobCatalog;
 import io.tickgraph.protocol.blob.BlobNode;
 import io.tickgraph.protocol.directory.WorkerView;
@@ -10,6 +11,7 @@ import io.tickgraph.protocol.run.TickTime;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -31,6 +33,9 @@ public interface ClusterService {
 
     /** Returns the times of the latest ticks from {@code firstTick} on; empty unless this process coordinates the run. */
     List<TickTime> listTickTimes(long runId, long firstTick);
+
+    /** Returns the position and the reason of each waiting run of {@code state}, by run id. */
+    Map<Long, QueueEntry> describeQueue(ClusterState state);
 
     BlobNode getBlobNode();
 

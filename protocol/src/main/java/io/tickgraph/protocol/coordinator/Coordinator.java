@@ -11,6 +11,7 @@ import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.Node;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.WorkerCapacity;
+import io.tickgraph.protocol.admission.QueueEntry;
 import io.tickgraph.protocol.blob.BlobCatalog;
 import io.tickgraph.protocol.blob.BlobMessage;
 import io.tickgraph.protocol.blob.BlobNode;
@@ -101,6 +102,7 @@ public final class Coordinator implements Node, ClusterService {
         log.setListener(this::handleState);
         environment.scheduleRepeatedly(HEARTBEAT_INTERVAL_NANOS, () -> {
             sendHeartbeats();
+            scheduler.advanceTimers(log.getLocalState());
             scheduleRuns();
         });
         handleState();
@@ -279,6 +281,11 @@ public final class Coordinator implements Node, ClusterService {
     public List<TickTime> listTickTimes(long runId, long firstTick) {
         RunCoordinator run = runs.get(runId);
         return run == null ? List.of() : run.listTickTimes(firstTick);
+    }
+
+    @Override
+    public Map<Long, QueueEntry> describeQueue(ClusterState state) {
+        return scheduler.describeQueue(state);
     }
 
     @Override

@@ -153,7 +153,7 @@ public final class WorkerSelector {
 
     /** A run that has ended only stores its final state, so its successor may take the same workers. */
     private static int getWeight(RunRecord run) {
-        return run.lifecycle().phase().isTerminal() ? 0 : 1;
+        return run.lifecycle().phase().isTerminal() || run.lifecycle().isSuspended() ? 0 : 1;
     }
 
     private double getLoad(String machine) {

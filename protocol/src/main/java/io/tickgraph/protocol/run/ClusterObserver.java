@@ -12,9 +12,11 @@ import io.tickgraph.protocol.run.placement.LoadEstimate;
 import io.tickgraph.protocol.run.placement.ShardSize;
 import io.tickgraph.protocol.run.placement.WorkerState;
 import io.tickgraph.protocol.run.tick.TickWindow;
+import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.Stall;
 import io.tickgraph.storage.BlobRef;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,6 +34,8 @@ final class ClusterObserver {
     private final TickWindow window;
     private final WorkerPoller poller;
     private final FailureDetector detector;
+    private List<RunRecord> runsWithoutMemory = List.of();
+    private long observedSequence;
 
     ClusterObserver(
             RunServices services,
@@ -99,7 +103,24 @@ final class ClusterObserver {
                 capacity.heapBytes(),
                 capacity.freeDiskBytes(),
                 poller.containsWorker(workerName)
-                        && !poller.getWorker(workerName).hasStorageError());
+                        && !poller.getWorker(workerName).hasStorageError(),
+                isMemoryAwaited(workerName, runId));
+    }
+
+    private boolean isMemoryAwaited(String workerName, long runId) {
+        ClusterState state = services.commitLog().getLocalState();
+        if (state.sequence() != observedSequence) {
+            observedSequence = state.sequence();
+            runsWithoutMemory = state.runs().stream()
+                    .filter(run -> run.lifecycle()
+                            .stall()
+                            .filter(stall -> stall.resource() == Stall.Resource.MEMORY)
+                            .isPresent())
+                    .toList();
+        }
+        return runsWithoutMemory.stream()
+                .anyMatch(
+                        run -> run.id() != runId && run.activity().workerNames().contains(workerName));
     }
 
     private WorkerState.ReplicaState describeReplica(WorkerReports worker, Report.ReplicaStatus replica) {

@@ -125,12 +125,8 @@ final class PlacementDriver {
         lastRound = Optional.of(new Round(view, plan));
 
         stalls.recordShortages(plan.shortages(), view.load()::getHeapBytes);
-        publisher.publishPlacement(
-                plan.placement(),
-                !plan.shortages().isEmpty() && stalls.isYieldingMemory(),
-                poller.getWorkers(),
-                this::isAvailable,
-                window.getCommitted());
+        publisher.publishPlacement(plan.placement(), poller.getWorkers(), this::isAvailable, window.getCommitted());
+
         if (activity.recordPromotions(
                 view, previous, plan, window.getCompleted().tick())) {
             nextLayoutNanos = nowNanos;

@@ -3,7 +3,6 @@ package io.tickgraph.protocol.run;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.message.Order;
-import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.message.RunEpoch;
 import io.tickgraph.protocol.run.health.WorkerReports;
 import io.tickgraph.protocol.run.placement.Placement;
@@ -27,7 +26,6 @@ final class PlacementPublisher {
     private Placement placement;
     private Order.Placement order;
     private Set<String> executingNames = Set.of();
-    private boolean omitsExecutors;
 
     /** {@code progressNanos} is when the worker last confirmed a further version, was up to date, or got a whole one. */
     private record Delivery(int sentVersion, int confirmedVersion, long progressNanos) {}
@@ -47,21 +45,13 @@ final class PlacementPublisher {
         return order.version();
     }
 
-    /**
-     * Sends a changed placement to the available workers, and repeats it to those that lack it.
-     *
-     * @param omitExecutors whether the roles stay planned, but workers are told to keep no executor
-     */
+    /** Sends a changed placement to the available workers, and repeats it to those that lack it. */
     void publishPlacement(
-            Placement next,
-            boolean omitExecutors,
-            List<WorkerReports> workers,
-            Predicate<String> isAvailable,
-            Frontier committed) {
+            Placement next, List<WorkerReports> workers, Predicate<String> isAvailable, Frontier committed) {
+
         List<NodeIdentity> identities =
                 workers.stream().map(WorkerReports::getIdentity).toList();
-        boolean isWholeNeeded =
-                order.version() == 0 || omitExecutors != omitsExecutors || !identities.equals(order.workers());
+        boolean isWholeNeeded = order.version() == 0 || !identities.equals(order.workers());
         int[] changedShards = IntStream.range(0, next.shards().size())
                 .filter(shard ->
                         !next.shards().get(shard).equals(placement.shards().get(shard)))
@@ -69,7 +59,6 @@ final class PlacementPublisher {
         Optional<Order> change = Optional.empty();
         if (isWholeNeeded || changedShards.length > 0) {
             placement = next;
-            omitsExecutors = omitExecutors;
             order = createOrder(identities, committed);
             deliveries.keySet().retainAll(Set.copyOf(identities));
             if (!isWholeNeeded) {
@@ -128,9 +117,7 @@ final class PlacementPublisher {
                         assignment.members().stream()
                                 .map(member -> new Order.Member(
                                         indexes.getOrDefault(member.workerName(), -1),
-                                        omitsExecutors
-                                                ? Role.STORAGE
-                                                : member.role().getWorkerRole()))
+                                        member.role().getWorkerRole()))
                                 .toList(),
                         indexes.getOrDefault(assignment.sourceName(), -1),
                         committed.getPosition(assignment.shard()),

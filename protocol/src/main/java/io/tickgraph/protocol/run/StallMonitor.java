@@ -3,7 +3,6 @@ package io.tickgraph.protocol.run;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.protocol.Environment;
-import io.tickgraph.protocol.directory.WorkerView;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.run.tick.RunUpdateProposer;
 import io.tickgraph.protocol.state.Archive;
@@ -17,9 +16,6 @@ import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Stall;
 import io.tickgraph.protocol.state.Submission;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,7 +29,9 @@ import org.slf4j.LoggerFactory;
 final class StallMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(StallMonitor.class);
 
-    private static final long YIELD_DELAY_NANOS = 5 * SECOND_NANOS;
+    /** About this much accumulates while a run's tick summaries are being stored. */
+    private static final long NORMAL_RECORD_BYTES = 8 << 20;
+
     private static final int MAX_NAMED_SHARDS = 32;
 
     private final RunServices services;
@@ -45,7 +43,6 @@ final class StallMonitor {
     private long nextCommandNanos;
     private long nextSizeCheckNanos;
     private boolean exceedsSizeLimit;
-    private long yieldEndNanos;
 
     StallMonitor(RunServices services, RunUpdateProposer proposer) {
         this.services = services;
@@ -56,79 +53,24 @@ final class StallMonitor {
         lastReplicatedNanos = lastHealthyNanos;
         nextCommandNanos = lastHealthyNanos;
         nextSizeCheckNanos = lastHealthyNanos;
-        yieldEndNanos = lastHealthyNanos;
     }
 
     long getStalledNanos() {
         return reported.isPresent() ? environment.getNanos() - lastHealthyNanos : 0;
     }
 
-    /** Returns whether the run must commit no further tick. A recomputation is bounded by its target. */
+    /** Returns whether the run must commit no further tick until its summaries have left the commit log. */
     boolean isCommitLogFull() {
         RunRecord run = proposer.getRun();
         if (environment.getNanos() - nextSizeCheckNanos >= 0) {
             nextSizeCheckNanos = environment.getNanos() + SECOND_NANOS / 2;
             exceedsSizeLimit = run.estimateSizeBytes() > RunRecord.MAX_SIZE_BYTES
-                    || proposer.getCluster().estimateSizeBytes() > ClusterState.MAX_SIZE_BYTES;
+                    || (run.estimateSizeBytes() > NORMAL_RECORD_BYTES
+                            && proposer.getCluster().estimateSizeBytes() > ClusterState.MAX_SIZE_BYTES);
         }
         return exceedsSizeLimit
-                && !run.isInternal()
                 && run.lifecycle().acceptsCommits()
                 && run.getCommittedTick() < proposer.getRun().getSpec().finalTick();
-    }
-
-    /** Keeps yielding for a while after the other run has resumed, until heartbeats show the memory that it took. */
-    boolean isYieldingMemory() {
-        if (shouldYieldMemory()) {
-            yieldEndNanos = environment.getNanos() + YIELD_DELAY_NANOS;
-        }
-        return environment.getNanos() - yieldEndNanos < 0;
-    }
-
-    /**
-     * Returns whether this paused run should free its executors for another that lacks memory. Runs that fit in the
-     * cluster precede those that do not, then older runs, and a recomputation precedes its target.
-     */
-    private boolean shouldYieldMemory() {
-        Comparator<RunRecord> precedence = Comparator.comparing(this::exceedsClusterMemory)
-                .thenComparingLong(this::findUserRunId)
-                .thenComparingLong(run -> -run.id());
-        return getStalledNanos() > YIELD_DELAY_NANOS
-                && proposer.getCluster().getLiveRuns().stream()
-                        .filter(other -> other.id() != proposer.getRun().id()
-                                && other.lifecycle()
-                                        .stall()
-                                        .filter(stall -> stall.resource() == Stall.Resource.MEMORY)
-                                        .isPresent())
-                        .anyMatch(other -> precedence.compare(other, proposer.getRun()) < 0);
-    }
-
-    /** Returns whether the usable workers, even if idle, have room for fewer executors than {@code run} needs. */
-    private boolean exceedsClusterMemory(RunRecord run) {
-        RunSpec spec = run.getSpec();
-        long meanShardBytes = Math.max(1, Arrays.stream(spec.memoryBytes()).sum() / spec.getShardCount());
-        var slotCountsByMachine = new HashMap<String, Long>();
-        for (WorkerView worker : services.directory().getUsableWorkers()) {
-            long machineSlotCount = worker.capacity().machineMemoryBytes() / meanShardBytes;
-            String machine = worker.identity().machine();
-            slotCountsByMachine.put(
-                    machine,
-                    Math.min(
-                            machineSlotCount,
-                            slotCountsByMachine.getOrDefault(machine, 0L)
-                                    + worker.capacity().memoryLimitBytes() / meanShardBytes));
-        }
-        return slotCountsByMachine.values().stream().mapToLong(Long::longValue).sum()
-                < spec.getShardCount() * (spec.verifiesAll() ? 2L : 1L);
-    }
-
-    /** Returns the id of the user's run that {@code run} is or serves. */
-    private long findUserRunId(RunRecord run) {
-        return run.submission()
-                .recomputation()
-                .flatMap(purpose -> proposer.getCluster().findRun(purpose.targetRunId()))
-                .map(this::findUserRunId)
-                .orElse(run.id());
     }
 
     /** Records the shards that lack each resource now. */
@@ -158,7 +100,7 @@ final class StallMonitor {
             nextCommandNanos = nowNanos + SECOND_NANOS;
             if (nowNanos - lastReplicatedNanos > environment.getSettings().run().recomputeDelayNanos()) {
                 requestRecomputation();
-            } else if (shortages.isEmpty()) {
+            } else if (shortages.isEmpty() && !proposer.getRun().lifecycle().isSuspended()) {
                 proposer.getCluster().getRecomputations(proposer.getRun().id()).stream()
                         .filter(run -> run.submission().hasGoal(Submission.Goal.RECOVERY))
                         .forEach(run -> proposeCommand(new Command.DeleteRun(run.id())));
@@ -245,11 +187,7 @@ final class StallMonitor {
                                         + graph.shards().get(shard).sizeBytes())
                         + "). Add a worker or free disk space.";
             case COMMIT_LOG ->
-                proposer.getRun().estimateSizeBytes() > RunRecord.MAX_SIZE_BYTES
-                        ? "The run's tick summaries exceed the limit of " + (RunRecord.MAX_SIZE_BYTES >> 20)
-                                + " MiB in the commit log. Cancel it; its committed ticks remain available."
-                        : "The commit log exceeds the limit of " + (ClusterState.MAX_SIZE_BYTES >> 20)
-                                + " MiB. Delete other runs.";
+                "The run's tick summaries have not yet left the commit log. If this lasts, free disk space on the coordinators.";
             case MACHINE ->
                 "Too few machines have a reachable worker to execute and replicate " + names
                         + ". Start a worker on another machine.";

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param runs ascending by id, including internal runs, but not those in {@code catalog}
  * @param formatVersion 0 until a command of format version 2 or later has been applied
  * @param fences the most recently fenced keys, oldest first
+ * @param auditLog the most recent entries, oldest first
  */
 public record ClusterState(
         long sequence,
@@ -26,17 +27,19 @@ public record ClusterState(
         List<String> drainedWorkerNames,
         int formatVersion,
         List<Fence> fences,
-        RunCatalog catalog) {
+        RunCatalog catalog,
+        List<AuditEntry> auditLog) {
     public static final ClusterState INITIAL =
-            new ClusterState(0, 0, 1, List.of(), List.of(), List.of(), 0, List.of(), RunCatalog.EMPTY);
+            new ClusterState(0, 0, 1, List.of(), List.of(), List.of(), 0, List.of(), RunCatalog.EMPTY, List.of());
 
-    /** Above this size, runs pause. Coordinators hold the state on the heap and send it in a frame of at most 1 GiB. */
+    /** Above this size, large runs pause. Coordinators hold the state on the heap and send it in a frame of at most 1 GiB. */
     public static final long MAX_SIZE_BYTES = 384L << 20;
 
     /** Leaves room for the runs that are already submitted. */
     public static final long MAX_SIZE_BYTES_AT_SUBMISSION = 256L << 20;
 
     static final int MAX_FENCE_COUNT = 4096;
+    private static final int MAX_AUDIT_ENTRY_COUNT = 4096;
 
     /** The last command that invalidated earlier reads of {@code key}. */
     public record Fence(FenceKey key, long sequence) {}
@@ -86,6 +89,16 @@ public record ClusterState(
     /** Returns the run whose ticks {@code run} recomputes. */
     public Optional<RunRecord> findTarget(RunRecord run) {
         return run.submission().recomputation().flatMap(purpose -> findRun(purpose.targetRunId()));
+    }
+
+    /** Returns the user's run that {@code run} is, or serves directly or indirectly. */
+    public RunRecord getUserRun(RunRecord run) {
+        return findTarget(run).map(this::getUserRun).orElse(run);
+    }
+
+    /** A recomputation has the labels of the run that it serves. */
+    public RunLabels getLabels(RunRecord run) {
+        return getUserRun(run).submission().labels();
     }
 
     /** Returns whether {@code run} is a user's run for which no work is pending, so that it may leave the commit log. */
@@ -148,6 +161,12 @@ public record ClusterState(
         return copyWith(copy -> copy.catalog = value);
     }
 
+    ClusterState addAuditEntry(AuditEntry entry) {
+        return copyWith(copy -> copy.auditLog = Stream.concat(auditLog.stream(), Stream.of(entry))
+                .skip(auditLog.size() < MAX_AUDIT_ENTRY_COUNT ? 0 : 1)
+                .toList());
+    }
+
     ClusterState withGraphs(List<GraphRecord> value) {
         return copyWith(copy -> copy.graphs = value);
     }
@@ -194,7 +213,8 @@ public record ClusterState(
                 copy.drainedWorkerNames,
                 copy.formatVersion,
                 copy.fences,
-                copy.catalog);
+                copy.catalog,
+                copy.auditLog);
     }
 
     /** A mutable copy of the components. */
@@ -208,6 +228,7 @@ public record ClusterState(
         int formatVersion;
         List<Fence> fences;
         RunCatalog catalog;
+        List<AuditEntry> auditLog;
 
         Components(ClusterState state) {
             sequence = state.sequence;
@@ -219,6 +240,7 @@ public record ClusterState(
             formatVersion = state.formatVersion;
             fences = state.fences;
             catalog = state.catalog;
+            auditLog = state.auditLog;
         }
     }
 }

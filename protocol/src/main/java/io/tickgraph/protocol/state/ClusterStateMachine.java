@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -64,6 +65,17 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                         admit.runId(),
                         run -> VersionOneHistories.isAwaitingHistory(state, run) ? run : admitRun(run, admit));
             case Command.SetSuspension suspend -> changeRun(state, suspend.runId(), run -> setSuspension(run, suspend));
+            case Command.SetPriority(long runId, Priority priority) ->
+                changeRun(state, runId, run -> setPriority(run, priority))
+                        .advanceFences(List.of(FenceKey.forRun(runId)));
+            case Command.SetAdmission(long runId, int epoch, Admission admission) ->
+                changeRun(
+                        state,
+                        runId,
+                        run -> run.ownership().epoch() == epoch
+                                ? run.withSubmission(run.submission().withAdmission(admission))
+                                : run);
+            case Command.Audited audited -> applyAudited(state, audited);
             case Command.AssignRun assign -> changeRun(state, assign.runId(), run -> assignRun(run, assign));
             case Command.UpdateRun update ->
                 Recomputations.applyRetirement(
@@ -150,8 +162,29 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
         int replicaCount = submit.machineCount() == 0
                 ? Submission.FULL_REPLICA_COUNT
                 : Math.min(submit.machineCount(), Submission.FULL_REPLICA_COUNT);
-        var submission = new Submission(submit.requestId(), submit.epochMillis(), spec, replicaCount, Optional.empty());
+        var submission = new Submission(submit.requestId(), submit.epochMillis(), spec, replicaCount, Optional.empty())
+                .withLabels(submit.labels());
         return state.putRun(RunRecord.createQueued(state.nextRunId(), submission, progress, archive));
+    }
+
+    private static ClusterState applyAudited(ClusterState state, Command.Audited audited) {
+        ClusterState result = applyCommand(state, audited.command());
+        long runId = audited.entry().runId();
+        Function<RunRecord, List<Object>> getControls =
+                run -> List.of(run.lifecycle(), run.submission().labels());
+        return result.findRun(runId)
+                        .map(getControls)
+                        .equals(state.findRun(runId).map(getControls))
+                ? result
+                : result.addAuditEntry(audited.entry());
+    }
+
+    private static RunRecord setPriority(RunRecord run, Priority priority) {
+        RunLabels labels = run.submission().labels();
+        return run.lifecycle().phase().isTerminal()
+                ? run
+                : run.withSubmission(
+                        run.submission().withLabels(new RunLabels(labels.name(), labels.owner(), priority)));
     }
 
     private static RunRecord cancelRun(RunRecord run) {
@@ -184,7 +217,14 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
         if (!run.lifecycle().isLive() || run.ownership().epoch() != command.expectedEpoch()) {
             return run;
         }
-        return run.withLifecycle(run.lifecycle().withSuspension(command.suspension()))
+        Progress progress = run.progress();
+        var discards = new ArrayList<>(progress.discards());
+        if (command.suspension() == Lifecycle.Suspension.REPLICAS) {
+            // A worker keeps a replica whose log is ahead of the committed tick. The fault tick -1 never recurs.
+            discards.add(new Progress.Discard(run.getCommittedTick(), -1));
+        }
+        return run.withProgress(new Progress(progress.history(), progress.frontier(), discards))
+                .withLifecycle(run.lifecycle().withSuspension(command.suspension()))
                 .withOwnership(run.ownership().startNextEpoch(run.ownership().coordinator()))
                 .withActivity(run.activity().addEvents(List.of(command.event())));
     }

@@ -38,8 +38,19 @@ public sealed interface Command {
      * @param machineCount the number of machines with a known worker
      */
     @StoredTag(0x163f892e)
-    record SubmitRun(String requestId, long epochMillis, RunSpec spec, int machineCount, Optional<ForkPoint> forkPoint)
-            implements Command {}
+    record SubmitRun(
+            String requestId,
+            long epochMillis,
+            RunSpec spec,
+            int machineCount,
+            Optional<ForkPoint> forkPoint,
+            RunLabels labels)
+            implements Command {
+        public SubmitRun(
+                String requestId, long epochMillis, RunSpec spec, int machineCount, Optional<ForkPoint> forkPoint) {
+            this(requestId, epochMillis, spec, machineCount, forkPoint, RunLabels.NONE);
+        }
+    }
 
     /** A committed tick of another run on the same graph, not after the new run's final tick. */
     record ForkPoint(long parentRunId, int tick) {}
@@ -106,6 +117,18 @@ public sealed interface Command {
     /** Starts a queued run on the named workers. */
     @StoredTag(0xca45130d)
     record AdmitRun(long runId, List<String> workerNames) implements Command {}
+
+    /** Changes the priority of an unfinished run. */
+    @StoredTag(8)
+    record SetPriority(long runId, Priority priority) implements Command {}
+
+    /** Accompanies an {@link AdmitRun} or a {@link SetSuspension}, if {@code expectedEpoch} is current. */
+    @StoredTag(9)
+    record SetAdmission(long runId, int expectedEpoch, Admission admission) implements Command {}
+
+    /** Applies {@code command}, and appends {@code entry} to the audit log if that changes the entry's run. */
+    @StoredTag(10)
+    record Audited(AuditEntry entry, Command command) implements Command {}
 
     /** Pre-empts or resumes a live run under the next epoch, if {@code expectedEpoch} is current. */
     @StoredTag(2)

@@ -73,6 +73,11 @@ public record Lifecycle(
         return phase != RunState.QUEUED && !isRetired;
     }
 
+    /** Returns whether the run has a reservation of memory and disk. */
+    public boolean isActive() {
+        return isLive() && !isSuspended();
+    }
+
     /** Returns whether the committed {@code tick} may be wrong. */
     public boolean isSuspect(int tick) {
         return firstSuspectTick.isPresent() && tick >= firstSuspectTick.getAsInt();

@@ -24,6 +24,8 @@ public record RunEvent(long epochMillis, Type type, int shard, int fromTick, int
         @StoredTag(0xafb7878c)
         CORRUPTION,
         @StoredTag(0xecea3d8c)
-        DIVERGENCE
+        DIVERGENCE,
+        @StoredTag(1)
+        PREEMPTION
     }
 }

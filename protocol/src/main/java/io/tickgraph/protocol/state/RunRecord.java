@@ -15,7 +15,7 @@ public record RunRecord(
         Activity activity,
         long changeSequence) {
 
-    /** Above this size a run pauses, so that one run without an end cannot pause the others. */
+    /** Above this size a run pauses until its tick summaries have been stored in blobs. */
     public static final long MAX_SIZE_BYTES = 128L << 20;
 
     private static final long BYTES_PER_EVENT_OR_SHARD = 80;
@@ -134,9 +134,11 @@ public record RunRecord(
     /** A run that was submitted while machines were still starting must not keep the weaker guarantee. */
     RunRecord raiseReplicaCount(int machineCount) {
         int replicaCount = Math.clamp(machineCount, submission.replicaCount(), Submission.FULL_REPLICA_COUNT);
-        var raised = new Submission(
-                submission.requestId(), submission.epochMillis(), getSpec(), replicaCount, submission.recomputation());
-        return new RunRecord(id, raised, lifecycle, ownership, progress, archive, activity);
+        return withSubmission(submission.withReplicaCount(replicaCount));
+    }
+
+    RunRecord withSubmission(Submission value) {
+        return new RunRecord(id, value, lifecycle, ownership, progress, archive, activity);
     }
 
     RunRecord withLifecycle(Lifecycle value) {

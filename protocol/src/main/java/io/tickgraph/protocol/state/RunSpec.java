@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
  * @param stateBytes the estimated checkpoint size of each shard
  * @param memoryBytes the estimated memory of each shard's executor, topology included
  * @param origin for a fork, what governs the ticks before the fork
+ * @param maxTrafficBytes the size of one tick's signals between shards if every vertex sends; 0 if unknown
  */
 public record RunSpec(
         String graphId,
@@ -28,7 +29,8 @@ public record RunSpec(
         boolean verifiesAll,
         long[] stateBytes,
         long[] memoryBytes,
-        Optional<Origin> origin) {
+        Optional<Origin> origin,
+        long maxTrafficBytes) {
 
     /** Each ancestor nests two records, and {@code RecordCodec} decodes at most 64 levels. */
     public static final int MAX_ANCESTOR_COUNT = 25;
@@ -45,6 +47,31 @@ public record RunSpec(
      * @param parentRunId the run that was forked, which may itself share {@code tick} with an ancestor
      */
     public record Origin(RunSpec spec, int tick, long executingRunId, long parentRunId) {}
+
+    public RunSpec(
+            String graphId,
+            String scenarioJson,
+            Optional<BlobRef> modelJar,
+            byte[] globalPlan,
+            int finalTick,
+            List<Integer> snapshotTicks,
+            boolean verifiesAll,
+            long[] stateBytes,
+            long[] memoryBytes,
+            Optional<Origin> origin) {
+        this(
+                graphId,
+                scenarioJson,
+                modelJar,
+                globalPlan,
+                finalTick,
+                snapshotTicks,
+                verifiesAll,
+                stateBytes,
+                memoryBytes,
+                origin,
+                0);
+    }
 
     /** The keys of a scenario that the protocol interprets. */
     public record Schedule(int finalTick, List<Integer> snapshotTicks, boolean verifiesAll) {}
@@ -106,11 +133,22 @@ public record RunSpec(
         return stateBytes[shard] * 5 / 4 + getLogLimitBytes(shard);
     }
 
-    /** Returns the disk that one replica of every shard needs. */
-    public long sumReplicaDiskBytes() {
-        return IntStream.range(0, getShardCount())
-                .mapToLong(this::getReplicaDiskBytes)
-                .sum();
+    public long sumStateBytes() {
+        return Arrays.stream(stateBytes).sum();
+    }
+
+    /** Returns the peak disk of one copy of the run's checkpoints, logs and snapshots; see journal/admission.md. */
+    public long estimateDiskBytes() {
+        long snapshotCount =
+                1 + snapshotTicks.stream().filter(tick -> tick < finalTick).count();
+        // Beside a log at its limit, a replica holds an uncommitted tick and the outbox in its checkpoint.
+        double logBytes = IntStream.range(0, getShardCount())
+                        .mapToDouble(this::getLogLimitBytes)
+                        .sum()
+                + 2.0 * maxTrafficBytes;
+        double totalTrafficBytes =
+                maxTrafficBytes == 0 ? logBytes : (1.0 + finalTick - getForkTick()) * maxTrafficBytes;
+        return sumStateBytes() * 5 / 4 + snapshotCount * sumStateBytes() + (long) Math.min(logBytes, totalTrafficBytes);
     }
 
     /** Returns the last tick that a fork shares with its parent, or -1 for any other run. */
@@ -164,6 +202,14 @@ public record RunSpec(
     }
 
     RunSpec withOrigin(Origin newOrigin) {
+        return copyWith(Optional.of(newOrigin), maxTrafficBytes);
+    }
+
+    public RunSpec withMaxTraffic(long trafficBytes) {
+        return copyWith(origin, trafficBytes);
+    }
+
+    private RunSpec copyWith(Optional<Origin> newOrigin, long trafficBytes) {
         return new RunSpec(
                 graphId,
                 scenarioJson,
@@ -174,12 +220,23 @@ public record RunSpec(
                 verifiesAll,
                 stateBytes,
                 memoryBytes,
-                Optional.of(newOrigin));
+                newOrigin,
+                trafficBytes);
     }
 
     /** Returns the spec of a recomputation, which is verified against the committed history instead of twice. */
     RunSpec truncateAfter(int tick) {
         return new RunSpec(
-                graphId, scenarioJson, modelJar, globalPlan, tick, List.of(), false, stateBytes, memoryBytes, origin);
+                graphId,
+                scenarioJson,
+                modelJar,
+                globalPlan,
+                tick,
+                List.of(),
+                false,
+                stateBytes,
+                memoryBytes,
+                origin,
+                maxTrafficBytes);
     }
 }

@@ -11,8 +11,19 @@ import java.util.Optional;
  * @param recomputation present in an internal run, which clients do not see
  */
 public record Submission(
-        String requestId, long epochMillis, RunSpec spec, int replicaCount, Optional<Recomputation> recomputation) {
+        String requestId,
+        long epochMillis,
+        RunSpec spec,
+        int replicaCount,
+        Optional<Recomputation> recomputation,
+        RunLabels labels,
+        Admission admission) {
     public static final int FULL_REPLICA_COUNT = 3;
+
+    public Submission(
+            String requestId, long epochMillis, RunSpec spec, int replicaCount, Optional<Recomputation> recomputation) {
+        this(requestId, epochMillis, spec, replicaCount, recomputation, RunLabels.NONE, Admission.NONE);
+    }
 
     /**
      * The purpose of a run that repeats committed ticks of run {@code targetRunId}.
@@ -46,5 +57,17 @@ public record Submission(
 
     public boolean hasGoal(Goal goal) {
         return recomputation.isPresent() && recomputation.get().goal() == goal;
+    }
+
+    Submission withReplicaCount(int value) {
+        return new Submission(requestId, epochMillis, spec, value, recomputation, labels, admission);
+    }
+
+    Submission withLabels(RunLabels value) {
+        return new Submission(requestId, epochMillis, spec, replicaCount, recomputation, value, admission);
+    }
+
+    Submission withAdmission(Admission value) {
+        return new Submission(requestId, epochMillis, spec, replicaCount, recomputation, labels, value);
     }
 }

@@ -22,6 +22,7 @@ import io.tickgraph.storage.Disk;
 import io.tickgraph.storage.ResidentBlobs;
 import io.tickgraph.storage.RunFiles;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,8 +41,11 @@ public final class Worker implements Node {
     private final Map<Long, RunSlot> runs = new TreeMap<>();
     private long heartbeatIntervalNanos = HEARTBEAT_INTERVAL_NANOS;
     private long freeDiskBytes;
+    private Map<Long, Long> diskBytesByRun = Map.of();
     private boolean isStarted;
     private volatile boolean hasRuns;
+
+    private record DiskUsage(long freeBytes, Map<Long, Long> bytesByRun) {}
 
     private record StoredState(List<Long> runIds, long witnessedSequence, long freeDiskBytes) {}
 
@@ -93,7 +97,7 @@ public final class Worker implements Node {
         witness.recordSequence(stored.witnessedSequence());
         freeDiskBytes = stored.freeDiskBytes();
         sendHeartbeats();
-        measureFreeDiskLater();
+        measureDiskLater();
     }
 
     @Override
@@ -136,8 +140,8 @@ public final class Worker implements Node {
 
     private void sendHeartbeats() {
         List<WorkerCapacity.RunUsage> usage = runs.keySet().stream()
-                .map(runId ->
-                        new WorkerCapacity.RunUsage(runId, services.memory().getExecutorBytes(runId)))
+                .map(runId -> new WorkerCapacity.RunUsage(
+                        runId, services.memory().getExecutorBytes(runId), diskBytesByRun.getOrDefault(runId, 0L)))
                 .toList();
         var capacity = new WorkerCapacity(
                 settings.coreCount(),
@@ -155,14 +159,27 @@ public final class Worker implements Node {
         environment.schedule(heartbeatIntervalNanos, this::sendHeartbeats);
     }
 
-    private void measureFreeDiskLater() {
-        Consumer<Long> record = freeBytes -> {
-            freeDiskBytes = freeBytes;
-            measureFreeDiskLater();
+    private void measureDiskLater() {
+        Consumer<DiskUsage> recordUsage = usage -> {
+            freeDiskBytes = usage.freeBytes();
+            diskBytesByRun = usage.bytesByRun();
+            measureDiskLater();
         };
-        environment.schedule(
-                SECOND_NANOS,
-                () -> environment.submit(
-                        Environment.Lane.DISK, services.disk()::getFreeBytes, record, _ -> record.accept(0L)));
+        environment.schedule(SECOND_NANOS, () -> {
+            List<Long> runIds = List.copyOf(runs.keySet());
+            environment.submit(
+                    Environment.Lane.DISK,
+                    () -> measureDisk(services.disk(), runIds),
+                    recordUsage,
+                    _ -> recordUsage.accept(new DiskUsage(0, Map.of())));
+        });
+    }
+
+    private static DiskUsage measureDisk(Disk disk, List<Long> runIds) throws IOException {
+        var bytesByRun = new HashMap<Long, Long>();
+        for (long runId : runIds) {
+            bytesByRun.put(runId, disk.measureDirectory(RunFiles.getDirectory(runId)));
+        }
+        return new DiskUsage(disk.getFreeBytes(), bytesByRun);
     }
 }

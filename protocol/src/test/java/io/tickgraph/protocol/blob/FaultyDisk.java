@@ -118,6 +118,11 @@ final class FaultyDisk implements Disk {
                                 .sum());
     }
 
+    @Override
+    public long measureDirectory(String directory) {
+        throw new UnsupportedOperationException("The blob store measures no directory");
+    }
+
     private MemoryFile getFile(String path) throws IOException {
         injectFailure();
         return Optional.ofNullable(files.get(path)).orElseThrow(() -> new NoSuchFileException(path));

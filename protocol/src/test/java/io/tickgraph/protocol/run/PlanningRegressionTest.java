@@ -1,9 +1,6 @@
 package io.tickgraph.protocol.run;
 
-import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.run.health.FailureDetector;
@@ -14,7 +11,6 @@ import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.Stall;
 import io.tickgraph.protocol.state.StateFixture;
-import io.tickgraph.protocol.state.Submission;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -42,15 +38,6 @@ class PlanningRegressionTest {
     }
 
     @Test
-    void yieldsMemoryToRecomputationOfRecomputation() {
-        long runId = fixture.startNewRun();
-        long nestedId = startRecovery(startRecovery(runId));
-        assertFalse(shouldYieldMemory(runId));
-        fixture.updateRun(nestedId, new RunChange.SetStall(Optional.of(new Stall(Stall.Resource.MEMORY, "reason"))));
-        assertTrue(shouldYieldMemory(runId));
-    }
-
-    @Test
     void showsWhyEndedRunCannotStoreItsSnapshot() {
         long runId = fixture.startNewRun();
         fixture.applyCommand(new Command.CancelRun(runId));
@@ -62,20 +49,5 @@ class PlanningRegressionTest {
 
     private RunUpdateProposer createProposer(long runId) {
         return new RunUpdateProposer(services, services, fixture.state, fixture.getRun(runId));
-    }
-
-    private long startRecovery(long targetRunId) {
-        fixture.updateRun(targetRunId, StateFixture.createCommit(0, 3));
-        long recoveryId = fixture.state.nextRunId();
-        fixture.applyCommand(
-                new Command.Recompute(new Submission.Recomputation(targetRunId, Submission.Goal.RECOVERY, 0), 3));
-        return fixture.startRun(recoveryId);
-    }
-
-    private boolean shouldYieldMemory(long runId) {
-        var monitor = new StallMonitor(services.createRunServices(), createProposer(runId));
-        services.nowNanos += 60 * SECOND_NANOS;
-        monitor.recordShortages(Map.of(Stall.Resource.REPLICA, List.of(0)), _ -> 0);
-        return monitor.isYieldingMemory();
     }
 }

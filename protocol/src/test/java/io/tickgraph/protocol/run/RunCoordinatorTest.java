@@ -4,16 +4,15 @@ import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
-import io.tickgraph.protocol.state.Progress;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.Stall;
 import io.tickgraph.protocol.state.StateFixture;
-import io.tickgraph.protocol.state.TickHistory;
+import io.tickgraph.storage.BlobRef;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -74,21 +73,16 @@ class RunCoordinatorTest {
     }
 
     @Test
-    void commitsNothingWhileCommitLogExceedsLimit() {
-        RunRecord run = fixture.getRun(runId);
-        var history = new TickHistory(
-                Collections.nCopies((int) (ClusterState.MAX_SIZE_BYTES >> 20), new byte[1 << 20]),
-                List.of(),
-                List.of());
-        var large = new RunRecord(
-                2,
-                run.submission(),
-                run.lifecycle(),
-                run.ownership(),
-                new Progress(history, Optional.empty(), List.of()),
-                run.archive(),
-                run.activity());
-        fixture.state = fixture.state.withRuns(List.of(run, large));
+    void commitsWhileAnotherRunFillsTheCommitLog() {
+        fixture.state = fixture.state.withRuns(List.of(fixture.getRun(runId), createLargeRecord(runId + 1)));
+        WORKER_NAMES.forEach(name -> sendStatus(name, 1, 0));
+        assertEquals(0, awaitCommittedTick());
+    }
+
+    @Test
+    void commitsNothingWhileItsRecordExceedsLimit() {
+        Archive archive = fixture.getRun(runId).archive();
+        fixture.state = fixture.state.withRuns(List.of(createLargeRecord(runId)));
         for (int round = 0; round < 8; round++) {
             int tick = round < 4 ? -1 : 0;
             WORKER_NAMES.forEach(name -> sendStatus(name, 1, tick));
@@ -98,7 +92,7 @@ class RunCoordinatorTest {
                 Stall.Resource.COMMIT_LOG,
                 fixture.getRun(runId).lifecycle().stall().orElseThrow().resource());
 
-        fixture.state = fixture.state.withRuns(List.of(fixture.getRun(runId)));
+        fixture.state = fixture.state.withRuns(List.of(copyRun(runId, archive)));
         assertEquals(
                 0, IntStream.range(0, 3).map(_ -> awaitCommittedTick()).max().orElseThrow());
     }
@@ -116,5 +110,17 @@ class RunCoordinatorTest {
             services.runFor(SETTLING_NANOS / 10);
         }
         return fixture.getRun(runId).getCommittedTick();
+    }
+
+    private RunRecord createLargeRecord(long id) {
+        var part = new Archive.OutputPart(new BlobRef("0".repeat(64), 1), 0, 0);
+        return copyRun(
+                id, new Archive(List.of(), Collections.nCopies((int) (ClusterState.MAX_SIZE_BYTES / 64), part), -1));
+    }
+
+    private RunRecord copyRun(long id, Archive archive) {
+        RunRecord run = fixture.getRun(runId);
+        return new RunRecord(
+                id, run.submission(), run.lifecycle(), run.ownership(), run.progress(), archive, run.activity());
     }
 }

@@ -19,17 +19,12 @@ public record RunEstimate(
         long diskBytesPerCopy) {
     public static RunEstimate create(GraphRecord graph, RunSpec spec) {
         long graphBytes = graph.getSizeBytes();
-        long stateBytes = Arrays.stream(spec.stateBytes()).sum();
-        long snapshotCount = 1
-                + spec.snapshotTicks().stream()
-                        .filter(tick -> tick < spec.finalTick())
-                        .count();
         return new RunEstimate(
                 spec.getShardCount(),
                 graphBytes,
-                stateBytes,
+                spec.sumStateBytes(),
                 spec.getRequiredMemoryBytes(),
                 Arrays.stream(spec.memoryBytes()).max().orElse(0),
-                graphBytes + spec.sumReplicaDiskBytes() + snapshotCount * stateBytes);
+                graphBytes + spec.estimateDiskBytes());
     }
 }

@@ -1,7 +1,10 @@
 package io.tickgraph.server.api;
 
+import io.tickgraph.protocol.state.Priority;
+import io.tickgraph.protocol.state.RunLabels;
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,4 +27,14 @@ public record RunRequest(
         @Nullable List<String> overrides,
         @Nullable BlobRef modelJar,
         @Nullable Integer tick,
-        boolean vertexIdsChecked) {}
+        boolean vertexIdsChecked,
+        @Nullable String name,
+        @Nullable String owner,
+        @Nullable String priority) {
+    public RunLabels parseLabels() {
+        return new RunLabels(
+                Objects.requireNonNullElse(name, ""),
+                Objects.requireNonNullElse(owner, ""),
+                priority == null ? Priority.NORMAL : Priority.parseName(priority));
+    }
+}

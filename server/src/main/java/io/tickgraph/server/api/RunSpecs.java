@@ -1,9 +1,12 @@
 package io.tickgraph.server.api;
 
+import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.ShardStatistics;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.storage.BlobRef;
@@ -26,7 +29,22 @@ public final class RunSpecs {
         ShardProgram program = engine.loadProgram(scenario.toJson(), graph.manifestJson(), modelJar);
         var schedule =
                 new RunSpec.Schedule(scenario.getFinalTick(), scenario.getSnapshotTicks(), scenario.verifiesAll());
-        return RunSpec.create(graph, scenario.toJson(), findJarBlob(scenario, modelJar), program, schedule);
+        GraphManifest manifest = GraphManifest.parseJson(graph.manifestJson());
+        return RunSpec.create(graph, scenario.toJson(), findJarBlob(scenario, modelJar), program, schedule)
+                .withMaxTraffic(estimateMaxTrafficBytes(ModelLoader.loadModel(scenario, manifest, modelJar), manifest));
+    }
+
+    /** A signal takes its payload, and about a byte that identifies its edge. */
+    private static long estimateMaxTrafficBytes(ModelDefinition model, GraphManifest manifest) {
+        long signalCount = manifest.shards().stream()
+                        .mapToLong(ShardStatistics::cutEdgeCount)
+                        .sum()
+                * (manifest.schema().directed() ? 1 : 2);
+        long signalBytes = model.signalTypes().stream()
+                .mapToLong(type -> 1L + type.payloadBytes())
+                .max()
+                .orElse(0);
+        return signalCount * signalBytes;
     }
 
     public static Optional<BlobRef> findJarBlob(Scenario scenario, byte[] modelJar) {

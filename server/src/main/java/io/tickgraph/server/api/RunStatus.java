@@ -5,13 +5,14 @@ import io.tickgraph.protocol.state.RunState;
 /**
  * The state of a run.
  *
- * @param reason why the run is paused or has failed; otherwise empty
+ * @param reason why the run is queued or paused, or has failed; otherwise empty
  * @param committedTick -1 before tick 0
  * @param coordinator the process that coordinates the run, or last did; empty while it is queued
  * @param replicaCount the copies of each shard; below 3 if the cluster had fewer machines at submission
  * @param forkTick the last tick that a fork shares with its parent; -1 in any other run
  * @param firstSuspectTick the first committed tick that another execution did not reproduce, or -1
  * @param parentRunId the run that was forked, which may have been deleted; -1 if there is none or it is unknown
+ * @param queuePosition counted from 1; -1 unless the run is queued
  */
 public record RunStatus(
         long runId,
@@ -27,7 +28,11 @@ public record RunStatus(
         int forkTick,
         String submittedAt,
         int firstSuspectTick,
-        long parentRunId) {
+        long parentRunId,
+        String name,
+        String owner,
+        String priority,
+        int queuePosition) {
     public boolean hasSuspectTicks() {
         return firstSuspectTick >= 0;
     }

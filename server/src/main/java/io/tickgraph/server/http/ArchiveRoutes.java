@@ -49,14 +49,15 @@ final class ArchiveRoutes {
         if (tick == run.getSpec().finalTick() && lifecycle.isLive() && lifecycle.getState() != RunState.PAUSED) {
             return createPending(tick, -1, ""); // The run is storing its final state.
         }
-        return findRecomputation(state, run, tick)
-                .or(() -> findRecomputation(
-                        cluster.proposeCommand(runs.prependRestoration(
-                                state, run.id(), Command.Recompute.createForSnapshot(run.id(), tick))),
-                        run,
-                        tick))
-                .map(internal -> createPending(
-                        tick, internal.getCommittedTick(), internal.lifecycle().getReason()))
+        ClusterState started = findRecomputation(state, run, tick).isPresent()
+                ? state
+                : cluster.proposeCommand(
+                        runs.prependRestoration(state, run.id(), Command.Recompute.createForSnapshot(run.id(), tick)));
+        // A recomputation that this request has created is queued only for a moment.
+        boolean isNew = started.sequence() > state.sequence();
+        return findRecomputation(started, run, tick)
+                .map(RunViews.createRunDescriber(cluster, started))
+                .map(internal -> createPending(tick, internal.committedTick(), isNew ? "" : internal.reason()))
                 .orElseGet(() -> createPending(tick, -1, ""));
     }
 

@@ -90,9 +90,9 @@ final class GraphRoutes {
                 state -> {
                     List<Long> runIds = listRunIds(state, graphId);
                     if (!runIds.isEmpty()) {
-                        throw new ConflictResponse("Graph " + graphId + " is used by " + runIds.size()
-                                + " runs, among them " + runIds.subList(0, Math.min(runIds.size(), MAX_NAMED_RUN_COUNT))
-                                + ". Delete them first.");
+                        throw new ConflictResponse("Graph " + graphId + " is used by the runs "
+                                + runIds.stream().limit(MAX_NAMED_RUN_COUNT).toList()
+                                + (runIds.size() > MAX_NAMED_RUN_COUNT ? " and others" : "") + ". Delete them first.");
                     }
                     return new Command.DeleteGraph(graphId);
                 });

@@ -68,6 +68,7 @@ public final class HttpApi implements AutoCloseable {
             new GraphRoutes(cluster, runs, blobs).registerRoutes(config.routes);
             new SubmissionRoutes(cluster, runs, blobs, engine).registerRoutes(config.routes);
             new RunRoutes(cluster, runs, blobs, engine).registerRoutes(config.routes);
+            new ControlRoutes(cluster, runs).registerRoutes(config.routes);
             new ArchiveRoutes(cluster, runs, blobs).registerRoutes(config.routes);
         }));
     }

@@ -9,10 +9,7 @@ import io.javalin.http.HttpStatus;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.engine.Engine;
 import io.tickgraph.protocol.state.ClusterState;
-import io.tickgraph.protocol.state.Command;
-import io.tickgraph.protocol.state.FenceKey;
 import io.tickgraph.protocol.state.HistoryFile;
-import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.TickHistory;
@@ -21,10 +18,9 @@ import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.api.CommittedTick;
 import java.io.IOException;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Function;
 
-/** Status and control of existing runs. */
+/** The status and the history of existing runs. */
 final class RunRoutes {
     private final ClusterGateway cluster;
     private final RunRepository runs;
@@ -47,10 +43,6 @@ final class RunRoutes {
         registerView(routes, "/timings", run -> run.activity().timings());
         routes.get(Requests.RUN_PATH + "/tick-times", this::listTickTimes);
         routes.get(Requests.RUN_PATH + "/ticks", this::listTicks);
-        routes.post(Requests.RUN_PATH + "/pause", context -> setPaused(context, true));
-        routes.post(Requests.RUN_PATH + "/resume", context -> setPaused(context, false));
-        routes.post(Requests.RUN_PATH + "/cancel", this::cancelRun);
-        routes.delete(Requests.RUN_PATH, this::deleteRun);
         routes.post(Requests.RUN_PATH + "/shards/{shard}/bit-flip", this::injectBitFlip);
     }
 
@@ -65,13 +57,13 @@ final class RunRoutes {
 
     private void listRuns(Context context) {
         ClusterState state = cluster.readState();
-        context.json(runs.listStatuses(state, run -> RunViews.describeRun(run, state)));
+        context.json(runs.listStatuses(state, RunViews.createRunDescriber(cluster, state)));
     }
 
     private void getRun(Context context) {
         long runId = Requests.parseRunId(context);
         ClusterState state = cluster.readState();
-        context.json(RunViews.describeRun(runs.requireRun(state, runId), state));
+        context.json(RunViews.createRunDescriber(cluster, state).apply(runs.requireRun(state, runId)));
     }
 
     private void listTickTimes(Context context) {
@@ -125,25 +117,6 @@ final class RunRoutes {
         return HistoryFile.decode(blobs.readBlob(segment.blob()));
     }
 
-    private void setPaused(Context context, boolean isPaused) {
-        long runId = Requests.parseRunId(context);
-        ClusterState result = cluster.proposeFenced(
-                Requests.findClientSequence(context),
-                FenceKey.forRun(runId),
-                state -> {
-                    Lifecycle lifecycle = runs.requireRun(state, runId).lifecycle();
-                    return lifecycle.phase().isTerminal() || lifecycle.isPausedByUser() == isPaused;
-                },
-                _ -> new Command.SetPaused(runId, isPaused));
-        context.json(RunViews.describeRun(runs.requireRun(result, runId)));
-    }
-
-    private void cancelRun(Context context) {
-        long runId = readRun(context).id();
-        context.json(
-                RunViews.describeRun(runs.requireRun(cluster.proposeCommand(new Command.CancelRun(runId)), runId)));
-    }
-
     private void injectBitFlip(Context context) {
         RunRecord run = readRun(context);
         long shard = Requests.parseLong("shard", context.pathParam("shard"));
@@ -156,18 +129,5 @@ final class RunRoutes {
             service.injectBitFlip(run.id(), (int) shard, bitIndex);
             return HttpStatus.ACCEPTED;
         }));
-    }
-
-    private void deleteRun(Context context) {
-        long runId = Requests.parseRunId(context);
-        cluster.proposeFenced(
-                OptionalLong.empty(),
-                FenceKey.forRun(runId),
-                state -> runId > 0 && runId < state.nextRunId() && !RunRepository.containsRun(state, runId),
-                state -> runs.prependRestoration(
-                        state,
-                        runId,
-                        new Command.DeleteRun(runs.requireRun(state, runId).id())));
-        context.status(HttpStatus.NO_CONTENT);
     }
 }

@@ -2,11 +2,13 @@ package io.tickgraph.server.http;
 
 import io.tickgraph.engine.Engine;
 import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.admission.QueueEntry;
 import io.tickgraph.protocol.state.Activity;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.protocol.state.TickSummary;
 import io.tickgraph.server.api.CommittedTick;
@@ -15,6 +17,7 @@ import io.tickgraph.server.api.RunInputs;
 import io.tickgraph.server.api.RunStatus;
 import io.tickgraph.server.api.ShardStatus;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -23,33 +26,55 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Derives the responses about a run from its record in the commit log. */
 final class RunViews {
 
     private RunViews() {}
 
-    /** A fork that waits for its first state shows the reason of the recomputation, which is not listed itself. */
-    static RunStatus describeRun(RunRecord run, ClusterState state) {
-        return describeRun(
-                run,
-                run.isAwaitingSnapshot()
-                        ? state.getRecomputations(run.id()).stream().findFirst().orElse(run)
-                        : run);
+    /** Returns the function that describes the runs of {@code state}. It asks for the queue at most once. */
+    static Function<RunRecord, RunStatus> createRunDescriber(ClusterGateway cluster, ClusterState state) {
+        var queue = new HashMap<Long, QueueEntry>();
+        Function<RunRecord, RunStatus> describeRun = run -> {
+            if (run.lifecycle().getState() != RunState.QUEUED) {
+                return describeRun(run);
+            }
+            if (queue.isEmpty()) {
+                queue.putAll(cluster.queryService(service -> service.describeQueue(state)));
+            }
+            QueueEntry entry = Objects.requireNonNull(queue.get(run.id()));
+            return describeRun(run, entry.reason(), entry.position());
+        };
+        return run -> {
+            RunStatus status = describeRun.apply(run);
+            if (!run.isAwaitingSnapshot()) {
+                return status;
+            }
+            // The recomputation of a fork's first state is not listed itself.
+            String reason = Stream.concat(
+                            Stream.of(status),
+                            state.getRecomputations(run.id()).stream().map(describeRun))
+                    .map(RunStatus::reason)
+                    .collect(Collectors.joining(" "));
+            return describeRun(run, reason.strip(), status.queuePosition());
+        };
     }
 
+    /** Omits the position and the reason of a queued run. */
     static RunStatus describeRun(RunRecord run) {
-        return describeRun(run, run);
+        return describeRun(run, run.lifecycle().getReason(), -1);
     }
 
-    private static RunStatus describeRun(RunRecord run, RunRecord reasonSource) {
+    private static RunStatus describeRun(RunRecord run, String reason, int queuePosition) {
         RunSpec spec = run.getSpec();
         Submission submission = run.submission();
         return new RunStatus(
                 run.id(),
                 run.lifecycle().getState(),
-                reasonSource.lifecycle().getReason(),
+                reason,
                 run.getCommittedTick(),
                 spec.finalTick(),
                 run.ownership().coordinator().map(NodeIdentity::name).orElse(""),
@@ -60,7 +85,11 @@ final class RunViews {
                 spec.getForkTick(),
                 Instant.ofEpochMilli(submission.epochMillis()).toString(),
                 run.lifecycle().firstSuspectTick().orElse(-1),
-                getParentRunId(run));
+                getParentRunId(run),
+                submission.labels().name(),
+                submission.labels().owner(),
+                submission.labels().priority().formatName(),
+                queuePosition);
     }
 
     static RunInputs describeInputs(RunRecord run) {

@@ -14,10 +14,12 @@ import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.FenceKey;
 import io.tickgraph.protocol.state.GraphRecord;
+import io.tickgraph.protocol.state.RunLabels;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.server.api.RunEstimate;
 import io.tickgraph.server.api.RunRequest;
+import io.tickgraph.server.api.RunStatus;
 import io.tickgraph.storage.BlobRef;
 import java.io.IOException;
 import java.util.HashMap;
@@ -74,7 +76,7 @@ final class SubmissionRoutes {
                         List.of(),
                         !request.vertexIdsChecked()));
         checkSameRequest(run, graphId, scenario, -1);
-        context.json(RunViews.describeRun(run));
+        context.json(describeRun(run.id()));
     }
 
     private void forkRun(Context context) throws IOException {
@@ -103,7 +105,7 @@ final class SubmissionRoutes {
             return createSpec(GraphRoutes.requireGraph(state, graphId), scenario, modelJar, ancestors, true);
         });
         checkSameRequest(run, graphId, scenario, tick);
-        context.json(RunViews.describeRun(run));
+        context.json(describeRun(run.id()));
     }
 
     private void estimateRun(Context context) throws IOException {
@@ -112,6 +114,11 @@ final class SubmissionRoutes {
                 GraphRoutes.requireGraph(cluster.readState(), Requests.requireKey("graph_id", request.graphId()));
         RunSpec spec = createSpec(graph, resolveScenario(request, null), request.modelJar(), List.of(), false);
         context.json(RunEstimate.create(graph, spec));
+    }
+
+    private RunStatus describeRun(long runId) {
+        ClusterState state = cluster.readState();
+        return RunViews.createRunDescriber(cluster, state).apply(runs.requireRun(state, runId));
     }
 
     /** Returns the run with the request's id, after creating it if there is none. */
@@ -126,6 +133,7 @@ final class SubmissionRoutes {
             throw new InvalidInputException(
                     "request_id has " + requestId.length() + " characters, expected 1.." + MAX_REQUEST_ID_LENGTH);
         }
+        RunLabels labels = request.parseLabels();
         // Validation can take seconds, so it is not repeated with the proposal.
         Map<String, RunSpec> specsByRequestId = new HashMap<>();
         ClusterState result = cluster.proposeFenced(
@@ -133,11 +141,7 @@ final class SubmissionRoutes {
                 FenceKey.forRequest(requestId),
                 state -> runs.findRunByRequest(state, requestId).isPresent(),
                 state -> {
-                    if (state.estimateSizeBytes() > ClusterState.MAX_SIZE_BYTES_AT_SUBMISSION) {
-                        throw new ConflictResponse("The scenarios and tick summaries of the existing runs exceed "
-                                + (ClusterState.MAX_SIZE_BYTES_AT_SUBMISSION >> 20)
-                                + " MiB in the commit log. Delete runs first");
-                    }
+                    checkQueueSize(state, labels.owner());
                     RunSpec spec = specsByRequestId.computeIfAbsent(requestId, _ -> createSpec.apply(state));
                     GraphRoutes.requireGraph(state, spec.graphId());
                     forkPoint.ifPresent(point ->
@@ -146,13 +150,30 @@ final class SubmissionRoutes {
                     Command command = new Command.Fenced(
                             state.sequence(),
                             new Command.SubmitRun(
-                                    requestId, System.currentTimeMillis(), spec, countMachines(state), forkPoint),
+                                    requestId,
+                                    System.currentTimeMillis(),
+                                    spec,
+                                    countMachines(state),
+                                    forkPoint,
+                                    labels),
                             spec.modelJar().map(FenceKey::forBlob).stream().toList());
                     return forkPoint
                             .map(point -> runs.prependRestoration(state, point.parentRunId(), command))
                             .orElse(command);
                 });
         return runs.findRunByRequest(result, requestId).orElseThrow();
+    }
+
+    /** One owner may take half of the space that the other owners' runs leave, so that there is always room for theirs. */
+    private static void checkQueueSize(ClusterState state, String owner) {
+        long ownerBytes = state.runs().stream()
+                .filter(run -> state.getLabels(run).owner().equals(owner))
+                .mapToLong(RunRecord::estimateSizeBytes)
+                .sum();
+        if (ownerBytes > ClusterState.MAX_SIZE_BYTES_AT_SUBMISSION - state.estimateSizeBytes()) {
+            throw new ConflictResponse("The unfinished runs of owner '" + owner + "' occupy " + (ownerBytes >> 20)
+                    + " MiB of the commit log, which is more than remains free. Wait for runs to end, or cancel some");
+        }
     }
 
     /** Includes unreachable workers, so that an outage does not reduce the number of replicas of a new run. */

@@ -56,6 +56,15 @@ function getStateLabel(run) {
   return run.first_suspect_tick >= 0 ? "suspect" : run.state.toLowerCase();
 }
 
+function listLabels(run) {
+  return [
+    run.name,
+    run.owner,
+    run.priority !== "normal" && `${run.priority} priority`,
+    run.queue_position > 0 && `position ${run.queue_position}`,
+  ].filter(Boolean);
+}
+
 function createProgressMeter(run) {
   return createMeter((run.committed_tick + 1) / (run.final_tick + 1), getStateLabel(run));
 }
@@ -66,6 +75,7 @@ function createListEntry(run, isSelected) {
     "a",
     isSelected ? "card selected" : "card",
     createElement("span", "row", createElement("b", "", `Run ${run.run_id}`), createBadge(getStateLabel(run))),
+    createElement("span", "muted", listLabels(run).join(" · ")),
     createProgressMeter(run),
     createElement("span", "row muted", formatProgress(run), createElement("span", "", timeLeft && `${timeLeft} left`)),
   );
@@ -86,8 +96,10 @@ export function renderRunList(runs, selectedRun) {
 export function renderRunSummary(run, lastTick, shards) {
   const ticksPerSecond = computeTicksPerSecond(run);
   const details = [
+    ...listLabels(run),
     `submitted ${formatTime(run.submitted_at)}`,
     run.fork_tick >= 0 && `forked at tick ${run.fork_tick}`,
+    run.parent_run_id >= 0 && `parent run ${run.parent_run_id}`,
     `${formatCount(run.shard_count, "shard")} × ${formatCount(run.replica_count, "replica")}`,
     run.coordinator,
   ];

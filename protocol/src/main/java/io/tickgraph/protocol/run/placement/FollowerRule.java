@@ -124,9 +124,11 @@ final class FollowerRule {
                                 .anyMatch(other -> !sibling.getReplica(other).hasExecutor()));
     }
 
-    private static boolean canFollow(WorkerState worker, WorkerState primary) {
+    /** Admission reserves no memory for optional followers, so they yield to the primaries of other runs. */
+    private boolean canFollow(WorkerState worker, WorkerState primary) {
         return worker.health().isAvailable()
                 && worker.resources().isWritable()
+                && (view.requirements().verifiesAll() || !worker.resources().isMemoryAwaited())
                 && !worker.machine().equals(primary.machine());
     }
 }

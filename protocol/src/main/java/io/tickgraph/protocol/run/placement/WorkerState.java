@@ -26,6 +26,7 @@ public record WorkerState(
      *
      * @param machineMemoryBytes the memory that the run's workers on the machine share
      * @param isWritable false during a storage error
+     * @param isMemoryAwaited whether another run, which was admitted to this worker, is paused for lack of memory
      */
     public record Resources(
             int coreCount,
@@ -33,7 +34,18 @@ public record WorkerState(
             long machineMemoryBytes,
             long heapBytes,
             long freeDiskBytes,
-            boolean isWritable) {}
+            boolean isWritable,
+            boolean isMemoryAwaited) {
+        public Resources(
+                int coreCount,
+                long memoryBytes,
+                long machineMemoryBytes,
+                long heapBytes,
+                long freeDiskBytes,
+                boolean isWritable) {
+            this(coreCount, memoryBytes, machineMemoryBytes, heapBytes, freeDiskBytes, isWritable, false);
+        }
+    }
 
     /**
      * One replica. {@code Report.ReplicaStatus} describes the components.

@@ -1,0 +1,138 @@
+package io.tickgraph.protocol.admission;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.protocol.directory.WorkerView;
+import io.tickgraph.protocol.state.Admission;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.Lifecycle;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.Stall;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Suspends a run when the active runs no longer fit together, because machines have failed or a run has outgrown its
+ * estimate. The others can then finish, and the suspended run resumes after them.
+ */
+public final class OvercommitResolver {
+    /** A shorter stall may end by itself. Also the time that one suspension has to take effect. */
+    private static final long STALL_TIMEOUT_NANOS = 5 * SECOND_NANOS;
+
+    /** A smaller excess over a reservation is not the cause of a full disk. */
+    private static final long MIN_EXCESS_BYTES = 16L << 20;
+
+    private final ClusterState state;
+    private final ClusterCapacity capacity;
+    private final RunTimers timers;
+    private final Preemption preemption;
+    private final List<RunRecord> activeRuns;
+
+    public OvercommitResolver(ClusterState state, List<WorkerView> usableWorkers, RunTimers timers, long epochMillis) {
+        this.state = state;
+        this.timers = timers;
+        capacity = new ClusterCapacity(usableWorkers);
+        preemption = new Preemption(capacity, timers, epochMillis);
+        // In order of precedence. A recomputation precedes its target.
+        activeRuns = state.runs().stream()
+                .filter(run -> run.lifecycle().isActive())
+                .sorted(Comparator.<RunRecord, Boolean>comparing(
+                                run -> run.lifecycle().stall().isPresent()
+                                        && capacity.describeExcess(run).isPresent())
+                        .thenComparingInt(
+                                run -> -state.getLabels(run).priority().getRank())
+                        .thenComparingLong(run -> state.getUserRun(run).id())
+                        .thenComparingLong(run -> -run.id()))
+                .toList();
+    }
+
+    /** The caller must propose the result, because the timers record it. */
+    public Optional<Command> planSuspension() {
+        return timers.hasSuspensionWithin(STALL_TIMEOUT_NANOS) || capacity.machines.isEmpty()
+                ? Optional.empty()
+                : resolveMemoryStall().or(this::resolveDiskExcess);
+    }
+
+    private Optional<Command> resolveMemoryStall() {
+        List<RunRecord> stalledRuns = activeRuns.stream()
+                .filter(run -> isStalled(run, Stall.Resource.MEMORY))
+                .toList();
+        if (stalledRuns.isEmpty()
+                || capacity.describeExcess(stalledRuns.getFirst()).isPresent()) {
+            return Optional.empty();
+        }
+        RunRecord first = stalledRuns.getFirst();
+        return activeRuns.reversed().stream()
+                .filter(run -> run.id() != first.id())
+                .filter(run -> isStalled(run, Stall.Resource.MEMORY)
+                        || (!run.lifecycle().phase().isTerminal()
+                                && (run.lifecycle().isPausedByUser() || Preemption.hasPrecedence(state, first, run))))
+                .findFirst()
+                .map(run -> {
+                    timers.delayResumption(run);
+                    return preemption.createSuspension(
+                            run,
+                            Lifecycle.Suspension.EXECUTORS,
+                            "Run " + state.getUserRun(first).id() + " lacks memory");
+                });
+    }
+
+    /** Stops the run that most exceeds its reservation, and discards its replicas only if another run stays stalled. */
+    private Optional<Command> resolveDiskExcess() {
+        List<RunRecord> excessiveRuns = state.getLiveRuns().stream()
+                .filter(run -> !run.lifecycle().phase().isTerminal()
+                        && run.lifecycle().suspension() != Lifecycle.Suspension.REPLICAS)
+                .filter(run -> computeExcessBytes(run) > MIN_EXCESS_BYTES
+                        || run.submission().admission().minDiskBytes() > 0)
+                .sorted(Comparator.comparingLong(run -> -computeExcessBytes(run)))
+                .toList();
+        for (RunRecord run : excessiveRuns) {
+            List<RunRecord> neighbours = activeRuns.stream()
+                    .filter(other -> other.id() != run.id()
+                            && !Collections.disjoint(
+                                    run.activity().workerNames(),
+                                    other.activity().workerNames()))
+                    .toList();
+            if (Preemption.isCheapToRecompute(run)
+                    && capacity.measureDiskBytes(run) > MIN_EXCESS_BYTES
+                    && neighbours.stream().anyMatch(other -> isStalled(other, Stall.Resource.DISK))) {
+                return Optional.of(suspendForDisk(run, Lifecycle.Suspension.REPLICAS));
+            }
+            boolean endangersNeighbours = computeExcessBytes(run) > MIN_EXCESS_BYTES
+                    && neighbours.stream().anyMatch(other -> !Preemption.hasPrecedence(state, run, other))
+                    && new Reservations(capacity, state).isDiskOvercommitted(run);
+            if (run.lifecycle().isActive() && (endangersNeighbours || capacity.exceedsOutputLimit(run))) {
+                return Optional.of(suspendForDisk(run, Lifecycle.Suspension.EXECUTORS));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** The reservation grows by half with each suspension, so that a run is suspended only a few times. */
+    private Command suspendForDisk(RunRecord run, Lifecycle.Suspension level) {
+        timers.delayResumption(run);
+        long usedBytes = capacity.measureDiskBytes(run);
+        var admission = new Admission(
+                0,
+                Math.max(run.submission().admission().minDiskBytes(), usedBytes * 3 / 2 / capacity.getCopyCount(run)));
+        String reason = "The run uses " + ClusterCapacity.formatSize(usedBytes + capacity.measureOutputBytes(run))
+                + " of disk, which exceeds its estimate";
+        return new Command.Batch(List.of(
+                new Command.SetAdmission(run.id(), run.ownership().epoch(), admission),
+                preemption.createSuspension(run, level, reason)));
+    }
+
+    private long computeExcessBytes(RunRecord run) {
+        return capacity.measureDiskBytes(run)
+                + capacity.measureOutputBytes(run)
+                - capacity.getDiskDemand(run) * capacity.getCopyCount(run);
+    }
+
+    private boolean isStalled(RunRecord run, Stall.Resource resource) {
+        return timers.isStalledFor(run, STALL_TIMEOUT_NANOS)
+                && run.lifecycle().stall().orElseThrow().resource() == resource;
+    }
+}

@@ -1,0 +1,125 @@
+package io.tickgraph.protocol.admission;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.ClusterStateMachine;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.Lifecycle;
+import io.tickgraph.protocol.state.RunEvent;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.protocol.state.Submission;
+import io.tickgraph.protocol.state.TickTimings;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Finds the active runs whose suspension lets a waiting run start. */
+record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) {
+    /** A run keeps its reservation through a shorter stall, such as a restart of its workers. */
+    private static final long STALL_TIMEOUT_NANOS = 60 * SECOND_NANOS;
+
+    /** The same, if the remaining workers cannot hold the run. */
+    private static final long OVERSIZED_STALL_TIMEOUT_NANOS = 10 * SECOND_NANOS;
+
+    /** A run that has executed for longer does not lose its replicas to a waiting run. */
+    private static final long MAX_DISCARDED_EXECUTION_NANOS = 600 * SECOND_NANOS;
+
+    private static final ClusterStateMachine STATE_MACHINE = new ClusterStateMachine();
+
+    /** Returns a minimal list of suspensions after which {@code run} fits, or an empty list if there is none. */
+    List<Command> findSuspensions(ClusterState state, RunRecord run) {
+        List<RunRecord> candidates = state.getLiveRuns().stream()
+                .filter(other -> mayPreempt(state, run, other))
+                .sorted(Comparator.<RunRecord, Boolean>comparing(
+                                other -> other.lifecycle().getState() == RunState.RUNNING)
+                        .thenComparingInt(
+                                other -> state.getLabels(other).priority().getRank())
+                        .thenComparingLong(other -> -other.id()))
+                .toList();
+        String reason = "Pre-empted for run " + state.getUserRun(run).id();
+        var suspensions = new TreeMap<Long, Command>();
+        for (RunRecord other : candidates) {
+            Lifecycle.Suspension level = mayDiscardReplicas(state, run, other)
+                    ? Lifecycle.Suspension.REPLICAS
+                    : Lifecycle.Suspension.EXECUTORS;
+            setSuspension(suspensions, other, level, reason);
+        }
+        if (suspensions.isEmpty() || !fitsAfter(state, run, suspensions.values())) {
+            return List.of();
+        }
+        // Each victim, the most valuable first, gets the mildest suspension with which the run still fits.
+        for (Lifecycle.Suspension level : List.of(Lifecycle.Suspension.EXECUTORS, Lifecycle.Suspension.NONE)) {
+            for (RunRecord other : candidates.reversed()) {
+                var milder = new TreeMap<>(suspensions);
+                setSuspension(milder, other, level, reason);
+                suspensions = fitsAfter(state, run, milder.values()) ? milder : suspensions;
+            }
+        }
+        return List.copyOf(suspensions.values());
+    }
+
+    Command createSuspension(RunRecord run, Lifecycle.Suspension level, String reason) {
+        int tick = run.getCommittedTick();
+        RunEvent.Type type = level == Lifecycle.Suspension.NONE ? RunEvent.Type.RESUME : RunEvent.Type.PREEMPTION;
+        String detail = reason + (level == Lifecycle.Suspension.REPLICAS ? "; the state will be recomputed" : "");
+        return new Command.SetSuspension(
+                run.id(), run.ownership().epoch(), level, new RunEvent(epochMillis, type, -1, tick, tick, "", detail));
+    }
+
+    static boolean isCheapToRecompute(RunRecord run) {
+        TickTimings timings = run.activity().timings();
+        return timings.exchangeNanos() + timings.computeNanos() + timings.encodeNanos() + timings.barrierNanos()
+                < MAX_DISCARDED_EXECUTION_NANOS;
+    }
+
+    /** Returns whether {@code run} has a higher priority than {@code other}, or the same one and was overtaken by it. */
+    static boolean hasPrecedence(ClusterState state, RunRecord run, RunRecord other) {
+        int rankDifference = state.getLabels(run).priority().getRank()
+                - state.getLabels(other).priority().getRank();
+        return rankDifference > 0
+                || (rankDifference == 0 && other.submission().admission().overtakenRunId() == run.id());
+    }
+
+    private void setSuspension(
+            Map<Long, Command> suspensions, RunRecord run, Lifecycle.Suspension level, String reason) {
+        if (level.compareTo(run.lifecycle().suspension()) > 0) {
+            suspensions.put(run.id(), createSuspension(run, level, reason));
+        } else {
+            suspensions.remove(run.id());
+        }
+    }
+
+    private boolean fitsAfter(ClusterState state, RunRecord run, Collection<Command> suspensions) {
+        return new Reservations(capacity, STATE_MACHINE.apply(state, new Command.Batch(List.copyOf(suspensions))))
+                .describeShortage(run)
+                .isEmpty();
+    }
+
+    private boolean mayPreempt(ClusterState state, RunRecord run, RunRecord other) {
+        if (other.lifecycle().phase().isTerminal() || other.id() == run.id()) {
+            return false;
+        }
+        boolean isRecoveryOfOther = run.submission().hasGoal(Submission.Goal.RECOVERY)
+                && state.findTarget(run).orElseThrow().id() == other.id();
+        return hasPrecedence(state, run, other)
+                || other.lifecycle().isPausedByUser()
+                || timers.isStalledFor(other, isRecoveryOfOther ? 0 : STALL_TIMEOUT_NANOS)
+                || isOversized(other);
+    }
+
+    private boolean mayDiscardReplicas(ClusterState state, RunRecord run, RunRecord other) {
+        boolean hasFilledDisks = timers.isStalledFor(other, STALL_TIMEOUT_NANOS)
+                && capacity.measureDiskBytes(other) > capacity.getDiskDemand(other) * capacity.getCopyCount(other);
+        return isCheapToRecompute(other)
+                && (hasPrecedence(state, run, other) || other.getCommittedTick() < 0 || hasFilledDisks);
+    }
+
+    private boolean isOversized(RunRecord run) {
+        return timers.isStalledFor(run, run.getCommittedTick() < 0 ? 0 : OVERSIZED_STALL_TIMEOUT_NANOS)
+                && capacity.describeExcess(run).isPresent();
+    }
+}

@@ -1,0 +1,163 @@
+package io.tickgraph.protocol.admission;
+
+import io.tickgraph.protocol.directory.WorkerSelector;
+import io.tickgraph.protocol.state.Activity;
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.GraphRecord;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.protocol.state.Submission;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * The memory, disk and run slots that the active runs of a state leave on each machine. Reservations are derived from the
+ * runs' estimates and placements, so a new leader needs no record of them. Immutable.
+ */
+final class Reservations {
+    /** The rest of the memory stays free for the shards of failed workers. */
+    private static final double ADMITTED_MEMORY_FRACTION = 0.85;
+
+    private final ClusterCapacity capacity;
+    private final ClusterState state;
+    private final long[] freeMemoryBytes;
+    private final long[] freeDiskBytes;
+    private int usedSlotCount;
+
+    Reservations(ClusterCapacity capacity, ClusterState state) {
+        this.capacity = capacity;
+        this.state = state;
+        freeMemoryBytes =
+                capacity.machines.stream().mapToLong(Machine::memoryBytes).toArray();
+        freeDiskBytes =
+                capacity.machines.stream().mapToLong(Machine::freeDiskBytes).toArray();
+        for (RunRecord run : state.getLiveRuns()) {
+            switch (run.lifecycle().suspension()) {
+                case NONE -> reserveResources(run);
+                case EXECUTORS -> {}
+                case REPLICAS -> Arrays.setAll(freeDiskBytes, index -> getFreeDiskBytes(index, run));
+            }
+        }
+    }
+
+    /** Says which resource the cluster lacks for {@code run}, which is not active. */
+    Optional<String> describeShortage(RunRecord run) {
+        // A user or a paused run is waiting for a recomputation, so that needs no slot.
+        if (usedSlotCount >= capacity.slotCount && !run.isInternal()) {
+            return Optional.of("Waiting for CPU: all " + capacity.slotCount + " run slots of the machines are in use.");
+        }
+        int machineCount = Math.min(capacity.machines.size(), WorkerSelector.getUsefulMachineCount(getGraph(run)));
+        long memoryBytes = capacity.getMemoryDemand(run, machineCount);
+        long availableBytes = Arrays.stream(freeMemoryBytes).sum() - getMemoryHeadroom(run, memoryBytes);
+        int[] allIndexes = IntStream.range(0, freeMemoryBytes.length).toArray();
+        if (memoryBytes > availableBytes || !hasMemory(run, allIndexes)) {
+            return Optional.of(formatShortage("memory", memoryBytes, availableBytes));
+        }
+        return hasDisk(run, allIndexes)
+                ? Optional.empty()
+                : Optional.of(formatShortage(
+                        "disk", getDiskDemand(run) * capacity.getCopyCount(run), sumUsableDiskBytes(run, allIndexes)));
+    }
+
+    /** Adds the machines with the most unreserved capacity to {@code workerNames}, until they can hold {@code run}. */
+    List<String> extendPool(RunRecord run, List<String> workerNames) {
+        var poolNames = new ArrayList<>(workerNames);
+        for (int[] indexes = capacity.getMachineIndexes(poolNames);
+                indexes.length < freeMemoryBytes.length && !(hasMemory(run, indexes) && hasDisk(run, indexes));
+                indexes = capacity.getMachineIndexes(poolNames)) {
+            long[] freeBytes = (hasMemory(run, indexes) ? freeDiskBytes : freeMemoryBytes).clone();
+            Arrays.stream(indexes).forEach(index -> freeBytes[index] = Long.MIN_VALUE);
+            int bestIndex = IntStream.range(0, freeBytes.length)
+                    .reduce((best, index) -> freeBytes[index] > freeBytes[best] ? index : best)
+                    .orElseThrow();
+            poolNames.add(capacity.machines.get(bestIndex).workerName());
+        }
+        return poolNames;
+    }
+
+    /** Returns whether a machine of {@code run} has less free disk than the reservations on it have yet to use. */
+    boolean isDiskOvercommitted(RunRecord run) {
+        return Arrays.stream(capacity.getMachineIndexes(run.activity().workerNames()))
+                .anyMatch(index -> freeDiskBytes[index] < 0);
+    }
+
+    private void reserveResources(RunRecord run) {
+        int[] poolIndexes = capacity.getMachineIndexes(run.activity().workerNames());
+        int[] indexes = poolIndexes.length > 0
+                ? poolIndexes
+                : IntStream.range(0, freeMemoryBytes.length).toArray();
+        long unplacedBytes = capacity.getMemoryDemand(run, indexes.length);
+        List<Activity.ShardLayout> layouts = run.activity().shards();
+        for (int shard = 0; shard < layouts.size(); shard++) {
+            int index = capacity.getMachineIndex(layouts.get(shard).worker());
+            if (index >= 0) {
+                freeMemoryBytes[index] -= run.getSpec().memoryBytes()[shard];
+                unplacedBytes -= run.getSpec().memoryBytes()[shard];
+            }
+        }
+        long diskBytes = getDiskDemand(run) * Math.min(indexes.length, capacity.getCopyCount(run));
+        for (int index : indexes) {
+            freeMemoryBytes[index] -= unplacedBytes / indexes.length;
+            freeDiskBytes[index] -= Math.max(
+                    0, diskBytes / indexes.length - capacity.machines.get(index).getDiskBytes(run));
+        }
+        if (run.lifecycle().getState() == RunState.RUNNING) {
+            usedSlotCount += Math.min(indexes.length, run.getSpec().getShardCount());
+        }
+    }
+
+    /** A recovery is what the headroom is for, and a run that needs part of it by itself may have small neighbours. */
+    private long getMemoryHeadroom(RunRecord run, long memoryBytes) {
+        double admittedBytes =
+                Math.max(ADMITTED_MEMORY_FRACTION * capacity.memoryBytes, memoryBytes / ADMITTED_MEMORY_FRACTION);
+        return run.submission().hasGoal(Submission.Goal.RECOVERY)
+                ? 0
+                : Math.max(0, capacity.memoryBytes - (long) admittedBytes);
+    }
+
+    /** A recovery uses the reservation of its target. A new run fetches the graph files that its machines lack. */
+    private long getDiskDemand(RunRecord run) {
+        double missingFraction = run.activity().timings().tickCount() > 0
+                ? 0
+                : Math.max(0, 1 - (double) Submission.FULL_REPLICA_COUNT / freeDiskBytes.length);
+        return run.submission().hasGoal(Submission.Goal.RECOVERY)
+                ? 0
+                : capacity.getDiskDemand(run)
+                        + (long) (missingFraction * getGraph(run).getSizeBytes());
+    }
+
+    private boolean hasMemory(RunRecord run, int[] machineIndexes) {
+        return ClusterCapacity.hasExecutorCapacity(
+                run.getSpec(), Arrays.stream(machineIndexes).mapToLong(index -> freeMemoryBytes[index]));
+    }
+
+    private boolean hasDisk(RunRecord run, int[] machineIndexes) {
+        int copyCount = Math.min(capacity.getCopyCount(run), freeDiskBytes.length);
+        return sumUsableDiskBytes(run, machineIndexes) >= getDiskDemand(run) * copyCount;
+    }
+
+    /** A machine holds at most one copy of each shard. */
+    private long sumUsableDiskBytes(RunRecord run, int[] machineIndexes) {
+        long copyBytes = getDiskDemand(run);
+        return Arrays.stream(machineIndexes)
+                .mapToLong(index -> Math.clamp(getFreeDiskBytes(index, run), 0, copyBytes))
+                .sum();
+    }
+
+    /** Counts the files of {@code run} as free. */
+    private long getFreeDiskBytes(int machineIndex, RunRecord run) {
+        return freeDiskBytes[machineIndex] + capacity.machines.get(machineIndex).getDiskBytes(run);
+    }
+
+    private GraphRecord getGraph(RunRecord run) {
+        return state.findGraph(run.getSpec().graphId()).orElseThrow();
+    }
+
+    private static String formatShortage(String resource, long requiredBytes, long availableBytes) {
+        return "Waiting for " + resource + ": the run needs " + ClusterCapacity.formatSize(requiredBytes) + ", and "
+                + ClusterCapacity.formatSize(availableBytes) + " are unreserved.";
+    }
+}

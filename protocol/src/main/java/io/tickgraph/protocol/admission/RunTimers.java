@@ -1,0 +1,44 @@
+package io.tickgraph.protocol.admission;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.RunRecord;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** The soft state of admission: how long each run has been stalled, and when one was last suspended for another's stall. */
+public final class RunTimers {
+    /** The time in which a stalled run takes the freed resources, and the heartbeats show that. */
+    private static final long RESUME_DELAY_NANOS = 10 * SECOND_NANOS;
+
+    private final Map<Long, Long> suspensionNanosByRun = new HashMap<>();
+    private Map<Long, Long> stallStartNanosByRun = Map.of();
+    private long nowNanos;
+
+    public void advanceTime(ClusterState state, long newNanos) {
+        nowNanos = newNanos;
+        stallStartNanosByRun = state.runs().stream()
+                .filter(run -> run.lifecycle().stall().isPresent())
+                .collect(Collectors.toMap(RunRecord::id, run -> stallStartNanosByRun.getOrDefault(run.id(), nowNanos)));
+        suspensionNanosByRun.values().removeIf(nanos -> nowNanos - nanos > RESUME_DELAY_NANOS);
+    }
+
+    boolean isStalledFor(RunRecord run, long durationNanos) {
+        Long startNanos = stallStartNanosByRun.get(run.id());
+        return startNanos != null && run.lifecycle().stall().isPresent() && nowNanos - startNanos >= durationNanos;
+    }
+
+    void delayResumption(RunRecord run) {
+        suspensionNanosByRun.put(run.id(), nowNanos);
+    }
+
+    boolean isResumptionDelayed(RunRecord run) {
+        return suspensionNanosByRun.containsKey(run.id());
+    }
+
+    boolean hasSuspensionWithin(long durationNanos) {
+        return suspensionNanosByRun.values().stream().anyMatch(nanos -> nowNanos - nanos < durationNanos);
+    }
+}

@@ -1,0 +1,280 @@
+package io.tickgraph.protocol.admission;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.WorkerCapacity;
+import io.tickgraph.protocol.directory.WorkerView;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.Lifecycle;
+import io.tickgraph.protocol.state.Priority;
+import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.RunLabels;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.protocol.state.Stall;
+import io.tickgraph.protocol.state.StateFixture;
+import io.tickgraph.protocol.state.Submission;
+import io.tickgraph.storage.BlobRef;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** One machine with 4 run slots, 100 MiB of memory and 1,000 MiB of disk. */
+class AdmissionTest {
+    private static final long MIB = 1 << 20;
+
+    private final StateFixture fixture = new StateFixture();
+    private final RunTimers timers = new RunTimers();
+    private final Map<Long, Long> diskBytesByRun = new TreeMap<>();
+    private long otherDiskBytes;
+    private long nowNanos;
+
+    @Test
+    void sharesSlotsBetweenOwners() {
+        IntStream.range(0, 6).forEach(_ -> submitRun("first", Priority.NORMAL, 1, 0));
+        IntStream.range(0, 3).forEach(_ -> submitRun("second", Priority.NORMAL, 1, 0));
+        scheduleRuns();
+        Map<Long, QueueEntry> queue = scheduleRuns();
+        assertActiveRuns(1, 2, 7, 8);
+        assertEquals(
+                List.of(1, 2, 3, 4, 5),
+                Stream.of(3L, 9L, 4L, 5L, 6L)
+                        .map(id -> getEntry(queue, id).position())
+                        .toList());
+        assertReason(queue, 3, "CPU");
+    }
+
+    @Test
+    void oversizedRunSaysSoAndBlocksNobody() {
+        submitRun(10);
+        long oversizedId = submitRun(101);
+        submitRun(10);
+        assertReason(scheduleRuns(), oversizedId, "can never hold");
+        assertActiveRuns(1, 3);
+    }
+
+    @Test
+    void oversizedRunOnAnIdleClusterYieldsToALowerPriority() {
+        long oversizedId = submitRun(101);
+        scheduleRuns();
+        stallRun(oversizedId, Stall.Resource.MEMORY);
+        submitRun("", Priority.LOW, 10, 0);
+        scheduleRuns();
+        assertActiveRuns(2);
+    }
+
+    @Test
+    void backfilledRunDoesNotDelayTheRunThatItOvertook() {
+        submitRun(50);
+        long largeId = submitRun(70);
+        submitRun(30);
+        assertReason(scheduleRuns(), largeId, "memory: the run needs 70 MiB, and 35 MiB");
+        assertActiveRuns(1, 3);
+        fixture.applyCommand(new Command.DeleteRun(1));
+        scheduleRuns();
+        assertActiveRuns(largeId);
+    }
+
+    @Test
+    void highPriorityPreemptsTheFewestAndLowestRuns() {
+        long lowId = submitRun("", Priority.LOW, 25, 0);
+        submitRun(25);
+        submitRun(25);
+        scheduleRuns();
+        fixture.updateRun(lowId, StateFixture.createCommit(0, 3));
+        long highId = submitRun("", Priority.HIGH, 30, 0);
+        scheduleRuns();
+        assertActiveRuns(2, 3, highId);
+        assertEquals(Lifecycle.Suspension.EXECUTORS, getSuspension(lowId));
+        assertEquals(RunState.QUEUED, fixture.getRun(lowId).lifecycle().getState());
+        fixture.updateRun(lowId, StateFixture.createCommit(4, 5));
+        fixture.applyCommand(new Command.DeleteRun(highId));
+        scheduleRuns();
+        assertActiveRuns(1, 2, 3);
+        assertEquals(3, fixture.getRun(lowId).getCommittedTick());
+    }
+
+    @Test
+    void preemptsNothingIfThatWouldNotSuffice() {
+        submitRun("", Priority.HIGH, 50, 0);
+        submitRun(10);
+        scheduleRuns();
+        submitRun("", Priority.HIGH, 50, 0);
+        scheduleRuns();
+        assertActiveRuns(1, 2);
+    }
+
+    @Test
+    void pausedRunYieldsItsMemoryAndStaysPaused() {
+        submitRun(60);
+        scheduleRuns();
+        fixture.applyCommand(new Command.SetPaused(1, true));
+        submitRun(60);
+        scheduleRuns();
+        assertActiveRuns(2);
+        fixture.applyCommand(new Command.DeleteRun(2));
+        scheduleRuns();
+        assertEquals(RunState.PAUSED, fixture.getRun(1).lifecycle().getState());
+    }
+
+    @Test
+    void reservesDiskThatRunsHaveNotWrittenYet() {
+        IntStream.range(0, 3).forEach(_ -> submitRun("", Priority.NORMAL, 1, 150));
+        assertReason(scheduleRuns(), 3, "disk");
+        assertActiveRuns(1, 2);
+        diskBytesByRun.putAll(Map.of(1L, 300 * MIB, 2L, 300 * MIB));
+        fixture.applyCommand(new Command.SetPriority(3, Priority.HIGH));
+        scheduleRuns();
+        assertActiveRuns(1, 3);
+        assertEquals(Lifecycle.Suspension.REPLICAS, getSuspension(2));
+    }
+
+    @Test
+    void suspendsTheLaterOfTwoRunsThatLackMemory() {
+        submitRun(40);
+        submitRun(40);
+        scheduleRuns();
+        stallRun(1, Stall.Resource.MEMORY);
+        stallRun(2, Stall.Resource.MEMORY);
+        resolveOvercommitAfter(0);
+        assertActiveRuns(1, 2);
+        resolveOvercommitAfter(6);
+        scheduleRuns();
+        assertActiveRuns(1);
+    }
+
+    @Test
+    void yieldsMemoryToRecomputationOfRecomputation() {
+        submitRun(60);
+        for (long targetId = 1; targetId <= 2; targetId++) {
+            scheduleRuns();
+            fixture.updateRun(targetId, StateFixture.createCommit(0, 3));
+            stallRun(targetId, Stall.Resource.REPLICA);
+            fixture.applyCommand(
+                    new Command.Recompute(new Submission.Recomputation(targetId, Submission.Goal.RECOVERY, 0), 3));
+        }
+        scheduleRuns();
+        assertActiveRuns(3);
+    }
+
+    @Test
+    void stopsRunThatOutgrowsItsDiskReservationAndResumesItLast() {
+        submitRun(1);
+        submitRun("", Priority.NORMAL, 1, 100);
+        scheduleRuns();
+        diskBytesByRun.put(1L, 500 * MIB);
+        resolveOvercommitAfter(1);
+        assertActiveRuns(1, 2);
+        diskBytesByRun.put(1L, 900 * MIB);
+        resolveOvercommitAfter(1);
+        assertEquals(Lifecycle.Suspension.EXECUTORS, getSuspension(1));
+        stallRun(2, Stall.Resource.DISK);
+        resolveOvercommitAfter(1);
+        resolveOvercommitAfter(6);
+        assertEquals(Lifecycle.Suspension.REPLICAS, getSuspension(1));
+        diskBytesByRun.clear();
+        resolveOvercommitAfter(20);
+        assertReason(scheduleRuns(), 1, "disk");
+        fixture.applyCommand(new Command.DeleteRun(2));
+        scheduleRuns();
+        assertActiveRuns(1);
+    }
+
+    @Test
+    void stopsRunWhoseOutputsFillTheDisk() {
+        submitRun(1);
+        scheduleRuns();
+        otherDiskBytes = 850 * MIB;
+        fixture.updateRun(1, new RunChange.SealOutputs(0, 0, List.of(new BlobRef("1".repeat(64), otherDiskBytes))));
+        resolveOvercommitAfter(1);
+        resolveOvercommitAfter(20);
+        assertReason(scheduleRuns(), 1, "output tables");
+        submitRun(1);
+        scheduleRuns();
+        assertActiveRuns(2);
+    }
+
+    private long submitRun(long memoryMib) {
+        return submitRun("", Priority.NORMAL, memoryMib, 0);
+    }
+
+    private long submitRun(String owner, Priority priority, long memoryMib, long stateMib) {
+        long runId = fixture.state.nextRunId();
+        var spec = new RunSpec(
+                "graph",
+                "{}",
+                Optional.empty(),
+                new byte[0],
+                10,
+                List.of(),
+                false,
+                new long[] {stateMib * MIB},
+                new long[] {memoryMib * MIB},
+                Optional.empty());
+        fixture.applyCommand(new Command.SubmitRun(
+                "request-" + runId, 0, spec, 1, Optional.empty(), new RunLabels("", owner, priority)));
+        return runId;
+    }
+
+    private List<WorkerView> listWorkers() {
+        long usedBytes = otherDiskBytes
+                + diskBytesByRun.values().stream().mapToLong(Long::longValue).sum();
+        List<WorkerCapacity.RunUsage> usages = diskBytesByRun.entrySet().stream()
+                .map(entry -> new WorkerCapacity.RunUsage(entry.getKey(), 0, entry.getValue()))
+                .toList();
+        var capacity = new WorkerCapacity(1, 100 * MIB, 100 * MIB, MIB, 1000 * MIB - usedBytes, 1, 0, usages);
+        return List.of(new WorkerView(new NodeIdentity("worker", "machine", "address", 1), true, capacity));
+    }
+
+    private Map<Long, QueueEntry> scheduleRuns() {
+        timers.advanceTime(fixture.state, nowNanos);
+        AdmissionPlanner.Plan plan =
+                AdmissionPlanner.planAdmissions(fixture.state, listWorkers(), timers, (_, _) -> List.of("worker"), 0);
+        plan.commandsByRun().values().forEach(fixture::applyCommand);
+        return plan.entriesByRun();
+    }
+
+    private void resolveOvercommitAfter(int delaySeconds) {
+        nowNanos += delaySeconds * SECOND_NANOS;
+        timers.advanceTime(fixture.state, nowNanos);
+        new OvercommitResolver(fixture.state, listWorkers(), timers, 0)
+                .planSuspension()
+                .ifPresent(fixture::applyCommand);
+    }
+
+    private void stallRun(long runId, Stall.Resource resource) {
+        fixture.updateRun(runId, new RunChange.SetStall(Optional.of(new Stall(resource, "shortage"))));
+    }
+
+    private Lifecycle.Suspension getSuspension(long runId) {
+        return fixture.getRun(runId).lifecycle().suspension();
+    }
+
+    private void assertActiveRuns(long... expectedIds) {
+        assertEquals(
+                LongStream.of(expectedIds).boxed().toList(),
+                fixture.state.runs().stream()
+                        .filter(run -> run.lifecycle().isActive())
+                        .map(RunRecord::id)
+                        .toList());
+    }
+
+    private static QueueEntry getEntry(Map<Long, QueueEntry> queue, long runId) {
+        return Objects.requireNonNull(queue.get(runId));
+    }
+
+    private static void assertReason(Map<Long, QueueEntry> queue, long runId, String expectedText) {
+        String reason = getEntry(queue, runId).reason();
+        assertTrue(reason.contains(expectedText), reason);
+    }
+}

@@ -1,0 +1,121 @@
+package io.tickgraph.simulation;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.protocol.state.ClusterState;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.Lifecycle;
+import io.tickgraph.protocol.state.Priority;
+import io.tickgraph.protocol.state.RunEvent;
+import io.tickgraph.protocol.state.RunLabels;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunState;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs of several owners and priorities on a cluster with memory for three, while priorities change and faults occur. */
+class QueueSimulationTest {
+    private static final int MACHINE_COUNT = 4;
+    private static final int RUN_COUNT = 8;
+    private static final int MAX_ACTIVE_RUN_COUNT = 3;
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void completesPreemptedRunsUnderFaults(int seed) {
+        try (EnsembleSimulation ensemble = createEnsemble(seed)) {
+            World world = ensemble.cluster.world;
+            for (int index = 1; index < RUN_COUNT; index++) {
+                world.queue.schedule(world.drawNanos(10, 5000), () -> submitRun(ensemble, drawPriority(world)));
+                world.queue.schedule(world.drawNanos(500, 10_000), () -> applyRandomCommand(ensemble));
+            }
+            ensemble.injectFaults(12 * SECOND_NANOS);
+            ensemble.finishRuns();
+            for (RunRecord run : ensemble.getState().runs()) {
+                assertTrue(
+                        run.id() == 2 || run.lifecycle().phase() == RunState.COMPLETED,
+                        "runId=" + run.id() + " is " + run.lifecycle());
+            }
+        }
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(ints = {2, 3, 5})
+    void highPriorityRunPreemptsWithoutOvercommitting(int seed) {
+        try (EnsembleSimulation ensemble = createEnsemble(seed)) {
+            ensemble.cluster.workers.forEach(worker -> worker.computeSlowness = 10);
+            IntStream.range(1, RUN_COUNT).forEach(_ -> submitRun(ensemble, Priority.NORMAL));
+            ensemble.runUntil("a commit of run 3", state -> getRun(state, 3).getCommittedTick() >= 0);
+            long startNanos = ensemble.cluster.world.queue.getNanos();
+            long highId = submitRun(ensemble, Priority.HIGH);
+            ensemble.runUntil("its first commit", state -> getRun(state, highId).getCommittedTick() >= 0);
+            assertTrue(ensemble.cluster.world.queue.getNanos() - startNanos < 5 * SECOND_NANOS);
+            assertEquals(
+                    RunState.QUEUED, getRun(ensemble.getState(), 3).lifecycle().getState());
+            ensemble.runUntil("the end of all runs", state -> {
+                assertTrue(state.runs().stream()
+                                .filter(run -> run.lifecycle().isActive())
+                                .count()
+                        <= MAX_ACTIVE_RUN_COUNT);
+                return state.runs().stream().allMatch(run -> run.lifecycle().isRetired());
+            });
+            assertEquals(highId + 1, ensemble.getState().nextRunId(), "A pre-empted run was recomputed");
+            new SimulatedClient(ensemble.cluster, -1, -1).checkOutputs();
+        }
+    }
+
+    static IntStream generateSeeds() {
+        return IntStream.range(Integer.getInteger("firstQueueSeed", 0), Integer.getInteger("queueSeedCount", 24));
+    }
+
+    private static EnsembleSimulation createEnsemble(int seed) {
+        Workload workload = Workload.getVariant(seed % Workload.VARIANT_COUNT);
+        return new EnsembleSimulation(seed, workload, MACHINE_COUNT, workload.spec.getRequiredMemoryBytes());
+    }
+
+    private static long submitRun(EnsembleSimulation ensemble, Priority priority) {
+        long runId = ensemble.getState().nextRunId();
+        ensemble.cluster.commitLog.applyDirectly(new Command.SubmitRun(
+                "queue-" + runId,
+                0,
+                ensemble.cluster.workload.spec,
+                MACHINE_COUNT,
+                Optional.empty(),
+                new RunLabels("", "owner-" + runId % 3, priority)));
+        return runId;
+    }
+
+    /** The simulated files are too small to fill a disk, so the loss of replicas is commanded here. */
+    private static void applyRandomCommand(EnsembleSimulation ensemble) {
+        World world = ensemble.cluster.world;
+        RunRecord run = world.drawElement(ensemble.getState().runs());
+        var event = new RunEvent(0, RunEvent.Type.PREEMPTION, -1, 0, 0, "", "");
+        ensemble.cluster.commitLog.applyDirectly(
+                switch (world.random.nextInt(6)) {
+                    case 0 ->
+                        ensemble.getState()
+                                        .findRun(2)
+                                        .filter(RunRecord::isInternal)
+                                        .isPresent()
+                                ? new Command.Batch(List.of())
+                                : new Command.CancelRun(2);
+                    case 1, 2 ->
+                        new Command.SetSuspension(
+                                run.id(), run.ownership().epoch(), Lifecycle.Suspension.REPLICAS, event);
+                    default -> new Command.SetPriority(run.id(), drawPriority(world));
+                });
+    }
+
+    private static Priority drawPriority(World world) {
+        return world.drawElement(List.of(Priority.values()));
+    }
+
+    private static RunRecord getRun(ClusterState state, long runId) {
+        return state.findRun(runId).orElseThrow();
+    }
+}
