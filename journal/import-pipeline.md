@@ -50,6 +50,14 @@ TICKGRAPH_JAVA_OPTIONS=-Xmx4g bin/tickgraph graph import edges.csv.gz --output i
 - FastCSV accepts a quote that is still open at the end of its input. The boundary scanner refuses it.
 - `#` starts a comment, but also `#N/A` in an id column and `#2` in a leading text column. Both are now data.
 - `3.000` was id 3, although a German spreadsheet means 3000. It is refused.
+- The weight `1.200` was 1.2. Refusing it only in semicolon files would miss a spreadsheet's tab-separated export, and
+  refusing it always would refuse most files with three decimals. One value such as `0.5` in the column now decides.
+- Converting all Parquet values to text lost their types: the label `250.10` became a number, bytes became `\xC3\xA9`,
+  and the `DECIMAL` id 3 became the ambiguous `3.000`. Each column now keeps its type beside the text.
+- The partition columns of a dataset exist only in directory names, and were lost. The same holds for CSV parts. A Delta
+  Lake table looks like such a dataset but keeps deleted rows in its files, so it is refused.
+- KONECT states direction and bipartiteness in a comment. A SNAP file with fewer rows than its comment declares got only
+  a note.
 
 Three columns without a header could be `source target weight` or `time i j`. Guessing from a decimal point in the third
 column fails for fractional timestamps, so the importer asks for an option.

@@ -7,6 +7,7 @@ import java.util.Optional;
  * The properties of a graph that do not depend on its sharding.
  *
  * @param maxDegree an upper bound on the number of edges that lead to one vertex
+ * @param textIds present if the user's ids are text; a model then sees each id as its number
  */
 public record GraphSchema(
         long vertexCount,
@@ -14,7 +15,19 @@ public record GraphSchema(
         boolean directed,
         long maxDegree,
         List<VertexAttribute> vertexAttributes,
-        List<EdgeAttribute> edgeAttributes) {
+        List<EdgeAttribute> edgeAttributes,
+        Optional<TextIdNumbering> textIds) {
+    /** Describes a graph with integer ids. */
+    public GraphSchema(
+            long vertexCount,
+            long edgeCount,
+            boolean directed,
+            long maxDegree,
+            List<VertexAttribute> vertexAttributes,
+            List<EdgeAttribute> edgeAttributes) {
+        this(vertexCount, edgeCount, directed, maxDegree, vertexAttributes, edgeAttributes, Optional.empty());
+    }
+
     public Optional<VertexAttribute> findVertexAttribute(String name) {
         return findAttribute(vertexAttributes, name);
     }

@@ -30,7 +30,7 @@ public final class ModelBuilder {
     private final List<RowTable> rowTables = new ArrayList<>();
     private final List<CounterTable> counterTables = new ArrayList<>();
     private final Set<String> correctedRules = new LinkedHashSet<>();
-    private final List<Parameter> requiredVertexIds = new ArrayList<>();
+    private final List<ModelDefinition.RequiredVertex> requiredVertices = new ArrayList<>();
 
     ModelBuilder(Parameter parameters, GraphSchema graph, long seed) {
         this.parameters = parameters;
@@ -51,10 +51,24 @@ public final class ModelBuilder {
         return seed;
     }
 
-    /** Returns the vertex id in {@code parameter}. The scenario is refused if the graph has no such vertex. */
+    /**
+     * Returns the vertex id in {@code parameter}, or the number of a text id. The scenario is refused if the graph has no
+     * such vertex.
+     */
     public long requireVertexId(Parameter parameter) {
-        long id = parameter.asLongIn(0, Long.MAX_VALUE);
-        requiredVertexIds.add(parameter);
+        long id;
+        String description;
+        if (graph.textIds().isPresent()) {
+            String text = parameter.getKind() == Parameter.Kind.INTEGER
+                    ? Long.toString(parameter.asLong())
+                    : parameter.asString();
+            id = graph.textIds().get().numberId(text).number();
+            description = '"' + text + '"';
+        } else {
+            id = parameter.asLongIn(0, Long.MAX_VALUE);
+            description = Long.toString(id);
+        }
+        requiredVertices.add(new ModelDefinition.RequiredVertex(id, description, parameter));
         return id;
     }
 
@@ -74,6 +88,12 @@ public final class ModelBuilder {
 
     public Field addField(String name, FieldType type) {
         return registerDeclaration("field", name, fields, index -> new Field(index, name, type, List.of()));
+    }
+
+    /** Declares an {@code INT64} field of vertex ids, which is exported like a {@link Column#ofVertexId}. */
+    public Field addVertexIdField(String name) {
+        return registerDeclaration(
+                "field", name, fields, index -> new Field(index, name, FieldType.INT64, List.of(), true));
     }
 
     /** Declares a field that holds the index of one of 1 to 65,536 labels and is exported as that label. */
@@ -171,7 +191,7 @@ public final class ModelBuilder {
      * {@code states} of the state that the vertex enters, and the id of its infector or -1.
      */
     public RowTable addTransitionList(List<String> states, CaseDefinition cases) {
-        List<Column> columns = List.of(Column.ofCategory("exit_state", states), Column.ofInteger("contact_pid"));
+        List<Column> columns = List.of(Column.ofCategory("exit_state", states), Column.ofVertexId("contact_pid"));
         return registerDeclaration(
                 "table", "transitions", rowTables, index -> new RowTable(index, "transitions", "pid", columns, cases));
     }
@@ -214,7 +234,7 @@ public final class ModelBuilder {
                 List.copyOf(rowTables),
                 List.copyOf(counterTables),
                 List.copyOf(correctedRules),
-                List.copyOf(requiredVertexIds));
+                List.copyOf(requiredVertices));
     }
 
     private <T> T registerDeclaration(String kind, String name, List<T> declarations, IntFunction<T> factory) {

@@ -20,7 +20,7 @@ public record ModelDefinition(
         List<RowTable> rowTables,
         List<CounterTable> counterTables,
         List<String> correctedRules,
-        List<Parameter> requiredVertexIds) {
+        List<RequiredVertex> requiredVertices) {
     /** Configures {@code model}. {@code parameters} is the scenario's {@code [model]} table. */
     public static ModelDefinition configure(Model model, Parameter parameters, GraphSchema graph, long seed) {
         var builder = new ModelBuilder(parameters, graph, seed);
@@ -42,7 +42,7 @@ public record ModelDefinition(
                 rowTables,
                 counterTables,
                 correctedRules,
-                requiredVertexIds);
+                requiredVertices);
     }
 
     /** Throws {@link InvalidInputException} for a stored run that {@link ModelBuilder#requireCorrectedRule} marked. */
@@ -57,11 +57,19 @@ public record ModelDefinition(
         }
     }
 
+    /** A vertex that {@code parameter} names; {@code description} is its id for an error message. */
+    public record RequiredVertex(long id, String description, Parameter parameter) {}
+
+    /** Returns the parameters that name vertices. */
+    public List<Parameter> requiredVertexIds() {
+        return requiredVertices.stream().map(RequiredVertex::parameter).toList();
+    }
+
     /** Throws {@link InvalidInputException} unless the graph has each id of {@link ModelBuilder#requireVertexId}. */
     public void checkVertexIds(LongPredicate isInGraph) {
-        for (Parameter id : requiredVertexIds) {
-            if (!isInGraph.test(id.asLong())) {
-                throw id.createError("the graph has no vertex with id " + id.asLong());
+        for (RequiredVertex vertex : requiredVertices) {
+            if (!isInGraph.test(vertex.id())) {
+                throw vertex.parameter().createError("the graph has no vertex with id " + vertex.description());
             }
         }
     }

@@ -18,7 +18,7 @@ public final class EdgeWeights {
     }
 
     private static InvalidInputException createError(Edge edge, EdgeAttribute attribute, double weight) {
-        return new InvalidInputException("The edge from " + edge.getSourceId() + " to " + edge.getTargetId() + " has "
-                + attribute.name() + "=" + weight + ", expected a finite number >= 0");
+        return new InvalidInputException("The edge from id=" + edge.getSourceId() + " to id=" + edge.getTargetId()
+                + " has " + attribute.name() + "=" + weight + ", expected a finite number >= 0");
     }
 }

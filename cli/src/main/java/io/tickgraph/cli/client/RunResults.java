@@ -14,6 +14,7 @@ import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.OutputFormat;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.IdDictionary;
 import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.server.api.CommittedTick;
 import io.tickgraph.server.api.OutputStatus;
@@ -119,7 +120,7 @@ public final class RunResults {
                 selectedTable == null ? OutputTables.listFileNames(model, formats) : Set.of(selectedTable + ".csv");
         try (var results = ResultDirectory.open(outputDirectory, provenance, fileNames);
                 var ticks = new TicksWriter(outputDirectory, listCounterNames(model));
-                var tables = new OutputTables(results.getStagingDirectory(), model, formats)) {
+                var tables = new OutputTables(results.getStagingDirectory(), model, formats, IdDictionary.EMPTY)) {
             modelsByFirstTick.headMap(modelsByFirstTick.lastKey()).values().forEach(tables::addAncestor);
             if (selectedTable != null) {
                 tables.selectTable(selectedTable);
@@ -151,7 +152,7 @@ public final class RunResults {
                 snapshotListener.accept(snapshot);
                 if (snapshot.ready() && downloads.tryDownload(snapshot.shards())) {
                     return StateFile.mergeCaptures(
-                            file, getModelAt(tick), extractCaptures(downloads, snapshot.shards()));
+                            file, getModelAt(tick), extractCaptures(downloads, snapshot.shards()), IdDictionary.EMPTY);
                 }
                 backoff.sleepBeforeRetry();
             }

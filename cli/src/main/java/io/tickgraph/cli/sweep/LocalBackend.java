@@ -101,7 +101,8 @@ final class LocalBackend implements RunBackend, AutoCloseable {
                 var results =
                         ResultDirectory.open(task.directory(), task.createProvenance(graph.getManifest()), Set.of());
                 var ticks = new TicksWriter(task.directory(), SweepModels.listNames(model.counters()));
-                var tables = new OutputTables(results.getStagingDirectory(), model, scenario.getOutputFormats())) {
+                var tables = new OutputTables(
+                        results.getStagingDirectory(), model, scenario.getOutputFormats(), graph.getIdDictionary())) {
             tables.addAncestor(initialModel);
             for (int tick = 0; tick <= scenario.getFinalTick(); tick++) {
                 if (Thread.interrupted()) {
@@ -124,7 +125,8 @@ final class LocalBackend implements RunBackend, AutoCloseable {
             graph.checkUnchanged();
             results.commitResults(ticks, tables.commitFiles(scenario.getFinalTick()));
         } catch (ModelException exception) {
-            throw new IOException(exception.getMessage(), exception);
+            throw new IOException(
+                    graph.getIdDictionary().translateMessage(String.valueOf(exception.getMessage())), exception);
         }
     }
 

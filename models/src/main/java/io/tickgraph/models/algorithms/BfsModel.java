@@ -1,5 +1,6 @@
 package io.tickgraph.models.algorithms;
 
+import io.tickgraph.api.FieldType;
 import io.tickgraph.api.Model;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.VertexProgram;
@@ -14,6 +15,7 @@ public final class BfsModel implements Model {
     @Override
     public VertexProgram configure(ModelBuilder builder) {
         long sourceId = builder.requireVertexId(builder.getParameters().get("source"));
-        return MinimumPropagation.declareProgram(builder, "depth", 1, id -> id == sourceId ? 0 : Long.MAX_VALUE);
+        return MinimumPropagation.declareProgram(
+                builder, builder.addField("depth", FieldType.INT64), 1, id -> id == sourceId ? 0 : Long.MAX_VALUE);
     }
 }

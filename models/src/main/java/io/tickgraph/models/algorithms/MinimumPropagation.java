@@ -3,7 +3,6 @@ package io.tickgraph.models.algorithms;
 import io.tickgraph.api.Combiner;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.Field;
-import io.tickgraph.api.FieldType;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.Reduction;
 import io.tickgraph.api.SignalType;
@@ -20,12 +19,12 @@ record MinimumPropagation(
         LongUnaryOperator initialValues, long increment, Field field, SignalType signal, Counter updated)
         implements VertexProgram {
     static MinimumPropagation declareProgram(
-            ModelBuilder builder, String fieldName, long increment, LongUnaryOperator initialValues) {
+            ModelBuilder builder, Field field, long increment, LongUnaryOperator initialValues) {
         return new MinimumPropagation(
                 initialValues,
                 increment,
-                builder.addField(fieldName, FieldType.INT64),
-                builder.addSignalType(fieldName, Long.BYTES).buildCombined(Combiner.of(Reduction.MIN)),
+                field,
+                builder.addSignalType(field.name(), Long.BYTES).buildCombined(Combiner.of(Reduction.MIN)),
                 builder.addCounter("updated"));
     }
 

@@ -4,7 +4,7 @@ import io.tickgraph.api.Model;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.VertexProgram;
 
-/** Weakly connected components, each labelled with its smallest vertex id. */
+/** Weakly connected components, each labelled with its smallest vertex id or, of text ids, smallest number. */
 public final class WccModel implements Model {
     @Override
     public String getName() {
@@ -18,6 +18,6 @@ public final class WccModel implements Model {
                     .createError(
                             "wcc sends signals in both directions of every edge; import the graph without --directed");
         }
-        return MinimumPropagation.declareProgram(builder, "component", 0, id -> id);
+        return MinimumPropagation.declareProgram(builder, builder.addVertexIdField("component"), 0, id -> id);
     }
 }

@@ -49,7 +49,8 @@ public final class ReferenceRun {
                 var results = ResultDirectory.open(
                         outputDirectory, new Provenance(graph.getManifest(), scenario), fileNames);
                 var ticks = new TicksWriter(outputDirectory, counterNames);
-                var tables = new OutputTables(results.getStagingDirectory(), model, scenario.getOutputFormats())) {
+                var tables = new OutputTables(
+                        results.getStagingDirectory(), model, scenario.getOutputFormats(), graph.getIdDictionary())) {
             TickSummary summary;
             do {
                 summary = engine.executeTick();
@@ -58,13 +59,15 @@ public final class ReferenceRun {
                 engine.writeOutput(tables);
                 if (exportTicks.contains(summary.tick())) {
                     Path file = results.getStagingDirectory().resolve(getStateFileName(summary.tick()));
-                    StateFile.writeViews(file, model.fields(), engine.listStateViews());
+                    StateFile.writeViews(file, model.fields(), engine.listStateViews(), graph.getIdDictionary());
                 }
                 tickListener.accept(summary);
             } while (summary.tick() < lastTick);
             graph.checkUnchanged();
             results.commitResults(ticks, tables.commitFiles(lastTick));
             return summary;
+        } catch (ModelFailureException failure) {
+            throw failure.translateIds(graph.getIdDictionary());
         }
     }
 

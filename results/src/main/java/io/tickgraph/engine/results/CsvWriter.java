@@ -1,5 +1,6 @@
 package io.tickgraph.engine.results;
 
+import io.tickgraph.graph.table.FormulaEscape;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -10,12 +11,6 @@ import java.util.regex.Pattern;
 
 /** Writes UTF-8 CSV with a header, LF line ends and RFC 4180 quoting. */
 public final class CsvWriter implements AutoCloseable {
-    /**
-     * Matches text that a spreadsheet would evaluate. Leading apostrophes are ignored, so the same pattern recognises
-     * the result of {@link #escapeFormula}. The syntax is valid in both Java and RE2.
-     */
-    static final Pattern FORMULA = Pattern.compile("(?s)^'*(?:[=@\\t\\r]|[+-].*[^0-9.])");
-
     private static final Pattern SPECIAL_CHARACTER = Pattern.compile("[\",\r\n#]");
     private static final int BUFFER_LENGTH = 1 << 16;
 
@@ -28,13 +23,9 @@ public final class CsvWriter implements AutoCloseable {
         endRow();
     }
 
-    static String escapeFormula(String text) {
-        return FORMULA.matcher(text).find() ? "'" + text : text;
-    }
-
     /** Returns {@code text} as a CSV field. Empty text is quoted, because an empty field is a missing value. */
     public static String encodeText(String text) {
-        String escaped = escapeFormula(text);
+        String escaped = FormulaEscape.escapeText(text);
         return text.isEmpty() || SPECIAL_CHARACTER.matcher(text).find()
                 ? '"' + escaped.replace("\"", "\"\"") + '"'
                 : escaped;

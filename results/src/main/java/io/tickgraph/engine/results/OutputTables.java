@@ -5,6 +5,7 @@ import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.engine.scenario.OutputFormat;
+import io.tickgraph.graph.IdDictionary;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -33,21 +34,23 @@ public final class OutputTables implements OutputSink, AutoCloseable {
     private @Nullable ScratchDatabase database;
     private boolean hasCompleteTransitions = true;
 
-    public OutputTables(Path outputDirectory, ModelDefinition model, List<OutputFormat> formats) throws IOException {
-        this(outputDirectory, model.rowTables(), model.counterTables(), formats);
+    public OutputTables(Path outputDirectory, ModelDefinition model, List<OutputFormat> formats, IdDictionary ids)
+            throws IOException {
+        this(outputDirectory, model.rowTables(), model.counterTables(), formats, ids);
     }
 
     OutputTables(
             Path outputDirectory,
             List<RowTable> rowDeclarations,
             List<CounterTable> counterDeclarations,
-            List<OutputFormat> formats)
+            List<OutputFormat> formats,
+            IdDictionary ids)
             throws IOException {
         this.outputDirectory = outputDirectory;
         this.formats = formats;
         try {
             for (RowTable table : rowDeclarations) {
-                rowTables.put(table.name(), new RowResultTable(getDatabase(), table));
+                rowTables.put(table.name(), new RowResultTable(getDatabase(), table, ids));
             }
             for (CounterTable table : counterDeclarations) {
                 counterTables.put(table.name(), new CounterResultTable(getDatabase(), table));

@@ -2,6 +2,7 @@ package io.tickgraph.engine.results;
 
 import io.tickgraph.api.CaseDefinition;
 import io.tickgraph.engine.results.TableColumn.SqlType;
+import io.tickgraph.graph.table.FormulaEscape;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.ResultSet;
@@ -79,7 +80,7 @@ record ReproductionTable(ScratchDatabase database, RowResultTable transitions) i
         for (List<String> states : rows.distinct().toList()) {
             appender.beginRow();
             for (String state : states) {
-                appender.append(CsvWriter.escapeFormula(state));
+                appender.append(FormulaEscape.escapeText(state));
             }
             appender.endRow();
         }

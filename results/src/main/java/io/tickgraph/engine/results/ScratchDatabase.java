@@ -1,5 +1,6 @@
 package io.tickgraph.engine.results;
 
+import io.tickgraph.graph.table.FormulaEscape;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +59,12 @@ final class ScratchDatabase implements AutoCloseable {
         return '"' + name.replace("\"", "\"\"") + '"';
     }
 
+    /** Returns the SQL form of {@link FormulaEscape#escapeText}. */
+    static String escapeFormula(String expression) {
+        return "if(regexp_matches(%1$s, %2$s), '''' || %1$s, %1$s)"
+                .formatted(expression, quoteLiteral(FormulaEscape.FORMULA));
+    }
+
     /** Returns a comma-separated list with an element per column index. */
     static String joinColumns(int columnCount, IntFunction<String> element) {
         return IntStream.range(0, columnCount).mapToObj(element).collect(Collectors.joining(", "));
@@ -94,7 +101,7 @@ final class ScratchDatabase implements AutoCloseable {
         String values = joinColumns(columns.size(), index -> {
             String expression = columns.get(index).type() == TableColumn.SqlType.VARCHAR
                     ? "if(regexp_matches(c%1$s, %2$s), c%1$s[2:], c%1$s)"
-                            .formatted(index, quoteLiteral(CsvWriter.FORMULA))
+                            .formatted(index, quoteLiteral(FormulaEscape.FORMULA))
                     : "c" + index;
             return expression + " AS " + quoteIdentifier(columns.get(index).name());
         });

@@ -1,6 +1,7 @@
 package io.tickgraph.engine.results;
 
 import io.tickgraph.api.ValueType;
+import io.tickgraph.graph.IdDictionary;
 import java.util.List;
 
 /**
@@ -42,6 +43,10 @@ public record TableColumn(String name, SqlType type, boolean nullable) {
 
     public static TableColumn ofLong(String name) {
         return new TableColumn(name, SqlType.BIGINT);
+    }
+
+    static TableColumn ofVertexId(String name, IdDictionary ids) {
+        return new TableColumn(name, ids.hasTextIds() ? SqlType.VARCHAR : SqlType.BIGINT);
     }
 
     public static List<String> listNames(List<TableColumn> columns) {

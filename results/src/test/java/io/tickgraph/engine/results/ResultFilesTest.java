@@ -14,6 +14,7 @@ import io.tickgraph.api.RowTable;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.api.VertexAttribute;
 import io.tickgraph.engine.scenario.OutputFormat;
+import io.tickgraph.graph.IdDictionary;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,8 +81,9 @@ class ResultFilesTest {
                 new long[] {1, 2, 0xFFFFFFFFL, -1, Double.doubleToLongBits(1e-5)},
                 new long[] {Long.MAX_VALUE, 0, 0, 0, 0});
         var second = new Rows(new long[] {5, 1, 7, 8, Double.doubleToLongBits(Double.POSITIVE_INFINITY)});
-        StateFile.writeViews(directory.resolve("state.csv"), fields, List.of(second, new Rows(), first));
-        StateFile.writeViews(directory.resolve("state.parquet"), fields, List.of(first, second));
+        StateFile.writeViews(
+                directory.resolve("state.csv"), fields, List.of(second, new Rows(), first), IdDictionary.EMPTY);
+        StateFile.writeViews(directory.resolve("state.parquet"), fields, List.of(first, second), IdDictionary.EMPTY);
 
         var expected = List.of(
                 "id,state,signed,unsigned,real",
@@ -92,7 +94,8 @@ class ResultFilesTest {
         assertEquals(expected.subList(1, 4), readParquet(directory.resolve("state.parquet")));
         assertThrows(
                 IOException.class,
-                () -> StateFile.writeViews(directory.resolve("twice.csv"), fields, List.of(first, first)));
+                () -> StateFile.writeViews(
+                        directory.resolve("twice.csv"), fields, List.of(first, first), IdDictionary.EMPTY));
         assertEquals(List.of("state.csv", "state.parquet"), listFileNames());
     }
 
@@ -101,7 +104,11 @@ class ResultFilesTest {
         int rowCount = 300_007;
         for (long stride : new long[] {1, 7919}) {
             try (var tables = new OutputTables(
-                    directory.resolve("stride" + stride), List.of(TRANSITIONS), List.of(), ALL_FORMATS)) {
+                    directory.resolve("stride" + stride),
+                    List.of(TRANSITIONS),
+                    List.of(),
+                    ALL_FORMATS,
+                    IdDictionary.EMPTY)) {
                 for (int position = 0; position < rowCount; position++) {
                     int row = (int) (position * stride % rowCount);
                     long infectorId = Math.floorMod(Hashing.mix64(row), 10_000);
@@ -126,7 +133,7 @@ class ResultFilesTest {
         var labels = List.of("", "a,\"b\"", "=1+1", "'=1", "-1", "x\r\ny", "é'); --");
         var table = new RowTable(0, "rows", "c0", List.of(Column.ofCategory("la\"bel'", labels), Column.ofReal("x")));
         Path output = directory.resolve("it's [a]; c0=1%");
-        try (var tables = new OutputTables(output, List.of(table), List.of(), ALL_FORMATS)) {
+        try (var tables = new OutputTables(output, List.of(table), List.of(), ALL_FORMATS, IdDictionary.EMPTY)) {
             for (long value : new long[] {6, 5, 4, 3, 2, 1, 0, Column.NULL}) {
                 tables.acceptRow(0, table, 9, new long[] {value, Double.doubleToLongBits(-0.0)});
             }
@@ -148,7 +155,8 @@ class ResultFilesTest {
         var region = new VertexAttribute(0, "region", ValueType.CATEGORY, List.of("east", "north", "west"));
         var table = new CounterTable(
                 0, "counts", List.of(region), List.of(new Counter(0, "I", true), new Counter(1, "new_I", false)));
-        try (var tables = new OutputTables(directory, List.of(), List.of(table), List.of(OutputFormat.CSV))) {
+        try (var tables =
+                new OutputTables(directory, List.of(), List.of(table), List.of(OutputFormat.CSV), IdDictionary.EMPTY)) {
             long[][] updates = {{2, 0, 1, 1}, {0, 2, 2, 2}, {0, 2, 3, 3}, {1, 1, 4, 0}, {1, 1, -4, 0}, {3, 2, 9, 9}};
             for (long[] update : updates) {
                 tables.acceptCounterDeltas(
@@ -166,7 +174,8 @@ class ResultFilesTest {
     void rtCountsSeedsAndReinfectionsButNotVaccination() throws IOException {
         String history = "0 1 I -1,0 9 V -1,1 2 E 1,2 2 I -1,2 3 E 1,3 1 R -1,4 1 S -1,4 3 R -1,5 1 E 2,5 3 S -1,"
                 + "6 1 I -1,7 3 I -1,7 4 E 1,8 5 E 3,8 1 R -1,9 1 I -1,9 9 E -1";
-        try (var tables = new OutputTables(directory, List.of(TRANSITIONS), List.of(), ALL_FORMATS)) {
+        try (var tables =
+                new OutputTables(directory, List.of(TRANSITIONS), List.of(), ALL_FORMATS, IdDictionary.EMPTY)) {
             for (String row : history.split(",", -1)) {
                 String[] fields = row.split(" ", -1);
                 long[] values = {STATES.indexOf(fields[2]), Long.parseLong(fields[3])};
@@ -189,7 +198,8 @@ class ResultFilesTest {
 
     @Test
     void tableWithoutRowsHasAHeader() throws IOException, SQLException {
-        try (var tables = new OutputTables(directory, List.of(TRANSITIONS), List.of(), ALL_FORMATS)) {
+        try (var tables =
+                new OutputTables(directory, List.of(TRANSITIONS), List.of(), ALL_FORMATS, IdDictionary.EMPTY)) {
             tables.commitFiles(3);
         }
         assertEquals("tick,pid,exit_state,contact_pid\n", Files.readString(directory.resolve("transitions.csv")));

@@ -12,6 +12,7 @@ import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.IdDictionary;
 import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.graph.generate.Profile;
@@ -64,8 +65,8 @@ class ShardedResultFilesTest {
         }
 
         Collections.shuffle(parts, new Random(1));
-        StateFile.mergeCaptures(actual.resolve("state-40.csv"), model, captureFiles.reversed());
-        try (var tables = new OutputTables(actual, model, SCENARIO.getOutputFormats())) {
+        StateFile.mergeCaptures(actual.resolve("state-40.csv"), model, captureFiles.reversed(), IdDictionary.EMPTY);
+        try (var tables = new OutputTables(actual, model, SCENARIO.getOutputFormats(), IdDictionary.EMPTY)) {
             var reader = new OutputParts(tables);
             for (byte[] part : parts) {
                 reader.readPart(new ByteArrayInputStream(part), model, LAST_TICK);

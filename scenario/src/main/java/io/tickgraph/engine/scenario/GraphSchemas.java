@@ -2,12 +2,14 @@ package io.tickgraph.engine.scenario;
 
 import io.tickgraph.api.EdgeAttribute;
 import io.tickgraph.api.GraphSchema;
+import io.tickgraph.api.TextIdNumbering;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.api.VertexAttribute;
 import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.GraphManifest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Describes a stored graph in the types of the model API. */
 final class GraphSchemas {
@@ -30,7 +32,10 @@ final class GraphSchemas {
                 manifest.schema().directed(),
                 manifest.maxDegree(),
                 List.copyOf(vertexAttributes),
-                List.copyOf(edgeAttributes));
+                List.copyOf(edgeAttributes),
+                manifest.hasTextIds()
+                        ? Optional.of(new TextIdNumbering(manifest.textIds().reassignedNumbers()))
+                        : Optional.empty());
     }
 
     private static ValueType convertType(Attribute attribute) {
