@@ -1,6 +1,7 @@
 package io.tickgraph.cli;
 
 import io.tickgraph.cli.graph.GenerateCommand;
+import io.tickgraph.cli.graph.GraphExportCommand;
 import io.tickgraph.cli.graph.ImportCommand;
 import io.tickgraph.cli.graph.InfoCommand;
 import io.tickgraph.cli.run.StoredGraphCommands;
@@ -13,6 +14,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             GenerateCommand.class,
             ImportCommand.class,
+            GraphExportCommand.class,
             InfoCommand.class,
             StoredGraphCommands.Upload.class,
             StoredGraphCommands.ListGraphs.class,

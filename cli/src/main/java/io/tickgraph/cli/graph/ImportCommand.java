@@ -81,6 +81,12 @@ public final class ImportCommand implements Callable<Integer> {
     private @Nullable String layerColumn;
 
     @Option(
+            names = "--layer-first",
+            description =
+                    "Order repeated edges by layer and then by weight, as graph generate does. Default: by weight first.")
+    private boolean storesLayerFirst;
+
+    @Option(
             names = "--delimiter",
             paramLabel = "NAME",
             description = "Separator in EDGES: comma, semicolon, tab, pipe or whitespace. Default: detected.")
@@ -106,6 +112,11 @@ public final class ImportCommand implements Callable<Integer> {
 
     @Option(names = "--decimal-point", description = "A number such as 1.200 has a decimal point.")
     private boolean usesDecimalPoint;
+
+    @Option(
+            names = "--escaped-formulas",
+            description = "Remove the apostrophe from text such as '=1 and '+65y, which tickgraph's CSV files add.")
+    private boolean hasEscapedFormulas;
 
     @Option(
             names = "--ids",
@@ -199,6 +210,7 @@ public final class ImportCommand implements Callable<Integer> {
         options.sourceColumn = sourceColumn;
         options.targetColumn = targetColumn;
         options.weightColumn = weightColumn;
+        options.storesLayerFirst = storesLayerFirst;
         options.weightScale = weightScale;
         options.layerColumn = layerColumn;
         options.delimiter = delimiter == null ? null : Delimiter.parseDelimiter(delimiter);
@@ -206,6 +218,7 @@ public final class ImportCommand implements Callable<Integer> {
         options.usesDecimalComma = (usesDecimalComma || usesDecimalPoint) ? Boolean.valueOf(usesDecimalComma) : null;
         options.encoding = parseEncoding();
         options.hasHeader = hasHeader;
+        options.hasEscapedFormulas = hasEscapedFormulas;
         options.idType = idType;
         options.peoplePaths = peoplePaths;
         options.idColumn = idColumn;

@@ -12,6 +12,7 @@ final class EdgeCollector {
     private final boolean directed;
     private final boolean hasWeights;
     private final boolean hasLayers;
+    private final boolean storesLayerFirst;
     private final RecordStore store;
     private final NumberParser weightParser;
     private final CategoryDictionary layers =
@@ -24,6 +25,7 @@ final class EdgeCollector {
         weightParser = new NumberParser(context.options());
         this.hasWeights = hasWeights && !ImportOptions.NO_COLUMN.equals(context.options().weightColumn);
         this.hasLayers = hasLayers && !ImportOptions.NO_COLUMN.equals(context.options().layerColumn);
+        storesLayerFirst = context.options().storesLayerFirst;
         store = new RecordStore(context.spillDirectory(), 1 + (this.hasWeights ? 1 : 0) + (this.hasLayers ? 1 : 0));
     }
 
@@ -62,6 +64,9 @@ final class EdgeCollector {
     /** Adds the edge of {@code row}. {@code weight} and {@code layer} are ignored if the graph has none. */
     void addEdge(RecordSink sink, Row row, VertexId sourceId, VertexId targetId, double weight, String layer) {
         sink.startEdge(sourceId, targetId);
+        if (hasLayers && storesLayerFirst) {
+            sink.addValue(layers.encodeField(row, layer));
+        }
         if (hasWeights) {
             double scaledWeight = Math.abs(weight * context.options().weightScale); // Replaces -0.0 with 0.0.
             if (!Double.isFinite(scaledWeight)) {
@@ -69,7 +74,7 @@ final class EdgeCollector {
             }
             sink.addValue(Double.doubleToLongBits(scaledWeight));
         }
-        if (hasLayers) {
+        if (hasLayers && !storesLayerFirst) {
             sink.addValue(layers.encodeField(row, layer));
         }
     }
@@ -77,10 +82,13 @@ final class EdgeCollector {
     AttributeRecords finishRecords() {
         weightParser.checkSeparators("the weight");
         var records = new AttributeRecords(store);
+        if (hasLayers && storesLayerFirst) {
+            records.addCategoricalAttribute(layers, context.options().similarLabels);
+        }
         if (hasWeights) {
             records.addNumericAttribute(Attribute.ofFloat(GraphSchema.WEIGHT));
         }
-        if (hasLayers) {
+        if (hasLayers && !storesLayerFirst) {
             records.addCategoricalAttribute(layers, context.options().similarLabels);
         }
         return records;

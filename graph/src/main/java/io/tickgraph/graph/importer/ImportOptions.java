@@ -23,6 +23,7 @@ public final class ImportOptions {
     public @Nullable Boolean directed;
     public @Nullable Delimiter delimiter;
     public Charset encoding = StandardCharsets.UTF_8;
+    public boolean hasEscapedFormulas;
     public int skippedLineCount;
     public @Nullable Boolean hasHeader;
     public @Nullable IdType idType;
@@ -30,6 +31,7 @@ public final class ImportOptions {
     public @Nullable String targetColumn;
     public @Nullable String weightColumn;
     public @Nullable String layerColumn;
+    public boolean storesLayerFirst;
     public double weightScale = 1;
     public @Nullable Boolean usesDecimalComma;
     public SimilarLabels similarLabels = SimilarLabels.REFUSE;
@@ -54,7 +56,7 @@ public final class ImportOptions {
     }
 
     TextFile toTextFile(Path path) {
-        return new TextFile(path, encoding);
+        return new TextFile(path, encoding, hasEscapedFormulas);
     }
 
     /** Returns the direction that the user chose, or {@code formatDefault}. */

@@ -11,8 +11,12 @@ import java.nio.file.Path;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
 
-/** A plain or gzipped text file and its encoding. */
-public record TextFile(Path path, Charset encoding) {
+/**
+ * A plain or gzipped text file.
+ *
+ * @param hasEscapedFormulas whether its fields were written with {@link FormulaEscape}
+ */
+public record TextFile(Path path, Charset encoding, boolean hasEscapedFormulas) {
     /** Returns the content as UTF-8. A byte sequence that is invalid in {@code encoding} decodes as U+FFFD. */
     InputStream openUtf8Stream() throws IOException {
         boolean isCompressed = InputFiles.isGzip(path);

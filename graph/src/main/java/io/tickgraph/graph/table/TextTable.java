@@ -2,6 +2,7 @@ package io.tickgraph.graph.table;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -20,12 +21,16 @@ public final class TextTable implements Table {
 
     private final TextFile file;
     private final TextLayout layout;
+    private final List<String> columnNames;
     private final Delimiter delimiter;
     private final CommentRule commentRule;
 
     private TextTable(TextFile file, TextLayout layout, Delimiter delimiter, CommentRule commentRule) {
         this.file = file;
         this.layout = layout;
+        columnNames = file.hasEscapedFormulas()
+                ? layout.columnNames().stream().map(FormulaEscape::unescapeText).toList()
+                : layout.columnNames();
         this.delimiter = delimiter;
         this.commentRule = commentRule;
     }
@@ -71,7 +76,7 @@ public final class TextTable implements Table {
 
     @Override
     public List<String> getColumnNames() {
-        return layout.columnNames();
+        return columnNames;
     }
 
     @Override
@@ -110,6 +115,9 @@ public final class TextTable implements Table {
                                 Row.quoteText(chunk.getText(index))));
             }
             if (!repeatsHeader(row)) {
+                if (file.hasEscapedFormulas()) {
+                    Arrays.asList(row.fields()).replaceAll(FormulaEscape::unescapeText);
+                }
                 consumer.accept(row);
             } else if (layout.sampleRows().stream().noneMatch(Row::mayHaveNumericIds)) {
                 throw row.createError("the row could be data or a repeated header. Remove it, or rename the columns.");

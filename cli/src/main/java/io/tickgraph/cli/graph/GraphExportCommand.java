@@ -1,0 +1,97 @@
+package io.tickgraph.cli.graph;
+
+import static io.tickgraph.graph.InputChecks.checkInput;
+
+import io.tickgraph.cli.console.TextTable;
+import io.tickgraph.engine.results.GraphExporter;
+import io.tickgraph.engine.scenario.OutputFormat;
+import io.tickgraph.graph.AttributeType;
+import io.tickgraph.graph.Graph;
+import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.GraphSchema;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code tickgraph graph export}. */
+@Command(
+        name = "export",
+        description = "Write a graph's edges and people as tables, and print the command that imports them.")
+public final class GraphExportCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec command;
+
+    @Parameters(paramLabel = "GRAPH", description = "Graph directory.")
+    private Path graphDirectory;
+
+    @Option(
+            names = "--output",
+            paramLabel = "DIR",
+            required = true,
+            description = "Directory for edges.FORMAT and people.FORMAT.")
+    private Path outputDirectory;
+
+    @Option(names = "--format", paramLabel = "FORMAT", description = "csv or parquet. Default: csv.")
+    private OutputFormat format = OutputFormat.CSV;
+
+    @Override
+    public Integer call() throws IOException {
+        Path edgeFile = outputDirectory.resolve("edges." + format.getExtension());
+        Path peopleFile = outputDirectory.resolve("people." + format.getExtension());
+        // Users' original data often has these names, and columns that the graph lacks.
+        for (Path file : List.of(edgeFile, peopleFile)) {
+            checkInput(!Files.exists(file), "%s already exists. Delete it, or choose another --output.", file);
+        }
+        try (Graph graph = Graph.open(graphDirectory)) {
+            GraphExporter.writeEdges(graph, edgeFile);
+            GraphExporter.writePeople(graph, peopleFile);
+            command.commandLine()
+                    .getErr()
+                    .println("Wrote " + edgeFile + " and " + peopleFile
+                            + ". This command imports them as the same graph:");
+            command.commandLine().getOut().println(formatImportCommand(graph.getManifest(), edgeFile, peopleFile));
+        }
+        return ExitCode.OK;
+    }
+
+    /** The options state what the tables cannot: the direction and, in CSV, the types. */
+    private String formatImportCommand(GraphManifest graph, Path edgeFile, Path peopleFile) {
+        GraphSchema schema = graph.schema();
+        var words = new ArrayList<>(
+                List.of("tickgraph graph import", quotePath(edgeFile), "--people", quotePath(peopleFile)));
+        words.add(schema.directed() ? "--directed" : "--undirected");
+        words.add("--id-column " + GraphExporter.deriveIdColumnName(schema));
+        words.add(graph.hasTextIds() ? "--ids text" : "--ids integer");
+        words.add("--similar-labels keep");
+        if (schema.findEdgeAttribute(GraphSchema.WEIGHT) > 0) {
+            words.add("--layer-first");
+        }
+        if (format == OutputFormat.CSV) {
+            words.add("--header --escaped-formulas");
+            String positions = IntStream.range(0, schema.vertexAttributes().size())
+                    .filter(index -> schema.vertexAttributes().get(index).type() == AttributeType.CATEGORICAL)
+                    .mapToObj(index -> Integer.toString(index + 2))
+                    .collect(Collectors.joining(","));
+            if (!positions.isEmpty()) {
+                words.add("--categorical " + positions);
+            }
+        }
+        return String.join(" ", words) + " --output GRAPH";
+    }
+
+    private static String quotePath(Path path) {
+        String text = TextTable.sanitizeText(path.toString());
+        return text.matches("[\\w./-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
+    }
+}

@@ -1,0 +1,66 @@
+package io.tickgraph.cli.graph;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.tickgraph.cli.run.CommandRunner;
+import io.tickgraph.graph.GraphDirectory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GraphExportCommandTest {
+    @TempDir
+    private Path directory;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"csv", "parquet"})
+    void reproducesGeneratedGraph(String format) throws Exception {
+        assertRoundTrip("graph generate --people 3000 --shards 3 --profile regional --weighted", format);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"csv", "parquet"})
+    void reproducesTextThatResemblesNumbersCommentsOrFormulas(String format) throws Exception {
+        Files.writeString(directory.resolve("contacts.csv"), """
+                source,target,weight,layer
+                007,7,1e-9,Home
+                NA,@ann,0.1,home
+                #tag,"a,""b",2,+65y
+                '=1,'=1,2,
+                '=1,'=1,2,
+                """);
+        Files.writeString(directory.resolve("persons.csv"), """
+                key,id,=code,risk
+                007,9007199254740993,250.10,0.1
+                Zoë,-4,1E2,3
+                """);
+        assertRoundTrip(
+                "graph import contacts.csv --directed --ids text --similar-labels keep --people persons.csv"
+                        + " --id-column key --categorical 3 --missing-value 0",
+                format);
+    }
+
+    @Test
+    void writesUndirectedEdgeOnceAndKeepsExistingFiles() throws Exception {
+        var cli = new CommandRunner(directory);
+        Files.writeString(directory.resolve("edges.csv"), "2 1\n1 2\n2 2\n");
+        cli.assertSuccess("graph import edges.csv --output graph");
+        cli.assertSuccess("graph export graph --output tables");
+        assertEquals("source,target\n1,2\n1,2\n2,2\n", Files.readString(directory.resolve("tables/edges.csv")));
+        assertEquals("id\n1\n2\n", Files.readString(directory.resolve("tables/people.csv")));
+        cli.assertFailure(2, "edges.csv already exists", "graph export graph --output .");
+    }
+
+    private void assertRoundTrip(String creationCommand, String format) throws Exception {
+        var cli = new CommandRunner(directory);
+        cli.assertSuccess(creationCommand + " --output original");
+        String importCommand = cli.assertSuccess("graph export original --output tables --format " + format);
+        cli.assertSuccess(importCommand.substring("tickgraph ".length()));
+        assertEquals(
+                GraphDirectory.readManifest(directory.resolve("original")).contentHash(),
+                GraphDirectory.readManifest(directory.resolve("GRAPH")).contentHash());
+    }
+}
