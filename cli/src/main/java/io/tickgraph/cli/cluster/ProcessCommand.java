@@ -4,6 +4,7 @@ import io.tickgraph.server.config.ClusterConfig;
 import io.tickgraph.server.process.DataDirectory;
 import io.tickgraph.server.process.LocalHost;
 import io.tickgraph.server.process.ProcessOptions;
+import io.tickgraph.server.transport.SlackScheduler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -58,6 +59,7 @@ abstract class ProcessCommand implements Callable<Integer> {
             if (!isTemporary) {
                 DataDirectory.checkDurable(getDataDirectory());
             }
+            SlackScheduler.startThread();
             runProcess(configOption.readConfig());
         }
         return 0;

@@ -3,6 +3,7 @@ package io.tickgraph.server.jar;
 import io.tickgraph.engine.jar.ExitReporter;
 import io.tickgraph.engine.jar.JarStackTraces;
 import io.tickgraph.engine.jar.runtime.ScopedProgram;
+import io.tickgraph.server.transport.SlackScheduler;
 import io.tickgraph.server.transport.ThreadScheduling;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -31,6 +32,7 @@ public final class JarProcessMain {
         System.setIn(InputStream.nullInputStream());
         ExitReporter.keepExitStatus();
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltAfterFailure(failure));
+        SlackScheduler.startThread();
         var handler = new RequestHandler();
         try {
             while (true) {

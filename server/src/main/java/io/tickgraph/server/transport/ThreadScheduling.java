@@ -76,16 +76,18 @@ public record ThreadScheduling(int niceIncrement, int cpu) {
 
     /** Returns a CPU for each thread if the calling thread may use exactly {@code threadCount}, and otherwise {@link #ANY_CPU}. */
     static int[] selectCpus(int threadCount) {
-        if (CLibrary.IS_LINUX) {
-            try (Arena arena = Arena.ofConfined()) {
-                MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORD_COUNT);
-                CLibrary.callFunction("sched_getaffinity", AFFINITY_SIGNATURE, 0, mask.byteSize(), mask);
-                int[] cpus = BitSet.valueOf(mask.toArray(JAVA_LONG)).stream().toArray();
-                if (cpus.length == threadCount) {
-                    return cpus;
-                }
-            }
+        int[] cpus = getAllowedCpus().stream().toArray();
+        return cpus.length == threadCount
+                ? cpus
+                : IntStream.generate(() -> ANY_CPU).limit(threadCount).toArray();
+    }
+
+    /** Returns the CPUs that the calling thread may use. */
+    static BitSet getAllowedCpus() {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORD_COUNT);
+            CLibrary.callFunction("sched_getaffinity", AFFINITY_SIGNATURE, 0, mask.byteSize(), mask);
+            return BitSet.valueOf(mask.toArray(JAVA_LONG));
         }
-        return IntStream.generate(() -> ANY_CPU).limit(threadCount).toArray();
     }
 }
