@@ -12,14 +12,16 @@ public final class JvmOptions {
     private JvmOptions() {}
 
     /**
-     * The thresholds of C1 and C2 are 5 and 20 times the defaults, so that less start-up code is compiled. The protocol
-     * is exempt, and so is cryptography: only C2 has the SHA-256 and AES intrinsics that blob transfers need.
+     * The thresholds of C1 and C2 are 5 and 20 times the defaults, so that less start-up code is compiled. The path of a
+     * tick is exempt, and so is cryptography: only C2 has the SHA-256 and AES intrinsics that blob transfers need.
      */
     public static List<String> listCoordinatorOptions() {
         return addCommonOptions(
                 LocalHost.getUsableMemoryBytes() / 2,
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:ParallelGCThreads=2",
+                "-XX:NewSize=128m",
+                "-XX:MaxNewSize=128m",
                 "-XX:Tier3InvocationThreshold=1000",
                 "-XX:Tier3MinInvocationThreshold=500",
                 "-XX:Tier3CompileThreshold=10000",
@@ -29,6 +31,9 @@ public final class JvmOptions {
                 "-XX:Tier4CompileThreshold=300000",
                 "-XX:CompileCommand=quiet",
                 "-XX:CompileCommand=CompileThresholdScaling,io.tickgraph.protocol.*::*,0.05",
+                "-XX:CompileCommand=CompileThresholdScaling,io.tickgraph.storage.*::*,0.05",
+                "-XX:CompileCommand=CompileThresholdScaling,io.tickgraph.server.transport.*::*,0.05",
+                "-XX:CompileCommand=CompileThresholdScaling,io.netty.*::*,0.1",
                 "-XX:CompileCommand=CompileThresholdScaling,com.sun.crypto.provider.*::*,0.05",
                 "-XX:CompileCommand=CompileThresholdScaling,sun.security.provider.*::*,0.05");
     }
@@ -44,11 +49,10 @@ public final class JvmOptions {
                 // A pause or marking cycle on one worker delays all. See journal/garbage-collection.md.
                 "-XX:G1HeapRegionSize=2m",
                 "-XX:GCTimeRatio=99",
-                "-XX:+UnlockExperimentalVMOptions",
-                "-XX:G1NewSizePercent=30",
+                "-XX:NewSize=256m",
                 "-XX:MaxNewSize=256m",
-                "-XX:MaxTenuringThreshold=2",
-                "-XX:MinHeapFreeRatio=60");
+                "-XX:MinHeapFreeRatio=60",
+                "-XX:MaxHeapFreeRatio=100");
     }
 
     /** Returns the heap limit of each process in which the worker executes a model jar. */
@@ -61,6 +65,7 @@ public final class JvmOptions {
         options.addAll(List.of(
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=10",
+                "-XX:MaxTenuringThreshold=2",
                 "-XX:InitialHeapSize=32m",
                 "-XX:MinHeapSize=20m",
                 "-Xmx" + (Math.clamp(heapLimitBytes, MIN_HEAP_LIMIT_BYTES, MAX_HEAP_LIMIT_BYTES) >> 20) + "m",
