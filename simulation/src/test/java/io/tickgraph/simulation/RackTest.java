@@ -18,8 +18,8 @@ class RackTest {
 
     @Test
     void losesRackWithoutPause() {
-        for (int lostRack = 0; lostRack < RACK_COUNT; lostRack++) {
-            var world = new World(lostRack);
+        for (int seed = 0; seed < 4; seed++) {
+            var world = new World(seed);
             try (var cluster = new SimulatedCluster(world, Workload.getVariant(DENSE_VARIANT))) {
                 cluster.addMachines(RACK_COUNT * MACHINES_PER_RACK);
                 cluster.workers.forEach(
@@ -39,8 +39,19 @@ class RackTest {
                     assertTrue(rackCount >= Submission.FULL_REPLICA_COUNT, shard::toString);
                 }
 
-                cluster.workers
-                        .subList(lostRack * MACHINES_PER_RACK, (lostRack + 1) * MACHINES_PER_RACK)
+                String primaryName = client.findRun()
+                        .orElseThrow()
+                        .activity()
+                        .shards()
+                        .get(seed)
+                        .worker();
+                String lostRack = cluster.workers.stream()
+                        .filter(host -> host.name.equals(primaryName))
+                        .findFirst()
+                        .orElseThrow()
+                        .rack;
+                cluster.workers.stream()
+                        .filter(host -> host.rack.equals(lostRack))
                         .forEach(Host::cutPower);
 
                 assertTrue(world.queue.runUntil(

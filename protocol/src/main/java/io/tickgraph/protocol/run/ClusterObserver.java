@@ -12,8 +12,8 @@ import io.tickgraph.protocol.run.placement.LoadEstimate;
 import io.tickgraph.protocol.run.placement.ShardSize;
 import io.tickgraph.protocol.run.placement.WorkerState;
 import io.tickgraph.protocol.run.tick.TickWindow;
+import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
-import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.Stall;
@@ -21,9 +21,8 @@ import io.tickgraph.storage.BlobRef;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Builds the planner's immutable view from the directory, the workers' reports and the window. */
@@ -36,6 +35,7 @@ final class ClusterObserver {
     private final FailureDetector detector;
     private List<RunRecord> runsWithoutMemory = List.of();
     private long observedSequence;
+    private List<List<String>> topologyHolders = List.of();
 
     ClusterObserver(
             RunServices services,
@@ -49,6 +49,12 @@ final class ClusterObserver {
         this.detector = detector;
         graph = descriptor.graph();
         sizes = ShardSize.listSizes(descriptor.spec(), graph);
+    }
+
+    /** Too slow to repeat for every view. */
+    void refreshTopologyHolders() {
+        topologyHolders =
+                graph.shards().stream().map(services.blobs()::getHolderNames).toList();
     }
 
     ClusterView createView(RunRecord run, Set<String> poolNames, LoadEstimate load, int nextVersion) {
@@ -87,7 +93,7 @@ final class ClusterObserver {
                 shards,
                 workers,
                 load,
-                new CatalogLookup(run, window.getCommitted()));
+                describeBlobs(run));
     }
 
     /** The one place that deducts what other runs have of a worker. */
@@ -137,40 +143,21 @@ final class ClusterObserver {
                 replica.lacksMemory());
     }
 
-    private final class CatalogLookup implements ClusterView.Blobs {
-        private final RunRecord run;
-        private final Frontier committed;
-        private final Map<BlobRef, List<String>> holders = new HashMap<>();
-
-        CatalogLookup(RunRecord run, Frontier committed) {
-            this.run = run;
-            this.committed = committed;
+    private ClusterView.Blobs describeBlobs(RunRecord run) {
+        Predicate<BlobRef> isLost =
+                blob -> services.blobs().getHolderNames(blob).isEmpty();
+        var snapshots = new HashMap<Integer, BlobRef>();
+        for (Archive.Snapshot snapshot : run.archive().snapshots()) {
+            for (int shard = 0; shard < sizes.size(); shard++) {
+                if (snapshot.frontier()
+                                .getPosition(shard)
+                                .equals(window.getCommitted().getPosition(shard))
+                        && !isLost.test(snapshot.shards().get(shard))) {
+                    snapshots.put(shard, snapshot.shards().get(shard));
+                }
+            }
         }
-
-        @Override
-        public List<String> getTopologyHolders(int shard) {
-            return getHolders(graph.shards().get(shard));
-        }
-
-        @Override
-        public boolean isModelLost() {
-            return run.getSpec()
-                    .modelJar()
-                    .filter(jar -> getHolders(jar).isEmpty())
-                    .isPresent();
-        }
-
-        @Override
-        public Optional<BlobRef> findSnapshot(int shard) {
-            return run.archive().snapshots().stream()
-                    .filter(snapshot -> snapshot.frontier().getPosition(shard).equals(committed.getPosition(shard)))
-                    .map(snapshot -> snapshot.shards().get(shard))
-                    .filter(blob -> !getHolders(blob).isEmpty())
-                    .findFirst();
-        }
-
-        private List<String> getHolders(BlobRef blob) {
-            return holders.computeIfAbsent(blob, services.blobs()::getHolderNames);
-        }
+        return new ClusterView.Blobs(
+                topologyHolders, run.getSpec().modelJar().filter(isLost).isPresent(), snapshots);
     }
 }

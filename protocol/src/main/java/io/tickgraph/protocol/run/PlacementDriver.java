@@ -36,6 +36,14 @@ final class PlacementDriver {
     private long nextExhaustiveNanos;
     private long nextLayoutNanos;
 
+    /** The immutable inputs of a plan. */
+    record Request(ClusterView view, Placement previous, Planner.Options options) {
+        /** May run on any thread. */
+        Round computeRound() {
+            return new Round(view, Planner.planPlacement(view, previous, options));
+        }
+    }
+
     /** A plan, and the view from which it was derived. */
     record Round(ClusterView view, Planner.Plan plan) {}
 
@@ -84,8 +92,8 @@ final class PlacementDriver {
                         .isPresent());
     }
 
-    /** Plans and publishes the next placement, unless the workers have yet to say what they hold. */
-    Optional<Round> planRound(Optional<Planner.Audit> audit, boolean mayBalance) {
+    /** Returns the inputs of the next plan, unless the workers have yet to say what they hold. */
+    Optional<Request> createRequest(Optional<Planner.Audit> audit, boolean mayBalance) {
         if (lastRound.isEmpty() && pool.awaitsWorkers()) {
             return Optional.empty();
         }
@@ -109,20 +117,30 @@ final class PlacementDriver {
             nextExhaustiveNanos =
                     nowNanos + environment.getSettings().placement().exhaustiveIntervalNanos();
         }
+        if (isExhaustive && isMaintenanceDue) {
+            observer.refreshTopologyHolders();
+        }
         boolean hasNewLoads = isMaintenanceDue
                 && loads.updateEstimate(
                         name -> observer.getResources(name, run.id()).coreCount(), nowNanos);
         ClusterView view = observer.createView(run, pool.getNames(), loads.getEstimate(), publisher.getVersion() + 1);
-        Placement previous = publisher.getPlacement();
-        Planner.Plan plan = Planner.planPlacement(
+        return Optional.of(new Request(
                 view,
-                lastRound.isEmpty() ? Planner.adoptReplicas(view, activity::getInheritedPrimaryName) : previous,
+                lastRound.isEmpty() ? Planner.adoptReplicas(view, activity::getInheritedPrimaryName) : getPlacement(),
                 new Planner.Options(
                         audit,
                         isExhaustive,
                         isMaintenanceDue,
-                        Optional.of(MigrationPolicy.DEFAULT).filter(_ -> hasNewLoads && mayBalance)));
-        lastRound = Optional.of(new Round(view, plan));
+                        Optional.of(MigrationPolicy.DEFAULT).filter(_ -> hasNewLoads && mayBalance))));
+    }
+
+    /** Publishes the plan. Since its request, no other may have been published and no commit proposed. */
+    void applyRound(Round round) {
+        lastRound = Optional.of(round);
+        ClusterView view = round.view();
+        Planner.Plan plan = round.plan();
+        Placement previous = getPlacement();
+        long nowNanos = view.nowNanos();
 
         stalls.recordShortages(plan.shortages(), view.load()::getHeapBytes);
         publisher.publishPlacement(plan.placement(), poller.getWorkers(), this::isAvailable, window.getCommitted());
@@ -131,11 +149,10 @@ final class PlacementDriver {
                 view, previous, plan, window.getCompleted().tick())) {
             nextLayoutNanos = nowNanos;
         }
-        if (isMaintenanceDue) {
+        if (nowNanos - nextMaintenanceNanos >= 0) {
             nextMaintenanceNanos = nowNanos + view.timing().maintenanceIntervalNanos();
             pool.adjustPool(plan);
         }
-        return lastRound;
     }
 
     /** Returns whether the change raises the replica count, which a commit in the same update would not meet. */

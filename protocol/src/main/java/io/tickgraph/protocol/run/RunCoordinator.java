@@ -1,9 +1,6 @@
 package io.tickgraph.protocol.run;
 
-import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
-
 import io.tickgraph.engine.GlobalPlan;
-import io.tickgraph.protocol.PlacementTiming;
 import io.tickgraph.protocol.TaskScope;
 import io.tickgraph.protocol.message.Job;
 import io.tickgraph.protocol.message.Order;
@@ -34,6 +31,7 @@ import io.tickgraph.protocol.state.RunSpec;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Coordinates one epoch of one run. All of its state is soft: a successor starts from the committed frontier and from
@@ -56,15 +54,15 @@ public final class RunCoordinator {
     private final FailureDetector detector;
     private final WorkerPoller poller;
     private final PlacementDriver placements;
+    private final PlanScheduler plans;
     private final StallMonitor stalls;
     private final Auditor auditor;
     private final Archiver archiver;
     private final TickTimes tickTimes;
     private final TickTrace trace;
     private RunPhase phase = RunPhase.DISCOVERING;
-    private boolean isPlanScheduled;
+
     private boolean hasNewStatus;
-    private long lastPlanNanos;
 
     public RunCoordinator(RunServices processServices, ClusterState cluster, RunRecord run) {
         scope = new TaskScope(processServices.environment());
@@ -92,7 +90,7 @@ public final class RunCoordinator {
         gate = new ReleaseGate(window, scope.getNanos());
         commitRule = new CommitRule(window, spec.verifiesAll());
         commits = new CommitTracker(scope, window);
-        detector = new FailureDetector(scope, run.id(), this::blockUntilPlanned);
+        detector = new FailureDetector(scope, run.id(), this::requestPlan);
         poller = new WorkerPoller(scope, services.directory(), detector, descriptor);
         stalls = new StallMonitor(services, proposer);
         placements = new PlacementDriver(services, descriptor, proposer, window, poller, detector, stalls);
@@ -100,7 +98,11 @@ public final class RunCoordinator {
         archiver = new Archiver(scope, proposer, window, jobs, services.blobs(), services.directory());
         tickTimes = new TickTimes(scope);
         trace = new TickTrace(processServices.environment(), run.id());
-        lastPlanNanos = scope.getNanos();
+        plans = new PlanScheduler(
+                scope,
+                this::createPlanRequest,
+                () -> getPhase() == RunPhase.OPERATIONAL && !barrier.isIdle(),
+                this::applyPlan);
     }
 
     public int getEpoch() {
@@ -174,11 +176,7 @@ public final class RunCoordinator {
                 window.getCompleted().tick() < 1,
                 window.getLastTickLogBytes() / poolSize * ShardSize.TRANSFER_NANOS_PER_BYTE);
         sendDuePolls(false);
-        PlacementTiming timing = scope.getSettings().placement();
-        boolean awaitsTick = !barrier.isIdle() && phase == RunPhase.OPERATIONAL;
-        if (isPlanDue(awaitsTick ? timing.planIntervalNanos() * 5 / 4 : timing.idlePlanIntervalNanos())) {
-            planPlacement();
-        }
+        plans.planIfOverdue();
         releaseTicks();
         barrier.resendOverdueReleases();
         jobs.resendOverdueRequests();
@@ -192,10 +190,7 @@ public final class RunCoordinator {
             barrier.releaseNextTick(jobs);
             if (!barrier.isIdle()) {
                 sendDuePolls(true);
-                if (isPlanDue(scope.getSettings().placement().planIntervalNanos())) {
-                    // Once the releases have left, this thread is idle until the first report.
-                    schedulePlan(MILLISECOND_NANOS);
-                }
+                plans.handleRelease();
             }
         }
     }
@@ -219,7 +214,7 @@ public final class RunCoordinator {
             raisesReplicaCount = placements.recordLayoutIfDue();
             archiver.startDueJobs(auditor.isFinished(), stalls.getStalledNanos());
         }
-        if (isCommitDue && hasNewStatus && !raisesReplicaCount && mayAdvance()) {
+        if (isCommitDue && hasNewStatus && !raisesReplicaCount && !plans.isComputing() && mayAdvance()) {
             hasNewStatus = false;
             int copyCount = proposer.getRun().submission().getRequiredCopyCount();
             int tick = commitRule.findCommittableTick(
@@ -296,57 +291,37 @@ public final class RunCoordinator {
         jobs.startJob(new Job.Replay(), window.getRequired(), shards, _ -> onDone.run());
     }
 
-    private boolean isPlanDue(long intervalNanos) {
-        return scope.getNanos() - lastPlanNanos >= intervalNanos;
+    private void requestPlan(boolean blocksRun) {
+        phase = blocksRun && phase == RunPhase.OPERATIONAL ? RunPhase.BLOCKED : phase;
+        plans.requestPlan();
     }
 
-    private void blockUntilPlanned() {
-        phase = phase == RunPhase.DISCOVERING ? phase : RunPhase.BLOCKED;
-        schedulePlan(0);
+    private Optional<PlacementDriver.Request> createPlanRequest() {
+        boolean mayBalance = !gate.isLogBound() && window.getCompleted().tick() < spec.finalTick();
+        return getPhase() == RunPhase.FAULTED
+                ? Optional.empty()
+                : placements.createRequest(auditor.getAudit(), mayBalance);
     }
 
-    private void schedulePlan(long delayNanos) {
-        if (!isPlanScheduled) {
-            isPlanScheduled = true;
-            scope.schedule(delayNanos, () -> {
-                isPlanScheduled = false;
-                planPlacement();
-                releaseTicks();
-            });
+    private void applyPlan(PlacementDriver.Round round, long loopNanos) {
+        long startNanos = scope.getNanos();
+        placements.applyRound(round);
+        phase = round.plan().isOperational() && !stalls.isCommitLogFull() ? RunPhase.OPERATIONAL : RunPhase.BLOCKED;
+        Routing routing = placements.createRouting();
+        barrier.setRouting(routing);
+        jobs.setRouting(routing);
+        gate.setHeadrooms(poller.getWorkers().stream()
+                .filter(worker -> detector.getHealth(worker.getName()).isHealthy()
+                        && !worker.getReplicas().isEmpty())
+                .mapToLong(worker -> worker.getStatus().orElseThrow().logHeadroomBytes()));
+        if (mayAdvance()) {
+            auditor.advanceAudit(
+                    round.view(),
+                    round.plan().placement(),
+                    window.getCommitted().tick() == spec.finalTick());
         }
-    }
-
-    private void planPlacement() {
-        lastPlanNanos = scope.getNanos();
-
-        if (getPhase() == RunPhase.FAULTED) {
-            return;
-        }
-        placements
-                .planRound(
-                        auditor.getAudit(),
-                        !gate.isLogBound() && window.getCompleted().tick() < spec.finalTick())
-                .ifPresent(round -> {
-                    phase = round.plan().isOperational() && !stalls.isCommitLogFull()
-                            ? RunPhase.OPERATIONAL
-                            : RunPhase.BLOCKED;
-                    Routing routing = placements.createRouting();
-                    barrier.setRouting(routing);
-                    jobs.setRouting(routing);
-                    gate.setHeadrooms(poller.getWorkers().stream()
-                            .filter(worker ->
-                                    detector.getHealth(worker.getName()).isHealthy()
-                                            && !worker.getReplicas().isEmpty())
-                            .mapToLong(
-                                    worker -> worker.getStatus().orElseThrow().logHeadroomBytes()));
-                    if (mayAdvance()) {
-                        auditor.advanceAudit(
-                                round.view(),
-                                round.plan().placement(),
-                                window.getCommitted().tick() == spec.finalTick());
-                    }
-                    trace.recordPlan(round.view(), round.plan().placement(), scope.getNanos() - lastPlanNanos);
-                });
+        trace.recordPlan(round.view(), round.plan().placement(), loopNanos + scope.getNanos() - startNanos);
+        releaseTicks();
     }
 
     private final class BarrierHost implements Barrier.Host {
@@ -360,7 +335,7 @@ public final class RunCoordinator {
             tickTimes.recordTick(measurement.tick());
             trace.recordTick(measurement);
             if (placements.recordTick(measurement)) {
-                blockUntilPlanned();
+                requestPlan(true);
             }
         }
 

@@ -1,5 +1,7 @@
 package io.tickgraph.protocol.run;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
 import io.tickgraph.protocol.CommitLog;
 import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.NodeIdentity;
@@ -87,7 +89,9 @@ public final class FakeServices implements TestEnvironment, CommitLog<ClusterSta
     }
 
     @Override
-    public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {}
+    public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+        schedule(0, () -> onSuccess.accept(assertDoesNotThrow(task::call)));
+    }
 
     @Override
     public ClusterState getLocalState() {

@@ -29,7 +29,7 @@ class PlanningRegressionTest {
         long runId = fixture.startNewRun();
         fixture.updateRun(runId, new RunChange.SetLayout(List.of("first"), List.of()));
         RunServices runServices = services.createRunServices();
-        var detector = new FailureDetector(services, runId, () -> {});
+        var detector = new FailureDetector(services, runId, _ -> {});
         var pool = new WorkerPool(
                 runServices, createProposer(runId), services.createPoller(fixture, runId, detector), detector);
         services.sendHeartbeat(new NodeIdentity("second", "a", "second", 1));

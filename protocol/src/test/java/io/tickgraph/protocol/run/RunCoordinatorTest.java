@@ -1,18 +1,21 @@
 package io.tickgraph.protocol.run;
 
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
-import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Stall;
 import io.tickgraph.protocol.state.StateFixture;
 import io.tickgraph.storage.BlobRef;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -23,18 +26,15 @@ class RunCoordinatorTest {
 
     private final FakeServices services = new FakeServices();
     private final StateFixture fixture = new StateFixture();
-    private final long runId = fixture.startNewRun();
-    private final RunCoordinator coordinator;
+    private final long runId = fixture.submitRun(Optional.empty());
+    private RunCoordinator coordinator;
     private long pollId;
 
     RunCoordinatorTest() {
-        fixture.updateRun(runId, new RunChange.SetLayout(WORKER_NAMES, List.of()));
+        fixture.applyCommand(new Command.AdmitRun(runId, WORKER_NAMES));
+        fixture.startRun(runId);
         WORKER_NAMES.forEach(name -> services.sendHeartbeat(TestReports.createIdentity(name)));
-        coordinator = new RunCoordinator(services.createRunServices(), fixture.state, fixture.getRun(runId));
-        coordinator.start();
-        WORKER_NAMES.forEach(name -> sendStatus(name, 0, -1));
-        services.runFor(SETTLING_NANOS);
-        coordinator.handleReport(TestReports.createTickReport("a", TestReports.createShardReport(0, 0)));
+        startCoordinator(WORKER_NAMES);
     }
 
     @Test
@@ -95,6 +95,38 @@ class RunCoordinatorTest {
         fixture.state = fixture.state.withRuns(List.of(copyRun(runId, archive)));
         assertEquals(
                 0, IntStream.range(0, 3).map(_ -> awaitCommittedTick()).max().orElseThrow());
+    }
+
+    @Test
+    void proposesNoCommitWithLayoutThatRaisesReplicaCount() {
+        coordinator.stop();
+        services.proposals.clear();
+        RunSpec spec = fixture.getRun(runId).getSpec();
+        fixture.state = new StateFixture().state;
+        fixture.applyCommand(new Command.SubmitRun("request", 0, spec, 1, Optional.empty()));
+        fixture.applyCommand(new Command.AdmitRun(runId, List.of("a")));
+        fixture.startRun(runId);
+        services.runFor(60 * SECOND_NANOS);
+        services.sendHeartbeat(TestReports.createIdentity("a"));
+        startCoordinator(List.of("a"));
+
+        // The first update stays in flight, so the larger pool and the durable tick are due in the same one.
+        services.sendHeartbeat(TestReports.createIdentity("b"));
+        for (int round = 0; round < 5; round++) {
+            sendStatus("a", 1, 0);
+            services.runFor(SETTLING_NANOS);
+        }
+
+        assertEquals(-1, awaitCommittedTick());
+        assertEquals(2, fixture.getRun(runId).submission().replicaCount());
+    }
+
+    private void startCoordinator(List<String> names) {
+        coordinator = new RunCoordinator(services.createRunServices(), fixture.state, fixture.getRun(runId));
+        coordinator.start();
+        names.forEach(name -> sendStatus(name, 0, -1));
+        services.runFor(SETTLING_NANOS);
+        coordinator.handleReport(TestReports.createTickReport("a", TestReports.createShardReport(0, 0)));
     }
 
     private void sendStatus(String name, int placementVersion, int tick) {

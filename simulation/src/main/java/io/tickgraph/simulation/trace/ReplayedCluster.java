@@ -13,18 +13,17 @@ import io.tickgraph.protocol.run.placement.ShardMember;
 import io.tickgraph.protocol.run.placement.ShardSize;
 import io.tickgraph.protocol.run.placement.WorkerState;
 import io.tickgraph.protocol.state.Lifecycle;
-import io.tickgraph.storage.BlobRef;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 
 /** A model of workers with ample memory and disk, whose replicas and executors become ready a while after their assignment. */
-final class ReplayedCluster implements ClusterView.Blobs {
+final class ReplayedCluster {
     /** The execution time between two checkpoints of a shard. */
     private static final double CHECKPOINT_INTERVAL_NANOS = 200.0 * MILLISECOND_NANOS;
 
@@ -104,7 +103,7 @@ final class ReplayedCluster implements ClusterView.Blobs {
                         .toList(),
                 workers,
                 load,
-                this);
+                new ClusterView.Blobs(holderNames, false, Map.of()));
     }
 
     /** Returns the number of ticks that a new executor of {@code shard} replays before {@code tick}. */
@@ -142,20 +141,5 @@ final class ReplayedCluster implements ClusterView.Blobs {
                 hasExecutor ? tick - 1 : noTick,
                 hasInputs,
                 false);
-    }
-
-    @Override
-    public List<String> getTopologyHolders(int shard) {
-        return holderNames.get(shard);
-    }
-
-    @Override
-    public boolean isModelLost() {
-        return false;
-    }
-
-    @Override
-    public Optional<BlobRef> findSnapshot(int shard) {
-        return Optional.empty();
     }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +27,7 @@ public final class FailureDetector {
     private final Environment environment;
     private final HealthTiming timing;
     private final long runId;
-    private final Runnable onChange;
+    private final Consumer<Boolean> onChange;
     private final ImpairmentRules impairmentRules;
     private final Map<String, Entry> entries = new LinkedHashMap<>();
     private double loadingTimeoutNanos;
@@ -49,8 +50,8 @@ public final class FailureDetector {
         }
     }
 
-    /** {@code onChange} runs whenever a worker's health has changed, and must not call the detector. */
-    public FailureDetector(Environment environment, long runId, Runnable onChange) {
+    /** {@code onChange} is told whether a worker's health has changed by more than a suspicion. It must not call back. */
+    public FailureDetector(Environment environment, long runId, Consumer<Boolean> onChange) {
         this.environment = environment;
         this.runId = runId;
         this.onChange = onChange;
@@ -134,7 +135,10 @@ public final class FailureDetector {
                 impairments.add(Impairment.DRAINED);
             }
             if (!impairments.equals(getHealth(name).impairments())) {
-                setHealth(name, getHealth(name).liveness(), impairments, "its impairments are " + impairments);
+                boolean isIsolated = impairments.contains(Impairment.NETWORK);
+                String cause =
+                        isIsolated ? "it cannot exchange messages with other workers" : "its isolation has ended";
+                setHealth(name, getHealth(name).liveness(), impairments, cause);
             }
         }
     }
@@ -198,7 +202,8 @@ public final class FailureDetector {
                     previous.isAvailable() ? "unavailable" : "available",
                     cause);
         }
-        onChange.run();
+        onChange.accept(previous.isAvailable() != entry.health.isAvailable()
+                || !previous.impairments().equals(impairments));
     }
 
     private Entry getEntry(String name) {

@@ -6,8 +6,8 @@ import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.storage.BlobRef;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SequencedMap;
 
 /**
@@ -36,16 +36,13 @@ public record ClusterView(
      */
     public record ShardView(ShardSize size, int committedTick, int requiredTick, int completedTick) {}
 
-    /** Lookups that are too slow to make in advance for every shard. Their results are constant during a plan. */
-    public interface Blobs {
-        /** Returns the names of the reachable processes that have the shard's graph file. */
-        List<String> getTopologyHolders(int shard);
-
-        boolean isModelLost();
-
-        /** Returns a reachable blob with the shard's committed state. */
-        Optional<BlobRef> findSnapshot(int shard);
-    }
+    /**
+     * The reachable blobs.
+     *
+     * @param topologyHolders for each shard, the names of the processes that had its graph file a few seconds ago
+     * @param snapshots by shard, a blob with its committed state
+     */
+    public record Blobs(List<List<String>> topologyHolders, boolean isModelLost, Map<Integer, BlobRef> snapshots) {}
 
     public Collection<WorkerState> getWorkers() {
         return workersByName.values();
@@ -101,7 +98,7 @@ public record ClusterView(
     boolean holdsTopology(WorkerState worker, int shard) {
         return worker.replicas().containsKey(shard)
                 ? worker.getReplica(shard).hasInputs()
-                : blobs.getTopologyHolders(shard).contains(worker.name());
+                : blobs.topologyHolders().get(shard).contains(worker.name());
     }
 
     boolean isAbsentFor(ShardMember member, long durationNanos) {

@@ -27,7 +27,7 @@ public final class LoadMonitor {
     /** The durations of the first ticks measure the JIT compiler and page faults. */
     private static final int LAST_WARM_UP_TICK = 3;
 
-    private static final double HALF_LIFE_NANOS = 3.0 * SECOND_NANOS;
+    private static final double HALF_LIFE_NANOS = 8.0 * SECOND_NANOS;
 
     /** The speed of a worker without primaries cannot be measured, so it is forgotten slowly. */
     private static final double IDLE_HALF_LIFE_NANOS = 120.0 * SECOND_NANOS;

@@ -21,7 +21,7 @@ public record MigrationPolicy(
         double replayCostFraction) {
     public static final MigrationPolicy DEFAULT = new MigrationPolicy(
             /* normExponent= */ 10,
-            /* horizonNanos= */ 8.0 * SECOND_NANOS,
+            /* horizonNanos= */ 5.0 * SECOND_NANOS,
             /* moveCostNanos= */ 5.0 * MILLISECOND_NANOS,
             /* handoverCostNanos= */ 40.0 * MILLISECOND_NANOS,
             /* replayCostFraction= */ 0.05);

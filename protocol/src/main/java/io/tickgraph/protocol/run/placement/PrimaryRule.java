@@ -132,7 +132,7 @@ final class PrimaryRule {
     private boolean hasLostInputs(WorkerState primary, int shard) {
         return !primary.getReplica(shard).hasInputs()
                 && primary.replicas().containsKey(shard)
-                && (view.blobs().getTopologyHolders(shard).isEmpty()
+                && (view.blobs().topologyHolders().get(shard).isEmpty()
                         || view.blobs().isModelLost());
     }
 
@@ -151,6 +151,6 @@ final class PrimaryRule {
     private Optional<BlobRef> findSnapshot(int shard) {
         boolean isNeeded = view.shards().get(shard).committedTick() == view.getRequiredTick(shard)
                 && view.getWorkers().stream().noneMatch(worker -> view.holdsState(worker, shard));
-        return isNeeded ? view.blobs().findSnapshot(shard) : Optional.empty();
+        return isNeeded ? Optional.ofNullable(view.blobs().snapshots().get(shard)) : Optional.empty();
     }
 }

@@ -19,7 +19,7 @@ class FailureDetectorTest {
     private static final long STEP_NANOS = 10 * MILLISECOND_NANOS;
 
     private final FakeServices services = new FakeServices();
-    private final FailureDetector detector = new FailureDetector(services, 1, () -> {});
+    private final FailureDetector detector = new FailureDetector(services, 1, _ -> {});
     private final WorkerPoller poller;
     private long pollId;
 

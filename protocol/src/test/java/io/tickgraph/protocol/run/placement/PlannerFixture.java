@@ -7,7 +7,6 @@ import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.run.health.WorkerHealth.Impairment;
 import io.tickgraph.protocol.run.health.WorkerHealth.Liveness;
 import io.tickgraph.protocol.state.Lifecycle;
-import io.tickgraph.storage.BlobRef;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,7 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One shard whose committed tick is {@link #COMMITTED_TICK}, on workers with a machine each. A name is a letter and the rack. */
-public final class PlannerFixture implements ClusterView.Blobs {
+public final class PlannerFixture {
     public static final int COMMITTED_TICK = 4;
 
     public Placement placement = Placement.createEmpty(1);
@@ -78,7 +77,7 @@ public final class PlannerFixture implements ClusterView.Blobs {
                 List.of(new ClusterView.ShardView(size, COMMITTED_TICK, requiredTick, COMMITTED_TICK + 1)),
                 workers,
                 new LoadMonitor(List.of(size), 0).getEstimate(),
-                this);
+                new ClusterView.Blobs(List.of(List.copyOf(replicas.keySet())), false, Map.of()));
     }
 
     public Planner.Plan planPlacement(Optional<Planner.Audit> audit) {
@@ -101,20 +100,5 @@ public final class PlannerFixture implements ClusterView.Blobs {
 
     void setRole(String name, ReplicaRole role) {
         placement = new Placement(List.of(placement.shards().getFirst().withRole(name, role, createView())));
-    }
-
-    @Override
-    public List<String> getTopologyHolders(int shard) {
-        return List.copyOf(replicas.keySet());
-    }
-
-    @Override
-    public boolean isModelLost() {
-        return false;
-    }
-
-    @Override
-    public Optional<BlobRef> findSnapshot(int shard) {
-        return Optional.empty();
     }
 }
