@@ -1,6 +1,5 @@
 package io.tickgraph.cli.client;
 
-import io.tickgraph.graph.GraphDirectory;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.api.BlobList;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
@@ -52,18 +52,22 @@ final class BlobTransfers {
         }
     }
 
-    /** Uploads the files of {@code shards}. Each coordinator passes them on to workers as they arrive. */
-    void uploadShards(GraphRecord graph, Path directory, List<Integer> shards, TransferListener listener)
+    /**
+     * Uploads {@code files}, whose keys are indexes into {@link GraphRecord#listBlobs}. Each coordinator passes them on
+     * to workers as they arrive.
+     */
+    void uploadGraphFiles(GraphRecord graph, SortedMap<Integer, Path> files, TransferListener listener)
             throws IOException {
+        List<BlobRef> blobs = graph.listBlobs();
         transferAll(
-                shards,
-                graph.shards()::get,
+                List.copyOf(files.entrySet()),
+                file -> blobs.get(file.getKey()),
                 listener,
-                shard -> endpoint -> endpoint.sendRequest(
+                file -> endpoint -> endpoint.sendRequest(
                         "PUT",
-                        BLOBS_PATH + graph.shards().get(shard).sha256() + "?list=" + graph.id() + "&index=" + shard
-                                + "&count=" + graph.shards().size(),
-                        BodyPublishers.ofFile(GraphDirectory.getShardPath(directory, shard))));
+                        BLOBS_PATH + blobs.get(file.getKey()).sha256() + "?list=" + graph.id() + "&index="
+                                + file.getKey() + "&count=" + blobs.size(),
+                        BodyPublishers.ofFile(file.getValue())));
     }
 
     byte[] downloadBytes(BlobRef blob) throws IOException {

@@ -38,10 +38,11 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -104,14 +105,14 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     /**
-     * Uploads the shard files that the cluster lacks, and registers the graph. For a registered graph, {@code directory}
+     * Uploads the files that the cluster lacks, and registers the graph. For a registered graph, {@code directory}
      * needs only the manifest.
      */
     public GraphStatus uploadGraph(Path directory, TransferListener listener) throws IOException {
         GraphManifest manifest = GraphDirectory.readManifest(directory);
         GraphRecord graph = RunSpecs.createGraphRecord(manifest);
         return repeatUpload(() -> {
-            blobs.uploadShards(graph, directory, listShardsToUpload(graph, directory), listener);
+            blobs.uploadGraphFiles(graph, listFilesToUpload(graph, directory), listener);
             return registerGraph(manifest);
         });
     }
@@ -305,24 +306,28 @@ public final class ClusterClient implements AutoCloseable {
         }
     }
 
-    private List<Integer> listShardsToUpload(GraphRecord graph, Path directory) throws IOException {
+    private SortedMap<Integer, Path> listFilesToUpload(GraphRecord graph, Path directory) throws IOException {
         boolean isRegistered = isRegistered(graph.id());
-        Set<BlobRef> missing = blobs.findMissing(graph.shards());
-        List<Integer> shards = new ArrayList<>();
-        for (int shard = 0; shard < graph.shards().size(); shard++) {
-            BlobRef blob = graph.shards().get(shard);
-            Path file = GraphDirectory.getShardPath(directory, shard);
+        List<BlobRef> graphBlobs = graph.listBlobs();
+        Set<BlobRef> missing = blobs.findMissing(graphBlobs);
+        SortedMap<Integer, Path> files = new TreeMap<>();
+        for (int index = 0; index < graphBlobs.size(); index++) {
+            BlobRef blob = graphBlobs.get(index);
+            Path file = index < graph.shards().size()
+                    ? GraphDirectory.getShardPath(directory, index)
+                    : GraphDirectory.getIdFilePath(
+                            directory, index - graph.shards().size());
             if (!missing.contains(blob) || (isRegistered && !Files.exists(file))) {
                 continue;
             }
             if (!Files.isReadable(file) || Files.size(file) != blob.sizeBytes()) {
-                throw new InvalidInputException("The cluster lacks shard " + shard + " of the graph, and " + file
+                throw new InvalidInputException("The cluster lacks a file of the graph, and " + file
                         + " is not a readable file of " + blob.sizeBytes()
                         + " bytes. Restore it, or generate or import the graph again.");
             }
-            shards.add(shard);
+            files.put(index, file);
         }
-        return shards;
+        return files;
     }
 
     private boolean isRegistered(String graphId) throws IOException {

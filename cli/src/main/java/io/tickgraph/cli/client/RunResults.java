@@ -118,9 +118,17 @@ public final class RunResults {
                 selectedTable == null ? provenance.scenario().getOutputFormats() : List.of(OutputFormat.CSV);
         Set<String> fileNames =
                 selectedTable == null ? OutputTables.listFileNames(model, formats) : Set.of(selectedTable + ".csv");
+        boolean writesIds = model.rowTables().stream()
+                .anyMatch(table -> selectedTable == null || table.name().equals(selectedTable));
         try (var results = ResultDirectory.open(outputDirectory, provenance, fileNames);
                 var ticks = new TicksWriter(outputDirectory, listCounterNames(model));
-                var tables = new OutputTables(results.getStagingDirectory(), model, formats, IdDictionary.EMPTY)) {
+                var downloads = new DownloadDirectory(client, outputDirectory, listener);
+                var ids = new DownloadedIds();
+                var tables = new OutputTables(
+                        results.getStagingDirectory(),
+                        model,
+                        formats,
+                        writesIds ? ids.downloadDictionary(graph, downloads) : IdDictionary.EMPTY)) {
             modelsByFirstTick.headMap(modelsByFirstTick.lastKey()).values().forEach(tables::addAncestor);
             if (selectedTable != null) {
                 tables.selectTable(selectedTable);
@@ -145,14 +153,18 @@ public final class RunResults {
             throw new InvalidInputException(
                     "Cannot export to " + file + ": expected a file name that ends in .csv or .parquet");
         }
-        try (var downloads = new DownloadDirectory(client, file.toAbsolutePath().resolveSibling(""), listener)) {
+        try (var downloads = new DownloadDirectory(client, file.toAbsolutePath().resolveSibling(""), listener);
+                var ids = new DownloadedIds()) {
             var backoff = new Backoff(MAX_POLL_INTERVAL);
             while (true) {
                 SnapshotStatus snapshot = client.requestSnapshot(runId, tick);
                 snapshotListener.accept(snapshot);
                 if (snapshot.ready() && downloads.tryDownload(snapshot.shards())) {
                     return StateFile.mergeCaptures(
-                            file, getModelAt(tick), extractCaptures(downloads, snapshot.shards()), IdDictionary.EMPTY);
+                            file,
+                            getModelAt(tick),
+                            extractCaptures(downloads, snapshot.shards()),
+                            ids.downloadDictionary(graph, downloads));
                 }
                 backoff.sleepBeforeRetry();
             }

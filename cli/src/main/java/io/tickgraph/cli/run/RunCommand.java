@@ -87,7 +87,7 @@ public final class RunCommand implements Callable<Integer> {
                     new Provenance(manifest, scenario),
                     OutputTables.listFileNames(model, scenario.getOutputFormats()));
         }
-        if (model.requiredVertexIds().isEmpty()) {
+        if (model.requiredVertices().isEmpty()) {
             return true;
         }
         if (!GraphDirectory.hasShardFiles(inputs.graphDirectory, manifest)) {

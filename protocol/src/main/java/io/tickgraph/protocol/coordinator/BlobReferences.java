@@ -54,7 +54,7 @@ final class BlobReferences {
         Stream<BlobRef> runBlobs =
                 streamRuns(state).flatMap(run -> Stream.concat(run.histories().stream(), run.modelJars().stream()));
         return Stream.concat(
-                        state.graphs().stream().map(GraphRecord::shards),
+                        state.graphs().stream().map(GraphRecord::listBlobs),
                         Stream.concat(streamPageBlobs(state), runBlobs)
                                 .distinct()
                                 .map(List::of))

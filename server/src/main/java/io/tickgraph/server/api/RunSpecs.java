@@ -21,7 +21,13 @@ public final class RunSpecs {
         List<BlobRef> shards = manifest.shards().stream()
                 .map(shard -> new BlobRef(shard.sha256(), shard.sizeBytes()))
                 .toList();
-        return new GraphRecord(manifest.graphId(), manifest.toJson(), shards);
+        return new GraphRecord(manifest.graphId(), manifest.toJson(), shards, listIdFiles(manifest));
+    }
+
+    public static List<BlobRef> listIdFiles(GraphManifest manifest) {
+        return manifest.textIds().files().stream()
+                .map(file -> new BlobRef(file.sha256(), file.sizeBytes()))
+                .toList();
     }
 
     /** Configures the model, which validates {@code scenario}. {@code modelJar} is empty for a built-in model. */

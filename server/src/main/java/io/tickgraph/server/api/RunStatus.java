@@ -33,6 +33,28 @@ public record RunStatus(
         String owner,
         String priority,
         int queuePosition) {
+    public RunStatus withReason(String value) {
+        return new RunStatus(
+                runId,
+                state,
+                value,
+                committedTick,
+                finalTick,
+                coordinator,
+                requestId,
+                graphId,
+                shardCount,
+                replicaCount,
+                forkTick,
+                submittedAt,
+                firstSuspectTick,
+                parentRunId,
+                name,
+                owner,
+                priority,
+                queuePosition);
+    }
+
     public boolean hasSuspectTicks() {
         return firstSuspectTick >= 0;
     }

@@ -68,7 +68,7 @@ final class GraphRoutes {
                 FenceKey.forGraph(graph.id()),
                 state -> state.findGraph(graph.id()).isPresent(),
                 state -> {
-                    blobs.replicateBlobs(graph.shards());
+                    blobs.replicateBlobs(graph.listBlobs());
                     return new Command.Fenced(
                             state.sequence(), new Command.RegisterGraph(graph), List.of(FenceKey.GRAPH_FILES));
                 });

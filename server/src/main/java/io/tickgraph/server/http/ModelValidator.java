@@ -2,7 +2,6 @@ package io.tickgraph.server.http;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;
-import io.tickgraph.api.Parameter;
 import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
@@ -62,6 +61,8 @@ record ModelValidator(
     }
 
     private static List<Long> listRequiredIds(ModelDefinition model) {
-        return model.requiredVertexIds().stream().map(Parameter::asLong).toList();
+        return model.requiredVertices().stream()
+                .map(ModelDefinition.RequiredVertex::id)
+                .toList();
     }
 }

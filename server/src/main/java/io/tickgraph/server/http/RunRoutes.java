@@ -25,10 +25,12 @@ final class RunRoutes {
     private final ClusterGateway cluster;
     private final RunRepository runs;
     private final ClusterBlobs blobs;
+    private final FailureTranslator failures;
     private final Engine engine;
 
     RunRoutes(ClusterGateway cluster, RunRepository runs, ClusterBlobs blobs, Engine engine) {
         this.blobs = blobs;
+        failures = new FailureTranslator(blobs);
         this.cluster = cluster;
         this.runs = runs;
         this.engine = engine;
@@ -57,13 +59,16 @@ final class RunRoutes {
 
     private void listRuns(Context context) {
         ClusterState state = cluster.readState();
-        context.json(runs.listStatuses(state, RunViews.createRunDescriber(cluster, state)));
+        context.json(runs.listStatuses(state, RunViews.createRunDescriber(cluster, state)).stream()
+                .map(status -> failures.translateStatus(status, state))
+                .toList());
     }
 
     private void getRun(Context context) {
         long runId = Requests.parseRunId(context);
         ClusterState state = cluster.readState();
-        context.json(RunViews.createRunDescriber(cluster, state).apply(runs.requireRun(state, runId)));
+        context.json(failures.translateStatus(
+                RunViews.createRunDescriber(cluster, state).apply(runs.requireRun(state, runId)), state));
     }
 
     private void listTickTimes(Context context) {
