@@ -180,8 +180,10 @@ public final class LoadMonitor {
                         Math.max(0, history.delayNanos - 2 * medianDelayNanos - MILLISECOND_NANOS),
                         history.imbalancedNanos)));
         double exchangeNanos = (executingNames.size() - 1) * EXCHANGE_NANOS_PER_PEER;
-        return new LoadEstimate(
-                shardNanos.clone(), heapBytes, speeds, medianDelayNanos + exchangeNanos / 2, exchangeNanos);
+        double fixedNanos = 1 + medianDelayNanos + exchangeNanos / 2;
+        // A run whose ticks are mostly latency is still spread over its workers, since its load may grow.
+        double scale = Math.min(1, Arrays.stream(shardNanos).sum() / executingNames.size() / 2 / fixedNanos);
+        return new LoadEstimate(shardNanos.clone(), heapBytes, speeds, scale * fixedNanos, scale * exchangeNanos);
     }
 
     private static Sample sumArrivals(List<TickMeasurement.Arrival> arrivals, int coreCount) {
