@@ -1,5 +1,7 @@
 package io.tickgraph.protocol.run;
 
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
 import io.tickgraph.protocol.run.placement.ClusterView;
 import io.tickgraph.protocol.run.placement.Placement;
 import io.tickgraph.protocol.run.placement.Planner;
@@ -12,6 +14,7 @@ import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.Submission;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +23,8 @@ import java.util.Optional;
 
 /** Records for clients what the planner has done: takeovers, replays and migrations, and the current layout. */
 final class ActivityRecorder {
+    private static final long WAIT_STEP_SECONDS = 10;
+
     private final RunUpdateProposer proposer;
     private final List<Activity.ShardLayout> inheritedLayout;
 
@@ -84,15 +89,40 @@ final class ActivityRecorder {
         return hasPromotion;
     }
 
+    /** Names the shard for which {@code tick} waits, or returns an empty string if {@code waitNanos} is short. */
+    static String describeWait(ClusterView view, Placement placement, int tick, BitSet pendingShards, long waitNanos) {
+        long seconds = waitNanos / SECOND_NANOS / WAIT_STEP_SECONDS * WAIT_STEP_SECONDS;
+        // A worker reports its shards together, so some that are pending have finished.
+        int[] shards = pendingShards.stream()
+                .filter(shard -> seconds > 0
+                        && placement
+                                .shards()
+                                .get(shard)
+                                .findPrimary()
+                                .filter(primary -> view.getWorker(primary)
+                                                .getReplica(shard)
+                                                .executorTick()
+                                        < tick)
+                                .isPresent())
+                .toArray();
+        return shards.length == 0
+                ? ""
+                : "Tick " + tick + " has waited " + seconds + " s for shard " + shards[0] + " on "
+                        + placement.getPrimaryName(shards[0])
+                        + (shards.length > 1 ? " and " + (shards.length - 1) + " more." : ".");
+    }
+
     /** Returns whether the change raises the replica count, which a commit in the same update would not meet. */
-    boolean recordLayout(ClusterView view, Placement placement, Collection<String> poolNames) {
+    boolean recordLayout(ClusterView view, Placement placement, Collection<String> poolNames, String waitReason) {
         RunRecord run = proposer.getRun();
         List<Activity.ShardLayout> shards = placement.shards().stream()
                 .map(assignment -> describeShard(view, assignment))
                 .toList();
-        var layout = new RunChange.SetLayout(List.copyOf(poolNames), shards);
+        var layout = new RunChange.SetLayout(List.copyOf(poolNames), shards, waitReason);
         if (layout.equals(new RunChange.SetLayout(
-                run.activity().workerNames(), run.activity().shards()))) {
+                run.activity().workerNames(),
+                run.activity().shards(),
+                run.activity().waitReason()))) {
             return false;
         }
         proposer.addChange(layout);

@@ -15,7 +15,9 @@ import io.tickgraph.protocol.run.tick.RunUpdateProposer;
 import io.tickgraph.protocol.run.tick.TickMeasurement;
 import io.tickgraph.protocol.run.tick.TickWindow;
 import io.tickgraph.protocol.state.RunRecord;
+import java.util.BitSet;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Gives the {@link Planner} its inputs, and carries out each plan. */
 final class PlacementDriver {
@@ -156,13 +158,15 @@ final class PlacementDriver {
     }
 
     /** Returns whether the change raises the replica count, which a commit in the same update would not meet. */
-    boolean recordLayoutIfDue() {
+    boolean recordLayoutIfDue(Supplier<BitSet> pendingShards, long waitNanos) {
         if (lastRound.isEmpty() || environment.getNanos() - nextLayoutNanos < 0) {
             return false;
         }
         ClusterView view = lastRound.get().view();
         nextLayoutNanos = environment.getNanos() + view.timing().maintenanceIntervalNanos();
-        return activity.recordLayout(view, getPlacement(), pool.getNames());
+        String waitReason = ActivityRecorder.describeWait(
+                view, getPlacement(), window.getCompleted().tick() + 1, pendingShards.get(), waitNanos);
+        return activity.recordLayout(view, getPlacement(), pool.getNames(), waitReason);
     }
 
     private boolean isAvailable(String workerName) {

@@ -63,6 +63,7 @@ public final class RunCoordinator {
     private RunPhase phase = RunPhase.DISCOVERING;
 
     private boolean hasNewStatus;
+    private long lastReleaseNanos;
 
     public RunCoordinator(RunServices processServices, ClusterState cluster, RunRecord run) {
         scope = new TaskScope(processServices.environment());
@@ -187,6 +188,7 @@ public final class RunCoordinator {
 
     private void releaseTicks() {
         for (int count = 0; count < MAX_TICKS_PER_CALL && canRelease() && gate.tryRelease(scope.getNanos()); count++) {
+            lastReleaseNanos = scope.getNanos();
             barrier.releaseNextTick(jobs);
             if (!barrier.isIdle()) {
                 sendDuePolls(true);
@@ -211,7 +213,8 @@ public final class RunCoordinator {
         }
         boolean raisesReplicaCount = false;
         if (getPhase() == RunPhase.OPERATIONAL || getPhase() == RunPhase.BLOCKED) {
-            raisesReplicaCount = placements.recordLayoutIfDue();
+            raisesReplicaCount =
+                    placements.recordLayoutIfDue(this::getPendingShards, scope.getNanos() - lastReleaseNanos);
             archiver.startDueJobs(auditor.isFinished(), stalls.getStalledNanos());
         }
         if (isCommitDue && hasNewStatus && !raisesReplicaCount && !plans.isComputing() && mayAdvance()) {
@@ -224,6 +227,12 @@ public final class RunCoordinator {
             }
         }
         proposer.proposeChanges();
+    }
+
+    private BitSet getPendingShards() {
+        BitSet shards = barrier.getPendingShards();
+        shards.or(jobs.getPendingSetupShards());
+        return shards;
     }
 
     private List<CommitRule.Confirmation> listConfirmations(int shard) {

@@ -10,13 +10,15 @@ import java.util.stream.Stream;
  * @param shards empty until the first placement
  * @param recoveryCounts the takeovers of each shard
  * @param events the most recent events, oldest first
+ * @param waitReason the shard for which a released tick has waited long, or an empty string
  */
 public record Activity(
         List<String> workerNames,
         List<ShardLayout> shards,
         int[] recoveryCounts,
         List<RunEvent> events,
-        TickTimings timings) {
+        TickTimings timings,
+        String waitReason) {
     private static final int MAX_EVENT_COUNT = 4096;
 
     /**
@@ -28,19 +30,19 @@ public record Activity(
     public record ShardLayout(String worker, List<String> replicas, int checkpointTick) {}
 
     static Activity createEmpty(int shardCount) {
-        return new Activity(List.of(), List.of(), new int[shardCount], List.of(), TickTimings.ZERO);
+        return new Activity(List.of(), List.of(), new int[shardCount], List.of(), TickTimings.ZERO, "");
     }
 
-    Activity withLayout(List<String> newWorkerNames, List<ShardLayout> newShards) {
-        return new Activity(newWorkerNames, newShards, recoveryCounts, events, timings);
+    Activity withLayout(List<String> newWorkerNames, List<ShardLayout> newShards, String newWaitReason) {
+        return new Activity(newWorkerNames, newShards, recoveryCounts, events, timings, newWaitReason);
     }
 
     Activity withEvents(List<RunEvent> newEvents) {
-        return new Activity(workerNames, shards, recoveryCounts, newEvents, timings);
+        return new Activity(workerNames, shards, recoveryCounts, newEvents, timings, waitReason);
     }
 
     Activity addTimings(TickTimings added) {
-        return new Activity(workerNames, shards, recoveryCounts, events, timings.addTimings(added));
+        return new Activity(workerNames, shards, recoveryCounts, events, timings.addTimings(added), waitReason);
     }
 
     Activity addEvents(List<RunEvent> added) {
@@ -54,6 +56,7 @@ public record Activity(
                 shards,
                 counts,
                 Stream.concat(events.stream(), added.stream()).skip(excessCount).toList(),
-                timings);
+                timings,
+                waitReason);
     }
 }

@@ -210,7 +210,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
             return run;
         }
         return run.withLifecycle(run.lifecycle().withPhase(RunState.RUNNING))
-                .withActivity(run.activity().withLayout(admit.workerNames(), List.of()));
+                .withActivity(run.activity().withLayout(admit.workerNames(), List.of(), ""));
     }
 
     private static RunRecord setSuspension(RunRecord run, Command.SetSuspension command) {

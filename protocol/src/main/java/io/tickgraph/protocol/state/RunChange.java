@@ -13,7 +13,8 @@ public sealed interface RunChange {
 
     /** Records the current placement. */
     @StoredTag(0xab3af64a)
-    record SetLayout(List<String> workerNames, List<Activity.ShardLayout> shards) implements RunChange {}
+    record SetLayout(List<String> workerNames, List<Activity.ShardLayout> shards, String waitReason)
+            implements RunChange {}
 
     /** Appends to the run's events. */
     @StoredTag(0x488ea92e)

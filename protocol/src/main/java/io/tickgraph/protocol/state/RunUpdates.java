@@ -30,7 +30,7 @@ final class RunUpdates {
         return switch (change) {
             case RunChange.Commit commit -> applyCommit(run, commit);
             case RunChange.SetLayout layout ->
-                run.withActivity(run.activity().withLayout(layout.workerNames(), layout.shards()))
+                run.withActivity(run.activity().withLayout(layout.workerNames(), layout.shards(), layout.waitReason()))
                         .raiseReplicaCount(layout.workerNames().size());
             case RunChange.AddEvents added -> run.withActivity(run.activity().addEvents(added.events()));
             case RunChange.SetStall stall -> run.withLifecycle(run.lifecycle().withStall(stall.stall()));

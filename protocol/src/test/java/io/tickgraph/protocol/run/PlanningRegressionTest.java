@@ -27,7 +27,7 @@ class PlanningRegressionTest {
     @Test
     void doesNotExtendPoolWhileMachineOfMemberIsUnknown() {
         long runId = fixture.startNewRun();
-        fixture.updateRun(runId, new RunChange.SetLayout(List.of("first"), List.of()));
+        fixture.updateRun(runId, new RunChange.SetLayout(List.of("first"), List.of(), ""));
         RunServices runServices = services.createRunServices();
         var detector = new FailureDetector(services, runId, _ -> {});
         var pool = new WorkerPool(

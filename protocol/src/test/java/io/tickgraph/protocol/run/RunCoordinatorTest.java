@@ -3,8 +3,10 @@ package io.tickgraph.protocol.run;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.state.Activity;
 import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
@@ -60,6 +62,22 @@ class RunCoordinatorTest {
         sendStatus("a", 1, 0);
         sendStatus("b", 1, 0);
         assertEquals(-1, awaitCommittedTick());
+    }
+
+    @Test
+    void namesShardForWhichTickHasWaitedLong() {
+        for (int round = 0; round < 55; round++) {
+            assertTrue(
+                    round >= 45 || fixture.getRun(runId).activity().waitReason().isEmpty());
+            WORKER_NAMES.forEach(name -> sendStatus(name, 1, 0));
+            awaitCommittedTick();
+        }
+
+        Activity activity = fixture.getRun(runId).activity();
+        assertEquals(
+                "Tick 1 has waited 10 s for shard 0 on "
+                        + activity.shards().getFirst().worker() + ".",
+                activity.waitReason());
     }
 
     @Test

@@ -65,7 +65,9 @@ final class RunViews {
 
     /** Omits the position and the reason of a queued run. */
     static RunStatus describeRun(RunRecord run) {
-        return describeRun(run, run.lifecycle().getReason(), -1);
+        boolean isRunning = run.lifecycle().getState() == RunState.RUNNING;
+        String reason = run.lifecycle().getReason();
+        return describeRun(run, isRunning && reason.isEmpty() ? run.activity().waitReason() : reason, -1);
     }
 
     private static RunStatus describeRun(RunRecord run, String reason, int queuePosition) {

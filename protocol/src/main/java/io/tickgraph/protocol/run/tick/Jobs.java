@@ -52,6 +52,15 @@ public final class Jobs {
         sendRequests();
     }
 
+    /** Returns the shards whose result of a setup round is missing. */
+    public BitSet getPendingSetupShards() {
+        var shards = new BitSet();
+        pendingById.values().stream()
+                .filter(pending -> pending.job() instanceof Job.Setup)
+                .forEach(pending -> shards.or(pending.remainingShards()));
+        return shards;
+    }
+
     public void resendOverdueRequests() {
         if (!pendingById.isEmpty()
                 && environment.getNanos() - lastSendNanos
