@@ -12,7 +12,7 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 
 /** An environment in which tasks, timers and messages wait until the test runs or delivers them. */
-final class ScriptedEnvironment implements TestEnvironment {
+public final class ScriptedEnvironment implements TestEnvironment {
     final List<Message> sentMessages = new ArrayList<>();
     long queuedBytes;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
@@ -20,7 +20,7 @@ final class ScriptedEnvironment implements TestEnvironment {
     private long nowNanos;
 
     /** Runs all tasks, and the timers of the next {@code durationMillis}. */
-    void runFor(long durationMillis) {
+    public void runFor(long durationMillis) {
         long endNanos = nowNanos + durationMillis * MILLISECOND_NANOS;
         while (!tasks.isEmpty() || (!timers.isEmpty() && timers.firstKey() <= endNanos)) {
             if (tasks.isEmpty()) {

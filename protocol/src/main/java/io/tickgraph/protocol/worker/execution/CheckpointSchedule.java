@@ -1,15 +1,28 @@
 package io.tickgraph.protocol.worker.execution;
 
 import io.tickgraph.protocol.Environment;
-import io.tickgraph.protocol.state.RunSpec;
+import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 
-/** Decides when a shard is due for a checkpoint: by its replay time, the size of its log, or the age of its changes. */
+/**
+ * Decides when a shard is due for a checkpoint: by its replay time, the size of its log, or the age of its changes. A takeover
+ * waits for the oldest checkpoint of the failed worker, so its light shards become due together; see journal/takeover-time.md.
+ */
 final class CheckpointSchedule {
     /** Keeps the cost of checkpoints, about 2 ns per byte, near 4% of the execution time of a heavy shard. */
     private static final long MIN_REPLAY_NANOS_PER_STATE_BYTE = 50;
+
+    /** Keeps the scrub of the graph copy, about 0.1 ns per byte, below 5% of the execution time. */
+    private static final long MIN_REPLAY_NANOS_PER_GRAPH_BYTE = 2;
+
+    /** A shard with less of its interval behind it can wait for the next round. */
+    private static final double MIN_JOINING_FRACTION = 0.4;
 
     /** Bounds how long a shard that has gone to sleep keeps segments alive, and how long its graph copy stays unchecked. */
     private static final int MAX_AGE_PER_REPLAY_TIME = 20;
@@ -18,30 +31,54 @@ final class CheckpointSchedule {
     private static final double GOLDEN_RATIO = 1.618033988749895;
 
     private final Environment environment;
-    private final RunSpec spec;
+    private final RunDescription run;
     private final ReplicaStore store;
     private final Map<Integer, Long> dirtySinceNanos = new HashMap<>();
+    private final Set<Integer> roundShards = new HashSet<>();
 
-    CheckpointSchedule(Environment environment, RunSpec spec, ReplicaStore store) {
+    CheckpointSchedule(Environment environment, RunDescription run, ReplicaStore store) {
         this.environment = environment;
-        this.spec = spec;
+        this.run = run;
         this.store = store;
     }
 
-    /** Returns at least 1 if {@code shard}, whose executor is ahead of its checkpoint, is due. */
-    double computeUrgency(int shard, LoadedShard loaded) {
-        long nowNanos = environment.getNanos();
-        double targetNanos = Math.max(
-                environment.getSettings().worker().checkpointReplayNanos(),
-                spec.stateBytes()[shard] * MIN_REPLAY_NANOS_PER_STATE_BYTE);
-        long ageNanos = nowNanos - dirtySinceNanos.computeIfAbsent(shard, _ -> nowNanos);
-        double timeFraction =
-                Math.max(loaded.getBusyNanosSinceCheckpoint(), ageNanos / MAX_AGE_PER_REPLAY_TIME) / targetNanos;
-        return Math.max(timeFraction, store.computeLogFraction(shard)) / computeIntervalFraction(shard);
+    /** Returns the most overdue of {@code candidates}, whose executors are ahead of their checkpoints. */
+    Optional<Integer> findDueShard(Map<Integer, LoadedShard> candidates) {
+        var urgencies = new TreeMap<Integer, Double>();
+        var joiningShards = new HashSet<Integer>();
+        boolean startsRound = false;
+        for (Map.Entry<Integer, LoadedShard> candidate : candidates.entrySet()) {
+            int shard = candidate.getKey();
+            double timeFraction = computeTimeFraction(shard, candidate.getValue());
+            double urgency = Math.max(timeFraction, store.computeLogFraction(shard)) / computeIntervalFraction(shard);
+            if (urgency >= 1 || roundShards.contains(shard)) {
+                urgencies.put(shard, urgency);
+            }
+            if (timeFraction >= MIN_JOINING_FRACTION && !run.spec().isHeavy(shard)) {
+                joiningShards.add(shard);
+                startsRound |= urgency >= 1;
+            }
+        }
+        roundShards.retainAll(candidates.keySet());
+        if (startsRound && roundShards.isEmpty()) {
+            roundShards.addAll(joiningShards);
+        }
+        return urgencies.entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey);
     }
 
     void recordCapture(int shard) {
         dirtySinceNanos.remove(shard);
+        roundShards.remove(shard);
+    }
+
+    private double computeTimeFraction(int shard, LoadedShard loaded) {
+        long nowNanos = environment.getNanos();
+        long minNanos = Math.max(
+                run.spec().stateBytes()[shard] * MIN_REPLAY_NANOS_PER_STATE_BYTE,
+                run.getTopology(shard).sizeBytes() * MIN_REPLAY_NANOS_PER_GRAPH_BYTE);
+        double targetNanos = Math.max(environment.getSettings().worker().checkpointReplayNanos(), minNanos);
+        long ageNanos = nowNanos - dirtySinceNanos.computeIfAbsent(shard, _ -> nowNanos);
+        return Math.max(loaded.getBusyNanosSinceCheckpoint(), ageNanos / MAX_AGE_PER_REPLAY_TIME) / targetNanos;
     }
 
     /** Shortens the first interval by the golden-ratio sequence, so that equal shards are not due at the same tick. */

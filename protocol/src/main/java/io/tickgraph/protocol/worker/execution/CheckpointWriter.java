@@ -7,6 +7,7 @@ import io.tickgraph.protocol.TaskScope;
 import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.transfer.TransferScheduler;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
+import io.tickgraph.protocol.worker.common.LocalPlacement;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.replica.Replica;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
@@ -18,7 +19,7 @@ import io.tickgraph.storage.DeltaFile;
 import io.tickgraph.storage.LogPosition;
 import java.io.IOException;
 import java.util.BitSet;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -81,7 +82,7 @@ public final class CheckpointWriter {
         this.isBeingDownloaded = isBeingDownloaded;
         this.minDeltaStateBytes = minDeltaStateBytes;
         directory = store.getDirectory();
-        schedule = new CheckpointSchedule(scope, run.spec(), store);
+        schedule = new CheckpointSchedule(scope, run, store);
         nextWriteNanos = scope.getNanos();
     }
 
@@ -102,26 +103,32 @@ public final class CheckpointWriter {
             }
         }
         if (canWrite) {
-            coordinator.getPlacement().memberShards.stream()
-                    .filter(shard -> computeUrgency(shard) >= 1)
-                    .max(Comparator.comparingDouble(this::computeUrgency))
+            Map<Integer, LoadedShard> candidates = findCandidates();
+            candidates.keySet().stream()
+                    .filter(shardsWithUnusableBase::get)
+                    .findFirst()
+                    .or(() -> schedule.findDueShard(candidates))
                     .ifPresent(this::startCheckpoint);
         }
     }
 
-    private double computeUrgency(int shard) {
-        ShardRunner runner = runners.apply(shard);
-        LoadedShard loaded = runner.findLoaded();
-        Replica replica = store.getReplica(shard);
-        if (loaded == null
-                || !runner.canCapture()
-                || coordinator.getPlacement().hasRole(shard, Role.AUDITOR)
-                || pendingByShard.containsKey(shard)
-                || !replica.hasStableCheckpoint(replica.getCheckpoint())
-                || loaded.getPosition().tick() <= replica.getCheckpoint().tick()) {
-            return 0;
+    private Map<Integer, LoadedShard> findCandidates() {
+        LocalPlacement placement = coordinator.getPlacement();
+        var candidates = new LinkedHashMap<Integer, LoadedShard>();
+        for (int shard : placement.memberShards) {
+            ShardRunner runner = runners.apply(shard);
+            LoadedShard loaded = runner.findLoaded();
+            Replica replica = store.getReplica(shard);
+            if (loaded != null
+                    && runner.canCapture()
+                    && !placement.hasRole(shard, Role.AUDITOR)
+                    && !pendingByShard.containsKey(shard)
+                    && replica.hasStableCheckpoint(replica.getCheckpoint())
+                    && loaded.getPosition().tick() > replica.getCheckpoint().tick()) {
+                candidates.put(shard, loaded);
+            }
         }
-        return shardsWithUnusableBase.get(shard) ? Double.MAX_VALUE : schedule.computeUrgency(shard, loaded);
+        return candidates;
     }
 
     /** A checkpoint yields the CPU to ticks, unless that has let the log outgrow its limit. */

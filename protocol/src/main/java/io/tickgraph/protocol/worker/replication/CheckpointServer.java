@@ -24,8 +24,8 @@ public final class CheckpointServer {
 
     private static final int LEASE_INTERVALS = 30;
 
-    /** One chunk per tick would prolong the download of a larger file. */
-    private static final long MAX_DEFERRED_FILE_BYTES = 4L << 20;
+    /** A log that is longer just after a checkpoint needs the followers to truncate theirs at full speed. */
+    private static final double MAX_DEFERRING_LOG_FRACTION = 0.5;
 
     private final Environment environment;
     private final RunDescription run;
@@ -107,8 +107,9 @@ public final class CheckpointServer {
                 data -> {
                     var chunk =
                             new PeerMessage.Chunk(run.generation(), shard, request.position(), request.offset(), data);
-                    if (replica.getLayout().sizeBytes() <= MAX_DEFERRED_FILE_BYTES) {
-                        deferredSends.deferSend(() -> environment.send(address, chunk));
+                    if (replica.getLayout().sizeBytes() <= DeferredSends.MAX_DEFERRED_BYTES
+                            && store.computeLogFraction(shard) < MAX_DEFERRING_LOG_FRACTION) {
+                        deferredSends.deferChunk(data.length, () -> environment.send(address, chunk));
                     } else {
                         environment.send(address, chunk);
                     }

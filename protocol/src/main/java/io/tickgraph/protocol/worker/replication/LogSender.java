@@ -122,7 +122,7 @@ public final class LogSender {
     public void handleAppend(int shard) {
         if (!hasDeferredSend && coordinator.getPlacement().isSource(shard)) {
             hasDeferredSend = true;
-            deferredSends.deferSend(() -> {
+            deferredSends.deferRecords(() -> {
                 hasDeferredSend = false;
                 sendPendingRecords();
             });

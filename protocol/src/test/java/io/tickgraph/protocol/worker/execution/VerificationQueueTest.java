@@ -1,0 +1,36 @@
+package io.tickgraph.protocol.worker.execution;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import io.tickgraph.protocol.worker.ScriptedEnvironment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class VerificationQueueTest {
+    private final ScriptedEnvironment environment = new ScriptedEnvironment();
+    private final List<Integer> requestedShards = new ArrayList<>();
+    private final VerificationQueue queue =
+            new VerificationQueue(environment, requestedShards::add, _ -> false, () -> {});
+
+    @Test
+    void verifiesOneOfTenShardsInEachTenthOfInterval() {
+        for (int tick = 0; tick < 30; tick++) {
+            IntStream.range(0, 10).forEach(shard -> assertFalse(queue.addShard(shard, false)));
+            environment.runFor(10);
+            queue.handleTickEnd();
+            assertEquals(List.of(tick % 10), requestedShards);
+            requestedShards.clear();
+        }
+    }
+
+    @Test
+    void verifiesAllShardsWhenTicksStop() {
+        queue.addShard(3, false);
+        queue.addShard(1, false);
+        environment.runFor(100);
+        assertEquals(List.of(3, 1), requestedShards);
+    }
+}
