@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -25,7 +26,9 @@ public final class ModelBuilder {
     private final List<Counter> counters = new ArrayList<>();
     private final List<Aggregate> aggregates = new ArrayList<>();
     private final List<Trigger> triggers = new ArrayList<>();
+    private final List<GroupTrigger> groupTriggers = new ArrayList<>();
     private final List<Sample> samples = new ArrayList<>();
+    private final List<Selection> selections = new ArrayList<>();
     private final List<RandomStream> randomStreams = new ArrayList<>();
     private final List<RowTable> rowTables = new ArrayList<>();
     private final List<CounterTable> counterTables = new ArrayList<>();
@@ -170,6 +173,17 @@ public final class ModelBuilder {
                 "sample", name, samples, index -> new Sample(index, name, count, predicate, key, excluded));
     }
 
+    public GroupTrigger addGroupTrigger(String name, GroupThreshold threshold) {
+        return registerDeclaration(
+                "group trigger", name, groupTriggers, index -> new GroupTrigger(index, name, threshold));
+    }
+
+    public Selection addSelection(String name, Trigger trigger, Quota quota, ToIntFunction<VertexState> classifier) {
+        long key = deriveKey("selection:" + name);
+        return registerDeclaration(
+                "selection", name, selections, index -> new Selection(index, name, trigger, quota, classifier, key));
+    }
+
     /** Declares the random values of one purpose. Use a separate stream for each decision. */
     public RandomStream addRandomStream(String name) {
         return registerDeclaration(
@@ -179,7 +193,7 @@ public final class ModelBuilder {
                 index -> new RandomStream(index, name, deriveKey("stream:" + name)));
     }
 
-    /** Declares an output table. {@code name} becomes a file name: up to 100 letters, digits, '_' and '-'. */
+    /** Declares an output table. {@code name} becomes a file name: up to 100 letters, digits, '_' and '-'. With an empty {@code idColumnName}, the file omits the emitting vertex. */
     public RowTable addRowTable(String name, String idColumnName, List<Column> columns) {
         checkTable(name, Stream.concat(Stream.of(idColumnName), columns.stream().map(Column::name)));
         return registerDeclaration(
@@ -229,7 +243,9 @@ public final class ModelBuilder {
                 List.copyOf(counters),
                 List.copyOf(aggregates),
                 List.copyOf(triggers),
+                List.copyOf(groupTriggers),
                 List.copyOf(samples),
+                List.copyOf(selections),
                 List.copyOf(randomStreams),
                 List.copyOf(rowTables),
                 List.copyOf(counterTables),

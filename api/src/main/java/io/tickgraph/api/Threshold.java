@@ -18,14 +18,11 @@ import java.util.List;
  * @param durationTicks the minimum number of ticks for which it holds, at least 1
  */
 public record Threshold(
-        List<Counter> counters, long onLevel, long offLevel, int delayTicks, int durationTicks, int maxActivations) {
+        List<Counter> counters, long onLevel, long offLevel, int delayTicks, int durationTicks, int maxActivations)
+        implements LatchTiming {
     public Threshold {
         counters = List.copyOf(counters);
-        if (delayTicks < 0 || durationTicks < 1 || maxActivations < 1) {
-            throw new InvalidInputException(
-                    "A threshold requires delayTicks >= 0, durationTicks >= 1 and maxActivations >= 1, found "
-                            + delayTicks + ", " + durationTicks + " and " + maxActivations);
-        }
+        LatchTiming.checkTiming(delayTicks, durationTicks, maxActivations);
     }
 
     /** Returns a threshold without delay, minimum duration or activation limit. */

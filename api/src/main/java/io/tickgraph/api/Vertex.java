@@ -4,9 +4,7 @@ package io.tickgraph.api;
  * One vertex during one tick. A violated precondition, such as a value outside the range of its field or payload,
  * throws an unchecked exception and fails the run.
  */
-public interface Vertex extends VertexView, TickView {
-    /** Returns an integer or enumeration field, sign-extended if its type is signed. */
-    long getLong(Field field);
+public interface Vertex extends VertexState, TickView {
 
     /** Sets an integer field to a value in the range of its type, or an enumeration to the index of a label. */
     void setLong(Field field, long value);
@@ -15,12 +13,7 @@ public interface Vertex extends VertexView, TickView {
         return Math.toIntExact(getLong(field));
     }
 
-    /** Returns a {@link FieldType#DOUBLE} field. */
-    double getDouble(Field field);
-
     void setDouble(Field field, double value);
-
-    int getTimer(Timer timer);
 
     /** Replaces the value of {@code timer}. {@code dueTick} is later than the current tick, or 0 to cancel. */
     void setTimer(Timer timer, int dueTick);
@@ -97,6 +90,17 @@ public interface Vertex extends VertexView, TickView {
 
     /** Returns the first tick since which {@code trigger} has been active without interruption; -1 if inactive. */
     int getActivationTick(Trigger trigger);
+
+    /** Returns whether {@code trigger} was active in the previous tick, in which the delivered signals were sent. */
+    boolean wasActive(Trigger trigger);
+
+    /** Adds {@code delta} to a measure of {@code group}, which is in {@code 0..GroupTrigger.GROUP_COUNT-1}. */
+    void addToGroup(GroupTrigger trigger, long group, GroupTrigger.Measure measure, long delta);
+
+    ActiveGroups getActiveGroups(GroupTrigger trigger);
+
+    /** Returns whether {@code selection} has selected this vertex for this tick. */
+    boolean isSelected(Selection selection);
 
     boolean isInSample(Sample sample);
 

@@ -16,6 +16,7 @@ public interface VertexProgram {
      *   <li>a signal is delivered whose type wakes the vertex ({@link Vertex#setWakeOnSignal}, {@link RandomWake});
      *   <li>a timer of the vertex equals T;
      *   <li>the vertex called {@link Vertex#stayActive} in T-1;
+     *   <li>a {@link Selection} selects the vertex for T;
      *   <li>a trigger wakes all vertices in T ({@link TriggerRule.Wake}).
      * </ul>
      */

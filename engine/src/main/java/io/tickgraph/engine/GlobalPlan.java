@@ -29,6 +29,9 @@ public interface GlobalPlan {
      */
     long[] advanceGlobals(int tick, long[] globals, List<long[]> contributions);
 
+    /** Returns the part of {@code globals} that executors need. The rest is state that only a coordinator reads. */
+    long[] selectShardGlobals(long[] globals);
+
     List<String> getCounterNames();
 
     /** Returns the counters of the tick that produced {@code globals}, in the order of {@link #getCounterNames}. */

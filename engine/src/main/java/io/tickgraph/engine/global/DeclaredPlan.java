@@ -4,10 +4,12 @@ import io.tickgraph.api.Aggregate;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.Sample;
+import io.tickgraph.api.Selection;
 import io.tickgraph.api.TickView;
 import io.tickgraph.api.Trigger;
 import io.tickgraph.api.VertexView;
 import io.tickgraph.engine.GlobalPlan;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +21,7 @@ import java.util.stream.IntStream;
 
 /**
  * The global plan of a model. The globals after a tick are, in order: the counters, the aggregates of the tick, the
- * aggregates that were visible during it, the triggers as of that tick, the samples, and a flag that the next tick is
- * the first of a fork. A shard's contributions are its counter deltas, then its aggregates.
+ * aggregates that were visible during it, the triggers as of that tick, the samples, the selections, a flag that the next tick is the first of a fork, and the {@link GroupSection}. A shard's contributions are its counter deltas, its aggregates and its {@link GroupDeltas}.
  */
 public final class DeclaredPlan implements GlobalPlan {
     private final PlanDeclarations declarations;
@@ -29,6 +30,8 @@ public final class DeclaredPlan implements GlobalPlan {
     private final int triggersOffset;
     private final int samplesOffset;
     private final int forkFlagOffset;
+    private final List<SelectionState> selections;
+    private final GroupSection groups;
     private final long[] emptyContributions;
 
     private DeclaredPlan(PlanDeclarations declarations) {
@@ -37,7 +40,15 @@ public final class DeclaredPlan implements GlobalPlan {
         visibleAggregatesOffset = aggregatesOffset + declarations.aggregates().size();
         triggersOffset = visibleAggregatesOffset + declarations.aggregates().size();
         samplesOffset = triggersOffset + declarations.triggers().size() * TriggerState.WORD_COUNT;
-        forkFlagOffset = samplesOffset + declarations.sampleCounts().size() * SampleSelection.WORD_COUNT;
+        int offset = samplesOffset + declarations.sampleCounts().size() * SampleSelection.WORD_COUNT;
+        var states = new ArrayList<SelectionState>();
+        for (Selection selection : declarations.selections()) {
+            states.add(new SelectionState(selection, offset));
+            offset += states.getLast().getWordCount();
+        }
+        selections = List.copyOf(states);
+        forkFlagOffset = offset;
+        groups = new GroupSection(declarations.groupTriggers(), forkFlagOffset + 1);
         emptyContributions = new long[visibleAggregatesOffset];
         for (Aggregate aggregate : declarations.aggregates()) {
             emptyContributions[getContributionIndex(aggregate)] =
@@ -71,12 +82,20 @@ public final class DeclaredPlan implements GlobalPlan {
         for (Trigger trigger : declarations.triggers()) {
             wakesAllVertices |= TriggerState.advanceTrigger(trigger.rule(), tick, visible, getTriggerOffset(trigger));
         }
-        return new GlobalsView(this, tick, visible, wakesAllVertices);
+        return new GlobalsView(this, tick, visible, globals, wakesAllVertices);
     }
 
     /** Returns the triggers and aggregates that were visible in {@code tick}, given the globals after it. */
     public TickView createPastView(int tick, long[] globals) {
-        return new GlobalsView(this, tick, globals, false);
+        return new GlobalsView(this, tick, globals, globals, false);
+    }
+
+    public List<SelectionState> getSelections() {
+        return selections;
+    }
+
+    GroupSection getGroups() {
+        return groups;
     }
 
     public boolean startsFork(long[] globals) {
@@ -91,7 +110,7 @@ public final class DeclaredPlan implements GlobalPlan {
             long[] globals, List<Sample> samples, int vertexCount, IntFunction<VertexView> vertices) {
         int[] incompleteSamples = findIncompleteSamples(globals);
         long[] histograms = new long[incompleteSamples.length * SampleSelection.BIN_COUNT];
-        var view = new GlobalsView(this, 0, globals, false);
+        var view = new GlobalsView(this, 0, globals, globals, false);
         for (int position = 0; position < incompleteSamples.length; position++) {
             Sample sample = samples.get(incompleteSamples[position]);
             int offset = getSampleOffset(sample.index());
@@ -115,7 +134,7 @@ public final class DeclaredPlan implements GlobalPlan {
     public long[] createInitialGlobals() {
         long[] globals = Arrays.copyOf(emptyContributions, forkFlagOffset + 1);
         publishAggregates(globals);
-        return globals;
+        return groups.appendInitialState(globals);
     }
 
     @Override
@@ -147,12 +166,15 @@ public final class DeclaredPlan implements GlobalPlan {
                         getTriggerOffset(inFork),
                         TriggerState.WORD_COUNT));
         globals[forkFlagOffset] = 1;
-        return globals;
+        beginSelections(globals, tick + 1);
+        return groups.inheritState(globals, parentPlan.groups, parentGlobals, tick);
     }
 
     @Override
     public boolean needsSetup(long[] globals) {
-        return findIncompleteSamples(globals).length > 0;
+        return findIncompleteSamples(globals).length > 0
+                || (!selections.isEmpty()
+                        && selections.stream().anyMatch(state -> state.findIncompleteClasses(globals).length > 0));
     }
 
     @Override
@@ -170,12 +192,18 @@ public final class DeclaredPlan implements GlobalPlan {
             }
             firstBin += SampleSelection.BIN_COUNT;
         }
+        for (SelectionState state : selections) {
+            firstBin = state.applyRound(next, sums, firstBin);
+        }
         return next;
     }
 
     @Override
     public boolean wakesAllShards(int tick, long[] globals) {
-        return tick == 0 || startsFork(globals) || createView(tick, globals).wakesAllVertices();
+        return tick == 0
+                || startsFork(globals)
+                || createView(tick, globals).wakesAllVertices()
+                || selections.stream().anyMatch(state -> state.getTick(globals) != 0);
     }
 
     @Override
@@ -202,7 +230,13 @@ public final class DeclaredPlan implements GlobalPlan {
                 next[index] = aggregate.reduction().apply(next[index], contribution[index]);
             }
         }
-        return next;
+        beginSelections(next, tick + 1);
+        return groups.advanceState(next, tick, contributions, emptyContributions.length);
+    }
+
+    @Override
+    public long[] selectShardGlobals(long[] globals) {
+        return groups.removeTables(globals);
     }
 
     @Override
@@ -238,6 +272,13 @@ public final class DeclaredPlan implements GlobalPlan {
         System.arraycopy(globals, aggregatesOffset, globals, visibleAggregatesOffset, aggregateCount);
     }
 
+    private void beginSelections(long[] globals, int tick) {
+        if (!selections.isEmpty()) {
+            GlobalsView view = createView(tick, globals);
+            selections.forEach(state -> state.beginSelection(globals, view));
+        }
+    }
+
     private int[] findIncompleteSamples(long[] globals) {
         return IntStream.range(0, declarations.sampleCounts().size())
                 .filter(index -> !SampleSelection.isComplete(globals, getSampleOffset(index)))
@@ -245,7 +286,7 @@ public final class DeclaredPlan implements GlobalPlan {
     }
 
     private void checkLength(long[] globals) {
-        if (globals.length != forkFlagOffset + 1) {
+        if (groups.triggers().isEmpty() ? globals.length != groups.offset() : globals.length <= groups.offset()) {
             throw new IllegalArgumentException(
                     "globals.length=" + globals.length + ", expected " + (forkFlagOffset + 1));
         }

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.global;
 
+import io.tickgraph.api.ActiveGroups;
 import io.tickgraph.api.Aggregate;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.Sample;
@@ -11,8 +12,10 @@ import io.tickgraph.api.VertexView;
  * The run-wide values that model code reads during {@code tick}.
  *
  * @param globals the previous tick's counters with this tick's triggers and visible aggregates
+ * @param previousGlobals the globals after the previous tick; valid only in the view of a vertex
  */
-public record GlobalsView(DeclaredPlan plan, int tick, long[] globals, boolean wakesAllVertices) implements TickView {
+public record GlobalsView(DeclaredPlan plan, int tick, long[] globals, long[] previousGlobals, boolean wakesAllVertices)
+        implements TickView {
     @Override
     public int getTick() {
         return tick;
@@ -30,6 +33,15 @@ public record GlobalsView(DeclaredPlan plan, int tick, long[] globals, boolean w
 
     public int getActivationTick(Trigger trigger) {
         return TriggerState.getActivationTick(globals, plan.getTriggerOffset(trigger));
+    }
+
+    public boolean wasActive(Trigger trigger) {
+        return TriggerState.getActivationTick(previousGlobals, plan.getTriggerOffset(trigger)) >= 0;
+    }
+
+    /** Returns the active groups by trigger. The cost is linear in their number. */
+    public ActiveGroups[] decodeActiveGroups() {
+        return plan.getGroups().readActiveGroups(previousGlobals);
     }
 
     public long getCounter(Counter counter) {

@@ -2,20 +2,31 @@ package io.tickgraph.engine.global;
 
 import io.tickgraph.api.Aggregate;
 import io.tickgraph.api.Counter;
+import io.tickgraph.api.GroupThreshold;
+import io.tickgraph.api.GroupTrigger;
 import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.Quota;
 import io.tickgraph.api.Reduction;
 import io.tickgraph.api.Sample;
+import io.tickgraph.api.Selection;
 import io.tickgraph.api.Threshold;
 import io.tickgraph.api.Trigger;
 import io.tickgraph.api.TriggerRule;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
 import java.util.List;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** The part of a model definition that a coordinator needs, and its stored form. */
 record PlanDeclarations(
-        List<Counter> counters, List<Aggregate> aggregates, List<Trigger> triggers, List<Long> sampleCounts) {
+        List<Counter> counters,
+        List<Aggregate> aggregates,
+        List<Trigger> triggers,
+        List<Long> sampleCounts,
+        List<GroupTrigger> groupTriggers,
+        List<Selection> selections) {
     private static final int FORMAT_VERSION = 1;
 
     static PlanDeclarations extractFrom(ModelDefinition model) {
@@ -23,7 +34,9 @@ record PlanDeclarations(
                 model.counters(),
                 model.aggregates(),
                 model.triggers(),
-                model.samples().stream().map(Sample::count).toList());
+                model.samples().stream().map(Sample::count).toList(),
+                model.groupTriggers(),
+                model.selections());
     }
 
     static PlanDeclarations decodeDeclarations(byte[] encoded) {
@@ -31,12 +44,19 @@ record PlanDeclarations(
         input.readVersion("global plan", FORMAT_VERSION);
         List<Counter> counters =
                 input.readList(index -> new Counter(index, input.readString(), input.readCount(1) == 1));
+        List<Aggregate> aggregates = input.readList(
+                index -> new Aggregate(index, input.readString(), Reduction.valueOf(input.readString())));
+        List<Trigger> triggers =
+                input.readList(index -> new Trigger(index, input.readString(), readRule(input, counters)));
+        List<Long> sampleCounts = input.readList(_ -> input.readVarint());
+        boolean isAtEnd = input.getRemainingBytes() == 0; // Release 0.1.0 stored no further lists.
         return new PlanDeclarations(
                 counters,
-                input.readList(
-                        index -> new Aggregate(index, input.readString(), Reduction.valueOf(input.readString()))),
-                input.readList(index -> new Trigger(index, input.readString(), readRule(input, counters))),
-                input.readList(_ -> input.readVarint()));
+                aggregates,
+                triggers,
+                sampleCounts,
+                isAtEnd ? List.of() : input.readList(index -> readGroupTrigger(input, index)),
+                isAtEnd ? List.of() : input.readList(index -> readSelection(input, index, triggers)));
     }
 
     byte[] encodeDeclarations() {
@@ -55,7 +75,66 @@ record PlanDeclarations(
             writeRule(output, trigger.rule());
         });
         output.writeList(sampleCounts, output::writeVarint);
+        output.writeList(groupTriggers, trigger -> writeGroupTrigger(output, trigger));
+        output.writeList(selections, selection -> writeSelection(output, selection));
         return output.copyBytes();
+    }
+
+    private static void writeGroupTrigger(ByteWriter output, GroupTrigger trigger) {
+        GroupThreshold threshold = trigger.threshold();
+        output.writeString(trigger.name());
+        IntStream.of(threshold.firstTick(), threshold.windowTicks()).forEach(output::writeVarint);
+        DoubleStream.of(threshold.perCount(), threshold.onLevel(), threshold.offLevel())
+                .forEach(value -> writeDouble(output, value));
+        IntStream.of(threshold.delayTicks(), threshold.durationTicks(), threshold.maxActivations())
+                .forEach(output::writeVarint);
+    }
+
+    private static GroupTrigger readGroupTrigger(ByteReader input, int index) {
+        return new GroupTrigger(
+                index,
+                input.readString(),
+                new GroupThreshold(
+                        input.readCount(),
+                        input.readCount(),
+                        readDouble(input),
+                        readDouble(input),
+                        readDouble(input),
+                        input.readCount(),
+                        input.readCount(),
+                        input.readCount()));
+    }
+
+    private static void writeSelection(ByteWriter output, Selection selection) {
+        Quota quota = selection.quota();
+        output.writeString(selection.name());
+        LongStream.of(selection.trigger().index(), quota.count(), quota.periodTicks(), quota.classCount())
+                .forEach(output::writeVarint);
+        output.writeList(quota.weights(), weight -> writeDouble(output, weight));
+        output.writeSigned(selection.key());
+    }
+
+    /** The stored form has no classifier, since a coordinator runs no model code. */
+    private static Selection readSelection(ByteReader input, int index, List<Trigger> triggers) {
+        return new Selection(
+                index,
+                input.readString(),
+                triggers.get(input.readCount(triggers.size() - 1)),
+                new Quota(
+                        input.readVarint(),
+                        input.readCount(),
+                        input.readCount(),
+                        input.readList(_ -> readDouble(input))),
+                _ -> Selection.NO_CLASS,
+                input.readSigned());
+    }
+
+    private static void writeDouble(ByteWriter output, double value) {
+        output.writeFixed(Double.doubleToLongBits(value), Double.BYTES);
+    }
+
+    private static double readDouble(ByteReader input) {
+        return Double.longBitsToDouble(input.readFixed(Double.BYTES));
     }
 
     private static void writeRule(ByteWriter output, TriggerRule rule) {

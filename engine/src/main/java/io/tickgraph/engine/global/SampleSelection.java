@@ -26,6 +26,10 @@ final class SampleSelection {
         return globals[offset + SELECTED_COUNT];
     }
 
+    static long getUnsignedBound(long[] globals, int offset) {
+        return globals[offset + BOUND];
+    }
+
     static boolean isSelected(long[] globals, int offset, long rank) {
         return rank <= (globals[offset + BOUND] ^ Long.MIN_VALUE) && getSelectedCount(globals, offset) > 0;
     }

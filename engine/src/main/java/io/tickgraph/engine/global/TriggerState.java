@@ -6,15 +6,12 @@ import io.tickgraph.api.TriggerRule;
 
 /** The words of one trigger in the globals. All zero is the initial state. */
 final class TriggerState {
-    static final int WORD_COUNT = 3;
+    static final int WORD_COUNT = 1 + Latch.WORD_COUNT;
 
     /** The activation tick plus one; 0 while the trigger is inactive. */
     private static final int ACTIVATION = 0;
 
-    /** The tick from which the threshold holds, at least 1; 0 while its latch is disengaged. */
-    private static final int LATCH_START = 1;
-
-    private static final int ENGAGEMENT_COUNT = 2;
+    private static final int LATCH = 1;
 
     private TriggerState() {}
 
@@ -52,18 +49,7 @@ final class TriggerState {
         for (Counter counter : threshold.counters()) {
             level += globals[counter.index()];
         }
-        long start = globals[offset + LATCH_START];
-        int delayTicks = start == 0 ? threshold.delayTicks() : 0;
-        if (start != 0 && tick >= start + threshold.durationTicks() && level < threshold.offLevel()) {
-            start = 0;
-        }
-        if (start == 0
-                && globals[offset + ENGAGEMENT_COUNT] < threshold.maxActivations()
-                && level >= threshold.onLevel()) {
-            start = (long) tick + delayTicks;
-            globals[offset + ENGAGEMENT_COUNT]++;
-        }
-        globals[offset + LATCH_START] = start;
-        return start != 0 && tick >= start;
+        return Latch.advanceLatch(
+                threshold, tick, level >= threshold.onLevel(), level < threshold.offLevel(), globals, offset + LATCH);
     }
 }

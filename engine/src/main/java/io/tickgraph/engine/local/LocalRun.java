@@ -121,11 +121,12 @@ public final class LocalRun implements AutoCloseable {
         int[] shards = IntStream.range(0, executors.length)
                 .filter(shard -> wakesAllShards || nextWakeTicks[shard] == tick)
                 .toArray();
+        long[] shardGlobals = plan.selectShardGlobals(globals);
         var results = new TickResult[shards.length];
         var sentOutboxes = new Outbox[shards.length];
         boolean[] hasBatch = new boolean[executors.length];
         pool.runTasks(shards.length, index -> {
-            results[index] = executors[shards[index]].executeTick(tick, globals, gatherInbox(shards[index]));
+            results[index] = executors[shards[index]].executeTick(tick, shardGlobals, gatherInbox(shards[index]));
             sentOutboxes[index] = new Outbox(shards[index], results[index].outbox());
             markDestinations(results[index].outbox(), hasBatch);
             executors[shards[index]].prepareNextTick(); // While the shard is still in this core's cache.

@@ -15,6 +15,7 @@ import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.output.OutputCollector;
+import io.tickgraph.engine.selection.ShardSelection;
 import io.tickgraph.engine.signal.ShardSignals;
 import io.tickgraph.engine.signal.ShardTopology;
 import io.tickgraph.engine.state.ShardState;
@@ -23,6 +24,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
+import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Orders the steps of a shard's tick: deliver signals, find the active vertices, run the model, encode the results. */
@@ -64,7 +67,14 @@ final class ColumnarExecutor implements ShardExecutor {
         schedule = new ShardSchedule(model.timers(), state, graph.getVertexCount());
         signals = new ShardSignals(program.signalProgram(), topology, state, arena);
         output = new OutputCollector(model, graph);
-        updater = new VertexUpdater(program, graph, state, schedule, signals, output);
+        updater = new VertexUpdater(
+                program,
+                graph,
+                state,
+                schedule,
+                signals,
+                output,
+                ShardSelection.createSelections(plan, graph, state, arena));
         lastTick.set(-1);
         state.addCheckedState("last tick", lastTick);
         state.addCheckedState("next wake tick", nextWakeTick);
@@ -73,8 +83,11 @@ final class ColumnarExecutor implements ShardExecutor {
 
     @Override
     public long[] computeSetup(long[] globals) {
-        return accessState(() -> updater.runSetupRound(
-                vertices -> plan.computeHistograms(globals, model.samples(), graph.getVertexCount(), vertices)));
+        return accessState(() -> LongStream.concat(
+                        Arrays.stream(updater.runSetupRound(vertices ->
+                                plan.computeHistograms(globals, model.samples(), graph.getVertexCount(), vertices))),
+                        updater.computeSelectionTerms(globals, getLastTick()))
+                .toArray());
     }
 
     @Override
@@ -111,7 +124,7 @@ final class ColumnarExecutor implements ShardExecutor {
         return new TickResult(
                 signals.encodeOutbox(),
                 state.getDigest(),
-                output.getContributions(),
+                updater.drainContributions(),
                 (int) nextWakeTick.get(),
                 sentCount,
                 appliedCount,

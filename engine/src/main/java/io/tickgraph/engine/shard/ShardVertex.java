@@ -1,14 +1,17 @@
 package io.tickgraph.engine.shard;
 
+import io.tickgraph.api.ActiveGroups;
 import io.tickgraph.api.Aggregate;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.Edge;
 import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
+import io.tickgraph.api.GroupTrigger;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.api.Sample;
+import io.tickgraph.api.Selection;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Timer;
 import io.tickgraph.api.Trigger;
@@ -16,7 +19,9 @@ import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexAttribute;
 import io.tickgraph.engine.global.DeclaredPlan;
 import io.tickgraph.engine.global.GlobalsView;
+import io.tickgraph.engine.global.GroupDeltas;
 import io.tickgraph.engine.output.OutputCollector;
+import io.tickgraph.engine.selection.ShardSelection;
 import io.tickgraph.engine.signal.AttributeValues;
 import io.tickgraph.engine.signal.BroadcastSender;
 import io.tickgraph.engine.signal.EdgeSender;
@@ -27,6 +32,7 @@ import io.tickgraph.engine.state.FieldColumn;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.graph.GraphShard;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cursor through which model code accesses one shard. It is the sharded engine's only implementation of
@@ -45,12 +51,15 @@ final class ShardVertex implements Vertex {
     private final ShardSchedule schedule;
     private final ShardSignals signals;
     private final OutputCollector output;
+    private final ShardSelection[] selections;
+    private final GroupDeltas groupDeltas = new GroupDeltas();
     private final List<RandomStream> randomStreams;
 
     /** The tick key of each random stream for draw index 0. */
     private final long[] tickKeys;
 
     private GlobalsView view;
+    private ActiveGroups @Nullable [] activeGroups;
     private long[] contributions;
     private int tick;
     private Phase phase = Phase.REGULAR;
@@ -72,7 +81,9 @@ final class ShardVertex implements Vertex {
             ShardState state,
             ShardSchedule schedule,
             ShardSignals signals,
-            OutputCollector output) {
+            OutputCollector output,
+            ShardSelection[] selections) {
+        this.selections = selections;
         this.graph = graph;
         this.state = state;
         this.schedule = schedule;
@@ -91,11 +102,21 @@ final class ShardVertex implements Vertex {
     /** Must follow {@link OutputCollector#beginTick}. */
     void setView(GlobalsView tickView) {
         view = tickView;
+        activeGroups = null;
         tick = tickView.tick();
         contributions = output.getContributions();
         for (int index = 0; index < tickKeys.length; index++) {
             tickKeys[index] = randomStreams.get(index).computeTickKey(tick, 0);
         }
+    }
+
+    /** Returns the contributions of the finished tick. */
+    long[] drainContributions() {
+        return groupDeltas.drainDeltas(contributions);
+    }
+
+    int getVertexIndex() {
+        return vertex;
     }
 
     Phase getPhase() {
@@ -336,6 +357,31 @@ final class ShardVertex implements Vertex {
     @Override
     public int getActivationTick(Trigger trigger) {
         return view.getActivationTick(trigger);
+    }
+
+    @Override
+    public boolean wasActive(Trigger trigger) {
+        return view.wasActive(trigger);
+    }
+
+    @Override
+    public void addToGroup(GroupTrigger trigger, long group, GroupTrigger.Measure measure, long delta) {
+        abortIfEarly();
+        groupDeltas.addDelta(trigger, group, measure, delta);
+    }
+
+    @Override
+    public ActiveGroups getActiveGroups(GroupTrigger trigger) {
+        abortIfEarly();
+        if (activeGroups == null) {
+            activeGroups = view.decodeActiveGroups();
+        }
+        return activeGroups[trigger.index()];
+    }
+
+    @Override
+    public boolean isSelected(Selection selection) {
+        return selections[selection.index()].isSelected(vertex);
     }
 
     @Override

@@ -8,15 +8,19 @@ import io.tickgraph.engine.global.GlobalsView;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.output.OutputCollector;
+import io.tickgraph.engine.selection.ShardSelection;
 import io.tickgraph.engine.signal.ShardSignals;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.engine.state.UndoLog;
 import io.tickgraph.graph.GraphShard;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +48,7 @@ final class VertexUpdater {
     private final ShardSignals signals;
     private final OutputCollector output;
     private final ShardVertex cursor;
+    private final ShardSelection[] selections;
     private final IndexSet activeVertices;
     private final IndexSet earlyVertices;
 
@@ -59,7 +64,9 @@ final class VertexUpdater {
             ShardState state,
             ShardSchedule schedule,
             ShardSignals signals,
-            OutputCollector output) {
+            OutputCollector output,
+            ShardSelection[] selections) {
+        this.selections = selections;
         this.graph = graph;
         this.schedule = schedule;
         this.signals = signals;
@@ -67,7 +74,9 @@ final class VertexUpdater {
         triggers = program.model().triggers();
         updateLoop = program.updateLoop();
         undoLog = state.getUndoLog();
-        cursor = new ShardVertex(program, graph, state, schedule, signals, output);
+        cursor = new ShardVertex(program, graph, state, schedule, signals, output, selections);
+        // Setup rounds read the state before the tick, so early updates would always be rolled back.
+        nextAttemptTick = selections.length > 0 ? Long.MAX_VALUE : 0;
         activeVertices = new IndexSet(graph.getVertexCount());
         earlyVertices = new IndexSet(graph.getVertexCount());
         state.addCheckedState("active vertices", activeVertices);
@@ -119,6 +128,10 @@ final class VertexUpdater {
             rollBackEarlyUpdates();
             beginEffects(view);
         }
+        for (ShardSelection selection : selections) {
+            buildIndexIfNeeded(selection, view.globals(), view.tick());
+            selection.beginTick(view, startsFork);
+        }
     }
 
     void visitAllVertices(int tick, ShardVertex.Phase phase, Consumer<Vertex> visitor) {
@@ -141,11 +154,18 @@ final class VertexUpdater {
             schedule.addDueVertices(view.tick(), activeVertices);
         }
         signals.wakeRecipients(view.tick(), activeVertices);
+        for (ShardSelection selection : selections) {
+            selection.wakeVertices(activeVertices);
+        }
         earlyView = null;
         cursor.setPhase(ShardVertex.Phase.REGULAR);
-        visitVertices(view.tick(), updateLoop);
+        visitVertices(view.tick(), selections.length == 0 ? updateLoop : this::updateAndClassify);
         earlyVertices.clear();
         activeVertices.clear();
+    }
+
+    long[] drainContributions() {
+        return cursor.drainContributions();
     }
 
     /** Runs a setup round, which receives a function from a vertex index to its view. */
@@ -155,6 +175,33 @@ final class VertexUpdater {
             return round.apply(cursor::moveToVertex);
         } catch (Throwable failure) {
             throw wrapFailure("in a sample predicate", failure);
+        }
+    }
+
+    /** Returns the terms of all selections in a setup round. */
+    LongStream computeSelectionTerms(long[] globals, int lastTick) {
+        for (ShardSelection selection : selections) {
+            buildIndexIfNeeded(selection, globals, lastTick + 1);
+        }
+        return Stream.of(selections)
+                .flatMapToLong(selection -> Arrays.stream(selection.computeTerm(globals, lastTick)));
+    }
+
+    private void buildIndexIfNeeded(ShardSelection selection, long[] globals, int tick) {
+        if (selection.startIndex(globals)) {
+            visitAllVertices(
+                    tick,
+                    ShardVertex.Phase.REGULAR,
+                    vertex -> selection.classifyVertex(cursor.getVertexIndex(), vertex));
+        }
+    }
+
+    private void updateAndClassify(ShardVertex vertex, int count) {
+        updateLoop.updateVertices(vertex, count);
+        for (ShardSelection selection : selections) {
+            for (int position = 0; selection.isIndexed() && position < count; position++) {
+                selection.classifyVertex(vertex.moveTo(position).getVertexIndex(), vertex);
+            }
         }
     }
 

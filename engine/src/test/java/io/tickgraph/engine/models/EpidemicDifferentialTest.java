@@ -55,7 +55,7 @@ class EpidemicDifferentialTest extends ModelTestBase {
     @MethodSource("generateSeeds")
     void equalsNaiveImplementationWithAndWithoutForks(long seed) throws IOException {
         var random = new SplittableRandom(seed);
-        var generator = new RandomScenario(random);
+        var generator = new RandomScenario(random, random.nextBoolean() ? "region" : "sex");
         boolean directed = random.nextInt(4) == 0;
         List<TestEdge> edges = generateEdges(random, directed);
         Graph graph = createGraph(
@@ -101,12 +101,10 @@ class EpidemicDifferentialTest extends ModelTestBase {
         OutputRecorder reference = OutputRecorder.runReference(graph, models);
         OutputRecorder sharded = OutputRecorder.runSharded(graph, getGraphPath(0), models);
         for (int tick = 0; tick < expected.size(); tick++) {
+            TickOutput expectedOutput = expected.get(tick).selectOutputsOf(models.get(tick));
             assertEquals(
-                    expected.get(tick),
-                    reference.ticks.get(tick),
-                    "reference engine, tick=" + tick + ", " + description);
-            assertEquals(
-                    expected.get(tick), sharded.ticks.get(tick), "sharded engine, tick=" + tick + ", " + description);
+                    expectedOutput, reference.ticks.get(tick), "reference engine, tick=" + tick + ", " + description);
+            assertEquals(expectedOutput, sharded.ticks.get(tick), "sharded engine, tick=" + tick + ", " + description);
         }
         assertEquals(reference.digests, sharded.digests, description);
     }
@@ -119,9 +117,15 @@ class EpidemicDifferentialTest extends ModelTestBase {
             for (String keys : random.nextBoolean() ? generator.generateSeeds(stage) : List.<String>of()) {
                 entries.add(new Entry(keys, "tick", seedTick, stage > 0));
             }
+            // More filtered closures than a payload has membership bits.
+            for (int count = random.nextInt(6) == 0 ? 14 : 0; count > 0; count--) {
+                entries.add(new Entry(generator.generateNarrowClosure(), "start", stageTicks[stage], stage > 0));
+            }
             for (int count = random.nextInt(4 - stage); count > 0; count--) {
                 String keys = RandomScenario.joinKeys(
-                        generator.generateIntervention(), generator.selectRarely("end=" + (stageTicks[stage] + 8)));
+                        generator.generateIntervention(
+                                entries.stream().anyMatch(entry -> entry.keys.contains("tests_per_day"))),
+                        generator.selectRarely("end=" + (stageTicks[stage] + 8)));
                 // Without waning, a later fork may add the first way back to eligibility.
                 keys += keys.contains("count=") && !disease.contains("from='V'") ? ", repeat=false" : "";
                 entries.add(new Entry(

@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Generates the parts of small epidemic scenarios, as TOML. A table is returned without its braces. */
-record RandomScenario(SplittableRandom random) {
+record RandomScenario(SplittableRandom random, String groupAttribute) {
     static final int PERSON_COUNT = 150;
     static final int LAST_TICK = 24;
 
@@ -68,28 +68,37 @@ record RandomScenario(SplittableRandom random) {
     }
 
     /** Returns an intervention without {@code start} and {@code end}. */
-    String generateIntervention() {
-        String effect = switch (random.nextInt(4)) {
+    String generateIntervention(boolean hasTesting) {
+        String effect = switch (random.nextInt(6)) {
             case 0 ->
                 joinKeys(
                         "type='closure'",
                         selectOption("", "layers='school'"),
                         selectOption("", "", "factor=0.4", "factor=3"));
-            case 1 -> joinKeys("type='isolation'", generateDetection());
+            case 1 -> joinKeys("type='isolation'", generateDetection(hasTesting));
             case 2 ->
                 joinKeys(
                         "type='tracing'",
-                        generateDetection(),
+                        generateDetection(hasTesting),
                         selectRarely("layers='school'"),
                         selectRarely("contact_probability=0.5"));
+            case 3 ->
+                joinKeys(
+                        "type='testing', tests_per_day=" + selectOption("7", "40", "200"),
+                        selectOption("", "weights={I=20, A=3, E=3, S=0.5}"),
+                        selectRarely("states='I'"),
+                        selectRarely("sensitivity=0.6", "specificity=0.9"),
+                        selectOption("", "delay=2"));
+            case 4 ->
+                joinKeys(
+                        "type='vaccination', doses_per_day=" + selectOption("1", "9", "60"),
+                        generateDose(),
+                        selectOption("", "priority=[{age={min=65}}, {sex='f'}, {age={min=30}}]"),
+                        selectRarely("repeat=true"));
             default ->
                 joinKeys(
                         "type='vaccination'",
-                        selectOption(
-                                "from='S', to='V'",
-                                "from=['S', 'R'], to='V'",
-                                "efficacy=0.5",
-                                "efficacy=0.9, from='S'"),
+                        generateDose(),
                         selectOption("", "count=30"),
                         selectOption("", "rollout=6"),
                         selectOption("", "probability=0.2"));
@@ -99,18 +108,45 @@ record RandomScenario(SplittableRandom random) {
                 selectOption("", "where=" + selectOption(FILTERS)),
                 selectRarely("compliance=0.6"),
                 selectRarely("weekdays=['mon', 'tue', 'sat']"),
-                effect.contains("rollout") ? "" : selectOption("", "threshold={" + generateThreshold() + "}"));
+                effect.contains("rollout")
+                        ? ""
+                        : selectOption(
+                                "",
+                                "threshold={" + generateThreshold(!effect.matches(".*(doses|tests)_per_day.*")) + "}"));
     }
 
-    private String generateDetection() {
+    String generateNarrowClosure() {
+        int age = random.nextInt(90);
         return joinKeys(
-                "states=" + selectOption("'I'", "['E', 'A']"),
+                "type='closure', where={"
+                        + selectOption(
+                                "age=" + age,
+                                "age=" + List.of(age, age + 5),
+                                "age={min=" + age + ", max=" + (age + 6.5) + "}")
+                        + selectRarely(", sex='m'", ", region=1070") + "}",
+                selectOption("", "factor=0.5", "factor=1.5, layers='home'"),
+                selectRarely("compliance=0.5"));
+    }
+
+    private String generateDose() {
+        return selectOption("from='S', to='V'", "from=['S', 'R'], to='V'", "efficacy=0.5", "efficacy=0.9, from='S'");
+    }
+
+    private String generateDetection(boolean hasTesting) {
+        return joinKeys(
+                hasTesting && random.nextInt(4) > 0
+                        ? "source='testing'"
+                        : "states=" + selectOption("'I'", "['E', 'A']"),
                 "duration=" + random.nextInt(1, 6),
-                selectOption("", "probability=0.5"));
+                selectOption("", "probability=0.5"),
+                selectRarely("cases_per_day=2"));
     }
 
-    private String generateThreshold() {
+    private String generateThreshold(boolean mayBeRegional) {
         return joinKeys(
+                mayBeRegional ? selectOption("", "by='" + groupAttribute + "'") : "",
+                selectRarely("window=3"),
+                selectRarely("per=100"),
                 "counters=" + selectOption("'I'", "['I', 'A']", "'new_E'"),
                 "on=" + random.nextInt(4, 10),
                 selectOption("", "off=4"),

@@ -1,50 +1,71 @@
 package io.tickgraph.models.epidemic;
 
+import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.Threshold;
 import io.tickgraph.api.TickView;
 import io.tickgraph.api.Trigger;
 import io.tickgraph.api.TriggerRule;
+import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexView;
 import org.jspecify.annotations.Nullable;
 
 /**
  * When an intervention is active.
  *
- * @param trigger null without a threshold, since the state of a trigger is sent to every shard in every tick
+ * @param trigger null without a run-wide threshold, since the state of a trigger is sent to every shard in every tick
+ * @param level null without a threshold by group
  */
-record Activity(ActiveTicks ticks, @Nullable Trigger trigger) {
+record Activity(
+        ActiveTicks ticks,
+        @Nullable Trigger trigger,
+        @Nullable GroupLevel level) {
+    Activity(ActiveTicks ticks) {
+        this(ticks, null, null);
+    }
+
     static Activity declareActivity(Configuration configuration, InterventionEntry entry, TriggerRule.Wake wake) {
         ActiveTicks ticks = entry.parseTicks();
-        Parameter threshold = entry.table().get("threshold");
-        if (!threshold.isPresent()
-                && wake == TriggerRule.Wake.NEVER
-                && (configuration.isAncestor() || !configuration.hasStoredTriggers())) {
-            return new Activity(ticks, null);
-        }
+        ModelBuilder builder = configuration.builder();
         if (configuration.isAncestor()
-                && !ticks.containsTick(
-                        configuration.builder().getParameters().getHistory().getForkTick())) {
-            return new Activity(ticks, null);
+                && !ticks.containsTick(builder.getParameters().getHistory().getForkTick())) {
+            return new Activity(ticks);
         }
-        TriggerRule rule = ticks.createRule().withWake(wake);
+        boolean needsTrigger = hasRunWideThreshold(entry)
+                || wake != TriggerRule.Wake.NEVER
+                || (configuration.hasStoredTriggers() && !configuration.isAncestor());
+        return new Activity(
+                ticks,
+                needsTrigger ? declareTrigger(configuration, entry, wake) : null,
+                GroupLevel.isUsedBy(entry)
+                        ? GroupLevel.declareLevel(configuration.declarations(), entry, builder.getGraph())
+                        : null);
+    }
+
+    static Trigger declareTrigger(Configuration configuration, InterventionEntry entry, TriggerRule.Wake wake) {
+        TriggerRule rule = entry.parseTicks().createRule().withWake(wake);
         // Of an ancestor's trigger, only the activity that the fork inherits is read.
-        if (threshold.isPresent() && !configuration.isAncestor()) {
-            rule = rule.withThreshold(parseThreshold(threshold, configuration.outputs()));
+        if (hasRunWideThreshold(entry) && !configuration.isAncestor()) {
+            rule = rule.withThreshold(parseThreshold(
+                    entry.table().get("threshold"), configuration.counting().counters()));
             if (entry.replacesAnother()) {
                 configuration
                         .builder()
                         .requireCorrectedRule("the threshold of an intervention that replaces another in a fork");
             }
         }
-        return new Activity(
-                ticks, configuration.declarations().declareTrigger("interventions." + entry.formatIdentity(), rule));
+        return configuration.declarations().declareTrigger("interventions." + entry.formatIdentity(), rule);
     }
 
-    private static Threshold parseThreshold(Parameter threshold, Outputs outputs) {
+    private static boolean hasRunWideThreshold(InterventionEntry entry) {
+        return entry.table().get("threshold").isPresent() && !GroupLevel.isUsedBy(entry);
+    }
+
+    private static Threshold parseThreshold(Parameter threshold, Counters counters) {
         long onLevel = threshold.get("on").asLongIn(0, Long.MAX_VALUE);
         Parameter duration = threshold.get("duration");
         return new Threshold(
-                outputs.parseCounters(threshold.get("counters")),
+                counters.parseCounters(threshold.get("counters")),
                 onLevel,
                 threshold
                         .get("off")
@@ -54,7 +75,19 @@ record Activity(ActiveTicks ticks, @Nullable Trigger trigger) {
                 threshold.get("max_activations").asIntIn(1, Integer.MAX_VALUE, Integer.MAX_VALUE));
     }
 
-    /** Returns whether the intervention is active in a tick that {@link #ticks} contains. */
+    boolean isActiveFor(Vertex person) {
+        return ticks.containsTick(person.getTick())
+                && isTriggered(person)
+                && (level == null || person.getActiveGroups(level.trigger()).isActive(level.getGroup(person)));
+    }
+
+    /** Returns whether the threshold, if any, held for {@code person} in the tick before that of {@code view}. */
+    boolean wasTriggeredFor(Vertex view, VertexView person) {
+        return (trigger == null || view.wasActive(trigger))
+                && (level == null || view.getActiveGroups(level.trigger()).wasActive(level.getGroup(person)));
+    }
+
+    /** Returns whether the run-wide threshold, if any, holds. */
     boolean isTriggered(TickView view) {
         return trigger == null || view.isActive(trigger);
     }

@@ -25,6 +25,15 @@ final class Attributes {
         return findAttribute(parameter, parameter.asString(), graph.vertexAttributes());
     }
 
+    static VertexAttribute parseGroupAttribute(Parameter parameter, GraphSchema graph) {
+        VertexAttribute attribute = parseVertexAttribute(parameter, graph);
+        if (attribute.type() == ValueType.REAL) {
+            throw parameter.createError(
+                    "expected an integer or category attribute, but '" + attribute.name() + "' has real values");
+        }
+        return attribute;
+    }
+
     /** Returns the value that an integer or category attribute has for the integer or label in {@code parameter}. */
     static long parseValue(Parameter parameter, Attribute attribute) {
         return switch (attribute.type()) {

@@ -1,56 +1,68 @@
 package io.tickgraph.models.epidemic;
 
-import io.tickgraph.api.EdgeFunction;
-import io.tickgraph.api.EdgeSignal;
+import io.tickgraph.api.Counter;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Vertex;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Isolation of detected cases and tracing of their contacts.
  *
  * @param usesIsolation whether anyone can be isolated, by this stage or by an ancestor
+ * @param needsEveryUpdate whether a case can arise without a change of state
  */
 record CaseResponse(
         PersonFields fields,
         boolean usesIsolation,
         boolean usesTracing,
+        boolean needsEveryUpdate,
         boolean[] detectedStates,
         TickCache<CaseRule[]> isolationRules,
         BySendingTick<TracingRules> tracing,
-        BySendingTick<SignalType> tracingSignal) {
-    private record TracingFunction(BySendingTick<TracingRules> tracing) implements EdgeFunction {
-        @Override
-        public boolean apply(EdgeSignal signal) {
-            return tracing.getRules(signal.getTick()).traceEdge(signal);
-        }
-    }
+        BySendingTick<SignalType> tracingSignal,
+        @Nullable Testing testing,
+        CaseCounters counters) {
+    record CaseCounters(
+            Counting counting,
+            @Nullable Counter detected,
+            @Nullable Counter traced,
+            @Nullable Counter isolated) {}
 
     static CaseResponse declareResponse(
             Configuration configuration,
+            @Nullable Testing testing,
             CaseRule[] isolationRules,
             BySendingTick<TracingRules> tracing,
             BySendingTick<SignalType> tracingSignal) {
         var detectedStates =
                 new boolean[configuration.stage().disease().states().size()];
-        Stream.concat(
+        List<CaseRule> rules = Stream.concat(
                         Stream.of(isolationRules),
                         Stream.of(tracing.current().rules()).map(TracingRules.Rule::detection))
-                .flatMapToInt(rule -> rule.states().stream())
-                .forEach(state -> detectedStates[state] = true);
+                .toList();
+        rules.stream().flatMapToInt(rule -> rule.states().stream()).forEach(state -> detectedStates[state] = true);
+        Counting counting = configuration.counting();
         return new CaseResponse(
                 configuration.fields(),
                 tracing.current().restrictions().usesIsolation(),
                 tracing.current().rules().length + tracing.inherited().rules().length > 0,
+                testing != null || rules.stream().anyMatch(rule -> rule.capacity() != null),
                 detectedStates,
-                TickCache.indexByTick(isolationRules, CaseRule::activity),
+                // A rule's waiting cases are dismissed in the tick after its last.
+                new TickCache<>(tick -> Stream.of(isolationRules)
+                        .filter(rule -> rule.activity().ticks().containsTick(tick)
+                                || rule.activity().ticks().containsTick(tick - 1))
+                        .toArray(CaseRule[]::new)),
                 tracing,
-                tracingSignal);
-    }
-
-    static SignalType declareSignal(SignalType.Builder signal, BySendingTick<TracingRules> tracing) {
-        return signal.withEdgeFunction(new TracingFunction(tracing)).buildUncombined(1);
+                tracingSignal,
+                testing,
+                new CaseCounters(
+                        counting,
+                        counting.findCounter("detected"),
+                        counting.findCounter("traced"),
+                        counting.findCounter("isolated")));
     }
 
     static List<InterventionEntry> listEntries(Stage stage) {
@@ -73,27 +85,50 @@ record CaseResponse(
         int sendingTick = person.getTick() - 1;
         int durationTicks = tracing.getRules(sendingTick).receiveSignals(person, tracingSignal.getRules(sendingTick));
         if (durationTicks > 0) {
-            fields.extendIsolation(person, durationTicks);
+            counters.counting.countEvent(person, counters.traced);
+            isolatePerson(person, durationTicks);
         }
     }
 
-    /** Applies the rules to a person who enters {@code state}. */
-    void handleEntry(Vertex person, int state) {
-        if (!detectedStates[state]) {
-            return;
+    /** Applies tests and rules to a person who ends the tick in {@code state}. */
+    void respondToCase(Vertex person, int state, boolean hasEntered) {
+        if (needsEveryUpdate || (usesIsolation && hasEntered && detectedStates[state])) {
+            applyRules(
+                    person,
+                    hasEntered ? state : StateChange.NONE,
+                    testing != null && testing.testPerson(person, state));
         }
+    }
+
+    private void applyRules(Vertex person, int enteredState, boolean hasPositiveResult) {
+        boolean isDetectedByAny = hasPositiveResult;
         for (CaseRule rule : isolationRules.getValue(person.getTick())) {
-            if (rule.detectsEntry(person, state) && rule.members().test(person)) {
-                fields.extendIsolation(person, rule.durationTicks());
+            boolean isDetected = rule.detectsCase(person, enteredState, hasPositiveResult);
+            isDetectedByAny |= isDetected;
+            if (rule.admitCase(person, isDetected && rule.members().test(person))) {
+                isolatePerson(person, rule.durationTicks());
             }
         }
         TracingRules.Rule[] tracingRules = tracing.current().rules();
         int ruleMask = 0;
         for (int index = 0; index < tracingRules.length; index++) {
-            ruleMask |= tracingRules[index].detection().detectsEntry(person, state) ? 1 << index : 0;
+            CaseRule rule = tracingRules[index].detection();
+            boolean isDetected = rule.detectsCase(person, enteredState, hasPositiveResult);
+            isDetectedByAny |= isDetected;
+            ruleMask |= rule.admitCase(person, isDetected) ? 1 << index : 0;
         }
         if (ruleMask != 0) {
             tracing.current().sendSignal(person, tracingSignal.current(), ruleMask);
         }
+        if (isDetectedByAny) {
+            counters.counting.countEvent(person, counters.detected);
+        }
+    }
+
+    private void isolatePerson(Vertex person, int durationTicks) {
+        if (!fields.isIsolated(person, person.getTick())) {
+            counters.counting.countEvent(person, counters.isolated);
+        }
+        fields.extendIsolation(person, durationTicks);
     }
 }

@@ -44,4 +44,12 @@ final class Cases {
         disease.transmissions().forEach(transmission -> infected.set(transmission.to()));
         return infected;
     }
+
+    /** Returns the states that can be infected and are not infected. */
+    static BitSet findSusceptibleStates(Disease disease) {
+        var states = new BitSet();
+        disease.transmissions().forEach(transmission -> states.or(transmission.from()));
+        states.andNot(findInfectedStates(disease));
+        return states;
+    }
 }

@@ -5,9 +5,9 @@ import io.tickgraph.api.ScenarioHistory;
 
 /** The declarations on which the seeds, interventions and signals of one stage are configured. */
 record Configuration(
-        ModelBuilder builder, Declarations declarations, Stage stage, PersonFields fields, Outputs outputs) {
+        ModelBuilder builder, Declarations declarations, Stage stage, PersonFields fields, Counting counting) {
     Configuration withStage(Stage other) {
-        return new Configuration(builder, declarations, other, fields, outputs);
+        return new Configuration(builder, declarations, other, fields, counting);
     }
 
     /** Returns whether the stage precedes the scenario's own. */

@@ -2,8 +2,11 @@ package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
+import io.tickgraph.api.GroupThreshold;
+import io.tickgraph.api.GroupTrigger;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.RandomStream;
+import io.tickgraph.api.Timer;
 import io.tickgraph.api.Trigger;
 import io.tickgraph.api.TriggerRule;
 import java.util.HashMap;
@@ -16,6 +19,9 @@ final class Declarations {
     private final Map<String, Field> fields = new HashMap<>();
     private final Map<String, RandomStream> streams = new HashMap<>();
     private final Map<String, Trigger> triggers = new HashMap<>();
+
+    private final Map<String, GroupTrigger> groupTriggers = new HashMap<>();
+    private final Map<String, Timer> timers = new HashMap<>();
 
     Declarations(ModelBuilder builder) {
         this.builder = builder;
@@ -36,5 +42,13 @@ final class Declarations {
 
     Trigger declareTrigger(String name, TriggerRule rule) {
         return triggers.computeIfAbsent(name, _ -> builder.addTrigger(name, rule));
+    }
+
+    GroupTrigger declareGroupTrigger(String name, GroupThreshold threshold) {
+        return groupTriggers.computeIfAbsent(name, _ -> builder.addGroupTrigger(name, threshold));
+    }
+
+    Timer declareTimer(String name) {
+        return timers.computeIfAbsent(name, builder::addTimer);
     }
 }

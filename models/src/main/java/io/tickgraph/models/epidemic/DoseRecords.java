@@ -32,7 +32,7 @@ final class DoseRecords {
     }
 
     static boolean allowsRepeat(Parameter table) {
-        return table.get("repeat").asBooleanOr(!table.get("count").isPresent());
+        return table.get("repeat").asBooleanOr(!table.get("count").isPresent() && !DailyDoses.isUsedBy(table));
     }
 
     private static String formatFieldName(InterventionEntry entry) {
@@ -41,7 +41,7 @@ final class DoseRecords {
 
     private static boolean needsRecord(InterventionEntry entry, StateGraph changes) {
         Parameter table = entry.table();
-        if (allowsRepeat(table) || table.get("repeat").isPresent()) {
+        if (allowsRepeat(table) || table.get("repeat").isPresent() || DailyDoses.isUsedBy(table)) {
             return !allowsRepeat(table);
         }
         List<String> states = entry.stage().disease().states();

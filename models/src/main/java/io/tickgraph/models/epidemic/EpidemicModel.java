@@ -2,9 +2,10 @@ package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Model;
 import io.tickgraph.api.ModelBuilder;
-import io.tickgraph.api.SignalType;
+import io.tickgraph.api.RowTable;
 import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.VertexProgram;
+import org.jspecify.annotations.Nullable;
 
 /** A configurable compartmental model on a contact network. docs/epidemic-model.md is its specification. */
 public final class EpidemicModel implements Model {
@@ -18,10 +19,28 @@ public final class EpidemicModel implements Model {
         Stage stage = Stage.parseLineage(builder);
         Disease disease = stage.disease();
         var fields = PersonFields.declareFields(builder, disease.states());
-        var outputs = Outputs.declareOutputs(builder, stage);
-        var configuration = new Configuration(builder, new Declarations(builder), stage, fields, outputs);
+        var declarations = new Declarations(builder);
+        var configuration = new Configuration(
+                builder, declarations, stage, fields, Counting.declareCounting(builder, declarations, stage));
         // A fork keeps the fields of its ancestors, in their order.
-        stage.listLineage().forEach(ancestor -> DoseRecords.declareFields(configuration.withStage(ancestor)));
+        Testing testing = null;
+        for (Stage ancestor : stage.listLineage()) {
+            DoseRecords.declareFields(configuration.withStage(ancestor));
+            CaseRule.declareFields(configuration.withStage(ancestor));
+            testing = Testing.declareTesting(configuration.withStage(ancestor));
+        }
+        return declareProgram(configuration, testing);
+    }
+
+    private static EpidemicProgram declareProgram(Configuration configuration, @Nullable Testing testing) {
+        ModelBuilder builder = configuration.builder();
+        Stage stage = configuration.stage();
+        Disease disease = stage.disease();
+        PersonFields fields = configuration.fields();
+        RowTable transitions = stage.model().get("outputs").get("transitions").asBooleanOr(false)
+                ? builder.addTransitionList(disease.states(), Cases.defineCases(stage))
+                : null;
+        CountTables.declareTables(configuration);
 
         // Stored runs depend on the order of the triggers: tracing, isolation, closures, seeds, vaccinations.
         InterventionEntry.listEntries(stage, "tracing")
@@ -33,26 +52,26 @@ public final class EpidemicModel implements Model {
                 configuration,
                 other -> TracingRules.declareRules(
                         other, restrictions.getRules(other.stage().firstTick())));
+
         var trial = InfectionTrial.declareTrial(builder);
-        SignalType plainTracing = CaseResponse.declareSignal(builder.addSignalType("tracing", 1), tracing);
-        var contagion = Contagion.declareContagion(configuration, restrictions, trial);
-        SignalType senderTracing = !configuration.hasStoredTriggers()
-                        && stage.listLineage().stream().anyMatch(TracingRules::dependsOnSender)
-                ? CaseResponse.declareSignal(builder.addSignalType("tracing_3", Exposure.PAYLOAD_BYTES), tracing)
-                : plainTracing;
+        var table = TransmissionTable.buildTable(stage.model(), disease, stage.layers());
+        var function = ExposureFunction.parseFunction(configuration, table, restrictions);
+        var types = SignalTypes.declareTypes(configuration, table, trial, function, tracing);
+        var contagion = new Contagion(
+                table,
+                restrictions,
+                types.counted(),
+                types.detailed(),
+                DetailedTicks.declareTicks(configuration, table, function, transitions != null));
         return new EpidemicProgram(
                 disease.initialState(),
                 fields,
                 Progression.declareProgression(builder, disease, fields),
                 Infection.declareInfection(builder, contagion, fields, trial),
                 ScheduledEvents.declareEvents(configuration),
-                CaseResponse.declareResponse(
-                        configuration,
-                        isolationRules,
-                        tracing,
-                        BySendingTick.declareRules(
-                                configuration,
-                                other -> TracingRules.dependsOnSender(other.stage()) ? senderTracing : plainTracing)),
-                outputs);
+                CaseResponse.declareResponse(configuration, testing, isolationRules, tracing, types.tracing()),
+                configuration.counting(),
+                transitions,
+                Activations.declareTable(configuration));
     }
 }

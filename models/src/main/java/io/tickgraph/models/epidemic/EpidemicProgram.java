@@ -3,6 +3,7 @@ package io.tickgraph.models.epidemic;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexProgram;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tick of one person. An update without a signal, a due transition or an active event changes nothing, so the
@@ -15,13 +16,18 @@ record EpidemicProgram(
         Infection infection,
         ScheduledEvents events,
         CaseResponse caseResponse,
-        Outputs outputs)
+        Counting counting,
+        @Nullable RowTable transitions,
+        @Nullable Activations activations)
         implements VertexProgram {
     @Override
     public void initialize(Vertex person) {
         events.seeding().checkFeasibility(person);
         person.setLong(fields.state(), initialState);
-        person.addToCounter(outputs.occupancy()[initialState], 1);
+        counting.countInitialState(person, initialState);
+        if (activations != null) {
+            activations.writeRows(person);
+        }
         infection.contagion().initializeSignals(person, initialState);
         long change = events.applyEvents(person, initialState, StateChange.NONE);
         if (change != StateChange.NONE) {
@@ -46,10 +52,20 @@ record EpidemicProgram(
         if (caseResponse.usesTracing()) {
             caseResponse.receiveTracing(person);
         }
+        if (infection.contagion().detailedTicks().isBoundary(person.getTick())) {
+            infection.contagion().resetSignals(person, state);
+        }
         if (change != StateChange.NONE) {
             applyChange(person, state, change);
-        } else if (caseResponse.usesIsolation()) {
-            infection.contagion().updateSignals(person, state, state);
+        } else {
+            caseResponse.respondToCase(person, state, false);
+            if (caseResponse.usesIsolation()) {
+                infection.contagion().updateSignals(person, state, state);
+            }
+        }
+        if (activations != null
+                && person.getTick() > activations.activitiesByIndex().firstTick()) {
+            activations.writeRows(person);
         }
     }
 
@@ -58,21 +74,23 @@ record EpidemicProgram(
         int state = person.getInt(fields.state());
         events.seeding().checkFeasibility(person);
         progression.adaptToFork(person, state);
-        infection.contagion().adaptToFork(person, state);
+        infection.contagion().resetSignals(person, state);
+        counting.countInNewGroups(person, state);
+        if (activations != null) {
+            activations.writeRows(person);
+        }
     }
 
     private void applyChange(Vertex person, int previousState, long change) {
         int state = StateChange.getState(change);
         person.setLong(fields.state(), state);
         progression.scheduleExit(person, previousState, state);
-        outputs.countTransition(person, previousState, state);
-        RowTable transitions = outputs.transitions();
+        counting.countTransition(person, previousState, state);
+
         if (transitions != null) {
             person.emitRow(transitions, state, infection.getInfectorId(person, change));
         }
-        if (caseResponse.usesIsolation()) {
-            caseResponse.handleEntry(person, state);
-        }
+        caseResponse.respondToCase(person, state, true);
         infection.contagion().updateSignals(person, previousState, state);
     }
 }

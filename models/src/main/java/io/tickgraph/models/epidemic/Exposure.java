@@ -11,9 +11,6 @@ final class Exposure {
     static final int PAYLOAD_BYTES = 3;
     static final int MASK_BITS = 12;
 
-    /** No word, since a word has no negative strength. */
-    static final long NONE = -1;
-
     private static final int INDEX_BITS = 12;
     private static final int INDEX_MASK = (1 << INDEX_BITS) - 1;
 

@@ -42,16 +42,11 @@ record ExposureFunction(
             return false;
         }
         Restrictions rules = restrictions.getRules(signal.getTick());
-        long word = rules.restrictSignal(
+        return rules.restrictSignal(
                 signal,
                 sharesLayers ? layer : rules.layers().getIndex(signal),
                 strength.computeStrength(signal, layer),
                 classes[layer],
                 0);
-        if (word == Exposure.NONE) {
-            return false;
-        }
-        signal.setWord(0, word);
-        return true;
     }
 }

@@ -3,6 +3,7 @@ package io.tickgraph.models.epidemic;
 import io.tickgraph.api.Column;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.RandomStream;
+import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Vertex;
 
 /** The receiving side of transmission. One draw against the summed hazard decides whether a person is infected. */
@@ -34,7 +35,7 @@ record Infection(
         if (signalCount > 0) {
             return drawFromCounted(person, outcomes[0], signalCount);
         }
-        signalCount = person.getSignalCount(contagion.detailed());
+        signalCount = person.getSignalCount(getDetailedType(person));
         return signalCount > 0 ? drawFromDetailed(person, outcomes, signalCount) : StateChange.NONE;
     }
 
@@ -44,7 +45,7 @@ record Infection(
         return switch (signalIndex) {
             case StateChange.NO_SIGNAL -> -1;
             case StateChange.UNKNOWN_SIGNAL -> Column.NULL;
-            default -> person.getSignalSourceId(contagion.detailed(), signalIndex);
+            default -> person.getSignalSourceId(getDetailedType(person), signalIndex);
         };
     }
 
@@ -80,19 +81,27 @@ record Infection(
         for (double cumulative = 0; position >= cumulative && cumulative < totalRate; ) {
             cumulative += computeRate(person, outcomes, ++index);
         }
-        int contactClass = Exposure.getIndex(person.getSignalWord(contagion.detailed(), index, 0));
+        int contactClass = Exposure.getIndex(person.getSignalWord(getDetailedType(person), index, 0));
         return StateChange.encodeInfection(outcomes[contactClass].selectState(person, outcomeStream), index);
     }
 
     private double computeRate(Vertex person, TransmissionTable.Outcomes[] outcomes, int signalIndex) {
-        long word = person.getSignalWord(contagion.detailed(), signalIndex, 0);
+        long word = person.getSignalWord(getDetailedType(person), signalIndex, 0);
         double rate = outcomes[Exposure.getIndex(word)].totalRate() * Exposure.getStrength(word);
-        return rate * contagion.restrictions().getRules(person.getTick() - 1).computeRecipientFactor(person, word);
+        return rate
+                * contagion
+                        .restrictions()
+                        .getRules(person.getTick() - 1)
+                        .computeRecipientFactor(person, getDetailedType(person), signalIndex, word);
     }
 
     private double computeSusceptibility(Vertex person) {
         long protection = person.getLong(fields.protection());
         double value = susceptibility.getValue(person);
         return protection == 0 ? value : value * (1 - (double) protection / PersonFields.FULL_PROTECTION);
+    }
+
+    private SignalType getDetailedType(Vertex person) {
+        return contagion.detailed().getRules(person.getTick() - 1);
     }
 }

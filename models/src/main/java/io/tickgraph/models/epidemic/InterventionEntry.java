@@ -1,20 +1,30 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Parameter;
+import io.tickgraph.api.Quota;
 import io.tickgraph.api.RandomStream;
+import io.tickgraph.api.Selection;
+import io.tickgraph.api.TriggerRule;
+import io.tickgraph.api.VertexState;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /** One element of {@code interventions}. Its {@code index} identifies its random values. */
 record InterventionEntry(Stage stage, Parameter table, int index) {
-    private static final List<String> TYPES = List.of("closure", "isolation", "tracing", "vaccination");
+    private static final List<String> TYPES = List.of("closure", "isolation", "testing", "tracing", "vaccination");
 
-    static List<InterventionEntry> listEntries(Stage stage, String type) {
+    static List<InterventionEntry> listEntries(Stage stage) {
         List<Parameter> tables = stage.model().get("interventions").asList();
         return IntStream.range(0, tables.size())
-                .filter(index -> parseType(tables.get(index)).equals(type))
                 .mapToObj(index -> new InterventionEntry(stage, tables.get(index), index))
+                .toList();
+    }
+
+    static List<InterventionEntry> listEntries(Stage stage, String type) {
+        return listEntries(stage).stream()
+                .filter(entry -> parseType(entry.table).equals(type))
                 .toList();
     }
 
@@ -52,6 +62,32 @@ record InterventionEntry(Stage stage, Parameter table, int index) {
 
     boolean isTargeted() {
         return table.get("where").isPresent() || table.get("compliance").isPresent();
+    }
+
+    /** Declares the selection of up to {@code key} people per day; {@code weights} is empty for priority classes. */
+    Selection declareSelection(
+            Configuration configuration,
+            String key,
+            int classCount,
+            List<Double> weights,
+            ToIntFunction<VertexState> classifier) {
+        var quota = new Quota(
+                table.get(key).asLongIn(0, Quota.MAX_COUNT), stage.calendar().ticksPerDay(), classCount, weights);
+        return configuration
+                .builder()
+                .addSelection(
+                        "interventions." + index,
+                        Activity.declareTrigger(configuration, this, TriggerRule.Wake.NEVER),
+                        quota,
+                        classifier);
+    }
+
+    /** Refuses a threshold by group, since eligibility for the capacity {@code key} cannot depend on it. */
+    void checkNotRegional(String key) {
+        Parameter by = table.get("threshold").get("by");
+        if (by.isPresent()) {
+            throw by.createError("'" + key + "' is shared by all groups, so its threshold cannot have 'by'");
+        }
     }
 
     RandomStream declareStream(Configuration configuration, String purpose) {

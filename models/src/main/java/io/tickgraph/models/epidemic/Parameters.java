@@ -1,10 +1,12 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Parameter;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -65,6 +67,18 @@ final class Parameters {
         var indexes = new BitSet();
         indexes.set(0, names.size());
         return indexes;
+    }
+
+    /** Returns a number for each of {@code names}, from one number for all or from a table by name. */
+    static double[] parseByName(
+            Parameter parameter, List<String> names, ToDoubleFunction<Parameter> numberParser, double unlistedValue) {
+        double[] values = new double[names.size()];
+        boolean isTable = parameter.getKind() == Parameter.Kind.TABLE;
+        Arrays.fill(values, isTable ? unlistedValue : numberParser.applyAsDouble(parameter));
+        for (String name : isTable ? parameter.getKeys() : List.<String>of()) {
+            values[findName(parameter.get(name), name, names)] = numberParser.applyAsDouble(parameter.get(name));
+        }
+        return values;
     }
 
     static String formatNames(List<String> names) {

@@ -6,6 +6,7 @@ import io.tickgraph.api.VertexAttribute;
 import io.tickgraph.api.VertexView;
 import java.util.Arrays;
 import java.util.function.Predicate;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@code where} table: the conjunction of at most one condition per attribute. */
@@ -41,6 +42,15 @@ record PersonFilter(Condition[] conditions) implements Predicate<VertexView> {
 
         private boolean containsInteger(long value) {
             return values == null ? isInRange((double) value) : Arrays.binarySearch(values, value) >= 0;
+        }
+
+        /** Returns the values at which the result of the condition can differ from that for the next lower value. */
+        DoubleStream listBreaks() {
+            return values == null
+                    ? DoubleStream.of(min, Math.nextUp(max))
+                    : Arrays.stream(values)
+                            .asDoubleStream()
+                            .flatMap(value -> DoubleStream.of(value, Math.nextUp(value)));
         }
 
         private boolean excludesCondition(Condition other) {

@@ -1,6 +1,8 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Parameter;
+import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexView;
 
 /**
  * A multiplier on the strength of contacts. It applies once to an edge with a member at either end.
@@ -19,5 +21,10 @@ record Restriction(Activity activity, boolean[] layers, double factor, int membe
                 factor.isPresent() ? Parameters.parseMultiplier(factor) : 0,
                 membershipBit,
                 members);
+    }
+
+    /** Returns whether this scheduled restriction affected {@code person} in the tick before that of {@code view}. */
+    boolean affectedPerson(Vertex view, VertexView person) {
+        return activity.wasTriggeredFor(view, person) && members.test(person);
     }
 }

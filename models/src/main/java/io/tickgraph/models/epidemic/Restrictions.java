@@ -1,16 +1,19 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.EdgeSignal;
+import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.Vertex;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * The closures and the isolation of one stage.
+ * The closures and the isolation of one stage. The edge function applies those in {@code all}, for which a payload has
+ * membership bits. The recipient applies the others, from the sender's profile.
  *
  * @param scheduled the elements of {@code all} that are scheduled in a tick
  * @param byMembershipBit element i has bit i of a membership mask; the first is isolation
@@ -21,7 +24,9 @@ record Restrictions(
         Restriction[] all,
         TickCache<Restriction[]> scheduled,
         boolean usesIsolation,
-        Restriction[] byMembershipBit) {
+        Restriction[] byMembershipBit,
+        ExposureFormat format,
+        TickCache<Restriction[]> recipientClosures) {
     static final int ISOLATION_BIT = 1;
 
     static Restrictions declareRestrictions(Configuration configuration) {
@@ -33,25 +38,24 @@ record Restrictions(
         Restriction isolation = Restriction.parseRestriction(
                 stage.model().get("isolation"),
                 stage.layers(),
-                new Activity(isolationTicks, null),
+                new Activity(isolationTicks),
                 ISOLATION_BIT,
                 Members.EVERYONE);
         var all = new ArrayList<Restriction>(usesIsolation ? List.of(isolation) : List.of());
         var byMembershipBit = new ArrayList<>(List.of(isolation));
+        var recipientClosures = new ArrayList<Restriction>();
+        var recipientIndexes = new BitSet();
+        listRecipientClosures(stage).forEach(entry -> recipientIndexes.set(entry.index()));
         for (InterventionEntry entry : InterventionEntry.listEntries(stage, "closure")) {
-            if (entry.isTargeted() && byMembershipBit.size() == Exposure.MASK_BITS) {
-                throw entry.table()
-                        .createError(
-                                "at most " + (Exposure.MASK_BITS - 1) + " closures may set 'where' or 'compliance'");
-            }
+            boolean hasBit = entry.isTargeted() && !recipientIndexes.get(entry.index());
             Restriction closure = Restriction.parseRestriction(
                     entry.table(),
                     stage.layers(),
                     Activity.declareActivity(configuration, entry, TriggerRule.Wake.NEVER),
-                    entry.isTargeted() ? 1 << byMembershipBit.size() : 0,
+                    hasBit ? 1 << byMembershipBit.size() : 0,
                     Members.declareMembers(configuration, entry));
-            all.add(closure);
-            if (entry.isTargeted()) {
+            (recipientIndexes.get(entry.index()) ? recipientClosures : all).add(closure);
+            if (hasBit) {
                 byMembershipBit.add(closure);
             }
         }
@@ -66,7 +70,21 @@ record Restrictions(
                 restrictions,
                 TickCache.indexByTick(restrictions, Restriction::activity),
                 usesIsolation,
-                byMembershipBit.toArray(Restriction[]::new));
+                byMembershipBit.toArray(Restriction[]::new),
+                ExposureFormat.selectFormat(configuration),
+                TickCache.indexByTick(recipientClosures.toArray(Restriction[]::new), Restriction::activity));
+    }
+
+    /** Returns the closures with a threshold by group, and those for which no membership bit is left. */
+    static List<InterventionEntry> listRecipientClosures(Stage stage) {
+        var closures = new ArrayList<InterventionEntry>();
+        int targetedCount = 0;
+        for (InterventionEntry entry : InterventionEntry.listEntries(stage, "closure")) {
+            if (GroupLevel.isUsedBy(entry) || (entry.isTargeted() && ++targetedCount >= Exposure.MASK_BITS)) {
+                closures.add(entry);
+            }
+        }
+        return closures;
     }
 
     private static boolean changesInheritedEffect(Stage stage) {
@@ -108,11 +126,11 @@ record Restrictions(
     }
 
     /**
-     * Applies the restrictions of which the sender is a member.
+     * Applies the restrictions of which the sender is a member, and sets the words of {@code signal}.
      *
-     * @return the {@link Exposure} word of the signal, or {@link Exposure#NONE} if its strength becomes 0
+     * @return false if its strength is 0
      */
-    long restrictSignal(EdgeSignal signal, int layer, double initialStrength, int contactClass, int ignoredMask) {
+    boolean restrictSignal(EdgeSignal signal, int layer, double initialStrength, int contactClass, int ignoredMask) {
         int senderMask = Exposure.getMask(signal.getPayload(0));
         double strength = initialStrength;
         int pendingMask = 0;
@@ -125,16 +143,39 @@ record Restrictions(
                 strength *= pendingBit == 0 ? restriction.factor() : 1;
             }
         }
-        return strength > 0 ? Exposure.encodeWord(strength, contactClass, pendingMask) : Exposure.NONE;
+        if (!(strength > 0)) {
+            return false;
+        }
+        signal.setWord(0, Exposure.encodeWord(strength, contactClass, pendingMask));
+        if (format.isExtended()) {
+            signal.setWord(1, format.encodeSecondWord(signal, layer));
+        }
+        return true;
     }
 
-    /** Returns the product of the restrictions that are pending in {@code word} and of which the recipient was a member. */
-    double computeRecipientFactor(Vertex recipient, long word) {
-        double factor = 1;
+    /** Returns the product of the restrictions that {@link #restrictSignal} left. {@code word} is the signal's first. */
+    double computeRecipientFactor(Vertex recipient, SignalType type, int signalIndex, long word) {
+        double factor = format.isExtended() ? computeClosureFactor(recipient, type, signalIndex) : 1;
         for (int mask = computeMembership(recipient, recipient.getTick() - 1, Exposure.getMask(word));
                 mask != 0;
                 mask &= mask - 1) {
             factor *= byMembershipBit[Integer.numberOfTrailingZeros(mask)].factor();
+        }
+        return factor;
+    }
+
+    private double computeClosureFactor(Vertex recipient, SignalType type, int signalIndex) {
+        long word = recipient.getSignalWord(type, signalIndex, 1);
+        int layer = ExposureFormat.getLayer(word);
+        double factor = 1;
+        for (Restriction closure : recipientClosures.getValue(recipient.getTick() - 1)) {
+            if (closure.layers()[layer]
+                    && (closure.affectedPerson(recipient, recipient)
+                            || closure.affectedPerson(
+                                    recipient,
+                                    format.decodeSender(recipient.getSignalSourceId(type, signalIndex), word)))) {
+                factor *= closure.factor();
+            }
         }
         return factor;
     }

@@ -44,20 +44,26 @@ record TracingRules(Rule[] rules, ContactStrength strength, Restrictions restric
                 rules,
                 ContactStrength.parseStrength(stage, configuration.builder().getGraph()),
                 restrictions,
-                dependsOnSender(stage));
+                computePayloadBytes(stage, restrictions.format()) > 1);
     }
 
-    static boolean dependsOnSender(Stage stage) {
-        return !InterventionEntry.listEntries(stage, "tracing").isEmpty()
-                && InterventionEntry.listEntries(stage, "closure").stream().anyMatch(InterventionEntry::isTargeted);
+    static int computePayloadBytes(Stage stage, ExposureFormat format) {
+        boolean dependsOnSender = format.isExtended()
+                || InterventionEntry.listEntries(stage, "closure").stream().anyMatch(InterventionEntry::isTargeted);
+        return dependsOnSender
+                        && !InterventionEntry.listEntries(stage, "tracing").isEmpty()
+                ? format.payloadBytes()
+                : 1;
     }
 
     void sendSignal(Vertex person, SignalType type, int ruleMask) {
-        person.broadcast(
-                type,
-                describesSender
-                        ? Exposure.encodePayload(ruleMask, restrictions.computeMembership(person, person.getTick(), ~0))
-                        : ruleMask);
+        if (describesSender) {
+            long payload =
+                    Exposure.encodePayload(ruleMask, restrictions.computeMembership(person, person.getTick(), ~0));
+            restrictions.format().sendPayload(person, type, payload, false);
+        } else {
+            person.broadcast(type, ruleMask);
+        }
     }
 
     boolean traceEdge(EdgeSignal signal) {
@@ -76,10 +82,8 @@ record TracingRules(Rule[] rules, ContactStrength strength, Restrictions restric
         if (tracedMask == 0 || signal.getSourceId() == signal.getTargetId()) {
             return false;
         }
-        long word = restrictions.restrictSignal(
+        return restrictions.restrictSignal(
                 signal, layer, strength.computeStrength(signal, layer), tracedMask, Restrictions.ISOLATION_BIT);
-        signal.setWord(0, word);
-        return word != Exposure.NONE;
     }
 
     /** Returns the longest duration for which the signals of {@code type} make {@code person} isolate; 0 if none. */
@@ -87,7 +91,8 @@ record TracingRules(Rule[] rules, ContactStrength strength, Restrictions restric
         int tracedMask = 0;
         for (int index = person.getSignalCount(type) - 1; index >= 0; index--) {
             long word = person.getSignalWord(type, index, 0);
-            tracedMask |= restrictions.computeRecipientFactor(person, word) > 0 ? Exposure.getIndex(word) : 0;
+            tracedMask |=
+                    restrictions.computeRecipientFactor(person, type, index, word) > 0 ? Exposure.getIndex(word) : 0;
         }
         int durationTicks = 0;
         for (; tracedMask != 0; tracedMask &= tracedMask - 1) {

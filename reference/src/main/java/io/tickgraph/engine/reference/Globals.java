@@ -2,11 +2,13 @@ package io.tickgraph.engine.reference;
 
 import io.tickgraph.api.Aggregate;
 import io.tickgraph.api.Counter;
+import io.tickgraph.api.GroupTrigger;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.Threshold;
 import io.tickgraph.api.Trigger;
 import io.tickgraph.api.TriggerRule;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -16,6 +18,9 @@ final class Globals {
     private final ModelDefinition model;
     private final long[] counters;
     private final ThresholdLatch[] latches;
+    private final GroupLatches[] groupLatches;
+    private List<BitSet> selectedVertices = List.of();
+    private TickValues previousTickValues;
     private TickValues tickValues;
     private long[] nextAggregates;
 
@@ -29,6 +34,9 @@ final class Globals {
         Arrays.fill(activationTicks, -1);
         nextAggregates = reduceAggregates(model, List.of());
         tickValues = new TickValues(lastTick, activationTicks, nextAggregates.clone());
+        previousTickValues = tickValues;
+        groupLatches = new GroupLatches[model.groupTriggers().size()];
+        Arrays.setAll(groupLatches, _ -> new GroupLatches());
     }
 
     /** Returns the globals of {@code forkModel}, which inherit these by name. */
@@ -47,6 +55,11 @@ final class Globals {
             fork.tickValues.activationTicks()[to] = tickValues.activationTicks()[from];
             fork.latches[to] = latches[from];
         });
+        matchNames(
+                model.groupTriggers(),
+                forkModel.groupTriggers(),
+                GroupTrigger::name,
+                (from, to) -> fork.groupLatches[to] = groupLatches[from]);
         return fork;
     }
 
@@ -68,6 +81,8 @@ final class Globals {
                 case WHILE_ACTIVE -> active;
             };
         }
+        model.groupTriggers().forEach(trigger -> getGroups(trigger).startTick(trigger.threshold(), tick));
+        previousTickValues = tickValues;
         tickValues = new TickValues(tick, activationTicks, nextAggregates);
         return wakesAll;
     }
@@ -80,10 +95,28 @@ final class Globals {
             counters[counter.index()] = delta + (counter.gauge() ? counters[counter.index()] : 0);
         }
         nextAggregates = reduceAggregates(model, effects);
+        model.groupTriggers().forEach(trigger -> getGroups(trigger).finishTick(trigger.threshold(), tickValues.tick()));
     }
 
     TickValues getTickValues() {
         return tickValues;
+    }
+
+    boolean wasActive(Trigger trigger) {
+        return previousTickValues.isActive(trigger);
+    }
+
+    GroupLatches getGroups(GroupTrigger trigger) {
+        return groupLatches[trigger.index()];
+    }
+
+    /** Returns the vertices that are selected for this tick, by selection. */
+    List<BitSet> getSelectedVertices() {
+        return selectedVertices;
+    }
+
+    void setSelectedVertices(List<BitSet> vertices) {
+        selectedVertices = vertices;
     }
 
     long[] copyCounters() {

@@ -53,6 +53,9 @@ public final class ReferenceEngine implements AutoCloseable {
         int tick = globals.getTickValues().tick();
         VertexProgram program = state.model().program();
         effects.clear();
+        globals.setSelectedVertices(state.model().selections().stream()
+                .map(selection -> Selections.selectVertices(selection, state))
+                .toList());
         if (startsFork) {
             effects.addAll(ranges.mapRanges((rangeIndex, start, end) ->
                     visitVertices(rangeIndex, IntStream.range(start, end).toArray(), program::adaptToFork)));

@@ -1,12 +1,15 @@
 package io.tickgraph.engine.reference;
 
+import io.tickgraph.api.ActiveGroups;
 import io.tickgraph.api.Aggregate;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.Edge;
 import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
+import io.tickgraph.api.GroupTrigger;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.api.Sample;
+import io.tickgraph.api.Selection;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Timer;
 import io.tickgraph.api.Trigger;
@@ -214,6 +217,26 @@ final class ReferenceVertex extends GraphCursor implements Vertex {
     @Override
     public int getActivationTick(Trigger trigger) {
         return tickValues.activationTicks()[trigger.index()];
+    }
+
+    @Override
+    public boolean wasActive(Trigger trigger) {
+        return state.globals().wasActive(trigger);
+    }
+
+    @Override
+    public void addToGroup(GroupTrigger trigger, long group, GroupTrigger.Measure measure, long delta) {
+        state.globals().getGroups(trigger).addDelta(trigger.checkGroup(group), measure, delta);
+    }
+
+    @Override
+    public ActiveGroups getActiveGroups(GroupTrigger trigger) {
+        return state.globals().getGroups(trigger).getActiveGroups();
+    }
+
+    @Override
+    public boolean isSelected(Selection selection) {
+        return state.globals().getSelectedVertices().get(selection.index()).get(getVertex());
     }
 
     @Override

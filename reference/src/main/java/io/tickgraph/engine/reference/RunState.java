@@ -4,6 +4,7 @@ import io.tickgraph.api.Hashing;
 import io.tickgraph.api.ModelDefinition;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,9 @@ record RunState(
         Arrays.fill(wakeRequests[tick % 2], start, end, (byte) 0);
         if (wakesAll) {
             Arrays.fill(awake, (byte) 1);
+        }
+        for (BitSet selected : globals.getSelectedVertices()) {
+            selected.get(start, end).stream().forEach(index -> awake[index] = 1);
         }
         for (BitsColumn timer : timers) {
             markDueVertices(timer, tick, start, awake);

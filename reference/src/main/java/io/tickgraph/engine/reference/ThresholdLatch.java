@@ -1,5 +1,6 @@
 package io.tickgraph.engine.reference;
 
+import io.tickgraph.api.LatchTiming;
 import io.tickgraph.api.Threshold;
 
 /** The state of a {@link Threshold}. */
@@ -13,11 +14,15 @@ final class ThresholdLatch {
         long level = threshold.counters().stream()
                 .mapToLong(counter -> counters[counter.index()])
                 .sum();
+        return updateLatch(threshold, tick, level >= threshold.onLevel(), level < threshold.offLevel());
+    }
+
+    boolean updateLatch(LatchTiming threshold, int tick, boolean reachesOn, boolean isBelowOff) {
         boolean wasEngaged = engaged;
-        if (engaged && tick >= startTick + threshold.durationTicks() && level < threshold.offLevel()) {
+        if (engaged && tick >= startTick + threshold.durationTicks() && isBelowOff) {
             engaged = false;
         }
-        if (!engaged && engagementCount < threshold.maxActivations() && level >= threshold.onLevel()) {
+        if (!engaged && engagementCount < threshold.maxActivations() && reachesOn) {
             engaged = true;
             engagementCount++;
             startTick = wasEngaged ? tick : (long) tick + threshold.delayTicks();

@@ -43,11 +43,11 @@ record Draws(long seed) {
         return name.chars().asLongStream().reduce(mixKey(seed, 1), (key, character) -> mixKey(key, character + 1));
     }
 
-    private static long mixKey(long key, long position) {
+    static long mixKey(long key, long position) {
         return Hashing.mix64(key + position * GAMMA);
     }
 
-    private static double toUniform(long bits) {
+    static double toUniform(long bits) {
         return (bits >>> 11) * 0x1p-53;
     }
 }

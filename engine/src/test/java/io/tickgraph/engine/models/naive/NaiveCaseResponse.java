@@ -1,9 +1,10 @@
 package io.tickgraph.engine.models.naive;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Detection, isolation and tracing. */
+/** Testing, detection, isolation and tracing. */
 final class NaiveCaseResponse {
     private record Notice(Person recipient, NaiveIntervention rule) {}
 
@@ -24,24 +25,77 @@ final class NaiveCaseResponse {
         this.transmission = transmission;
     }
 
-    void handleEntries(List<Person> changedPeople, int tick) {
-        notices.forEach(notice -> isolatePerson(notice.recipient, notice.rule, tick));
-        notices.clear();
-        for (Person person : changedPeople) {
-            for (NaiveIntervention rule : interventions) {
-                if (Keys.allowsName(rule.keys.path("states"), person.state)
-                        && draws.drawUniform("detection", person, tick)
-                                < rule.keys.path("probability").asDouble(1)) {
-                    handleDetection(person, rule, tick);
-                }
+    void respondToCases(List<Person> people, int tick) {
+        for (Notice notice : notices) {
+            if (notice.rule.includesPerson(notice.recipient)) {
+                addEventOnce(notice.recipient, "traced");
+                isolatePerson(notice.recipient, notice.rule, tick);
             }
+        }
+        notices.clear();
+        for (Person person : people) {
+            testPerson(person, tick);
+            interventions.stream()
+                    .filter(rule -> rule.keys.has("duration"))
+                    .forEach(rule -> applyRule(person, rule, tick));
         }
     }
 
-    private void handleDetection(Person person, NaiveIntervention rule, int tick) {
-        if (rule.isActiveAs("isolation")) {
+    /** Supports the diseases of {@code RandomScenario}, whose infected states are E, A and I. */
+    private void testPerson(Person person, int tick) {
+        for (NaiveIntervention testing : interventions) {
+            if (testing.isActiveAs("testing", person) && testing.hasSelected(person)) {
+                person.events.add("tests");
+                JsonNode keys = testing.keys;
+                boolean isInfected = keys.has("states")
+                        ? Keys.allowsName(keys.get("states"), person.state)
+                        : List.of("E", "A", "I").contains(person.state);
+                double probability = isInfected
+                        ? keys.path("sensitivity").asDouble(1)
+                        : 1 - keys.path("specificity").asDouble(1);
+                if (!person.isDiagnosed && draws.drawUniform(testing.name + ".result", person, tick) < probability) {
+                    person.isDiagnosed = true;
+                    person.resultTick = tick + keys.path("delay").asInt();
+                }
+            }
+        }
+        person.isDiagnosed &= !transmission.isSusceptible(person);
+        if (person.resultTick == tick) {
+            person.events.add("detected");
+        }
+    }
+
+    private void applyRule(Person person, NaiveIntervention rule, int tick) {
+        boolean isCase = rule.keys.has("source")
+                ? person.resultTick == tick
+                : person.events.contains("new_" + person.state)
+                        && Keys.allowsName(rule.keys.get("states"), person.state);
+        boolean isTracing = rule.isActiveAs("tracing", person);
+        boolean isDetected = isCase
+                && (isTracing || rule.isActiveAs("isolation", person))
+                && draws.drawUniform("detection", person, tick)
+                        < rule.keys.path("probability").asDouble(1);
+        rule.reachedPeople.remove(person);
+        if (isDetected) {
+            addEventOnce(person, "detected");
+            if (isTracing || rule.includesPerson(person)) {
+                rule.reachedPeople.add(person);
+            }
+        }
+        if (rule.keys.has("cases_per_day") ? rule.hasSelected(person) : rule.reachedPeople.contains(person)) {
+            handleCase(person, rule, tick);
+        }
+    }
+
+    private static void addEventOnce(Person person, String counter) {
+        person.events.remove(counter);
+        person.events.add(counter);
+    }
+
+    private void handleCase(Person person, NaiveIntervention rule, int tick) {
+        if (rule.isActiveAs("isolation", person)) {
             isolatePerson(person, rule, tick);
-        } else if (rule.isActiveAs("tracing")) {
+        } else if (rule.isActiveAs("tracing", person)) {
             contacts.stream()
                     .filter(contact -> contact.sender().id == person.id && contact.recipient().id != person.id)
                     .filter(contact -> Keys.allowsName(rule.keys.path("layers"), contact.layer())
@@ -53,9 +107,10 @@ final class NaiveCaseResponse {
     }
 
     private static void isolatePerson(Person person, NaiveIntervention rule, int tick) {
-        if (rule.includesPerson(person)) {
-            person.isolatedUntil = Math.max(
-                    person.isolatedUntil, tick + rule.keys.get("duration").asInt());
+        if (person.isolatedUntil <= tick) {
+            person.events.add("isolated");
         }
+        person.isolatedUntil =
+                Math.max(person.isolatedUntil, tick + rule.keys.get("duration").asInt());
     }
 }

@@ -2,7 +2,6 @@ package io.tickgraph.engine.models.naive;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +21,7 @@ public final class NaiveEpidemic {
     private final NaiveProgression progression;
     private final NaiveTransmission transmission;
     private final NaiveCaseResponse caseResponse;
-    private final List<Map<String, Long>> history = new ArrayList<>();
+    private int nextTick;
 
     /** {@code contacts} ascend by sender. */
     public NaiveEpidemic(JsonNode scenario, List<Person> people, List<Contact> contacts) {
@@ -41,12 +40,17 @@ public final class NaiveEpidemic {
     }
 
     public TickOutput executeTick() {
-        int tick = history.size();
-        interventions.forEach(intervention -> intervention.beginTick(history));
+        int tick = nextTick++;
+
         Map<Person, JsonNode> seeds =
                 NaiveSeeds.selectPeople(Keys.listElements(model.path("seeds")), draws, people, tick);
         var rows = new TreeSet<String>();
-        var events = new HashMap<Person, List<String>>();
+        int weekday =
+                (NaiveIntervention.WEEKDAYS.indexOf(model.path("first_weekday").asText("mon"))
+                                + tick / model.path("ticks_per_day").asInt(1))
+                        % 7;
+        interventions.forEach(intervention -> intervention.beginTick(tick, weekday, rows));
+        people.forEach(person -> person.events.clear());
         for (Person person : people) {
             Optional<NaiveTransmission.Infection> infection = transmission.drawInfection(person, tick);
             String state = null;
@@ -62,16 +66,13 @@ public final class NaiveEpidemic {
             state = vaccinatePerson(person, state, tick);
             if (state != null) {
                 progression.enterState(person, state, tick);
-                events.put(person, List.of("new_" + state));
-                if (model.at("/outputs/transitions").asBoolean()) {
-                    rows.add("transitions" + List.of(person.id, state, infectorId));
-                }
+                person.events.add("new_" + state);
+                rows.add("transitions" + List.of(person.id, state, infectorId));
             }
         }
-        caseResponse.handleEntries(List.copyOf(events.keySet()), tick);
+        caseResponse.respondToCases(people, tick);
         transmission.sendSignals(contacts, tick);
-        history.add(new NaiveOutputs(model.path("outputs"), people).countPeople(events));
-        return new TickOutput(history.getLast(), rows);
+        return new TickOutput(new NaiveOutputs(model.path("outputs"), people).countPeople(), rows);
     }
 
     /** Returns the state that {@code person} enters, if any. */
@@ -79,14 +80,10 @@ public final class NaiveEpidemic {
         String state = enteredState;
         for (NaiveIntervention campaign : interventions) {
             JsonNode keys = campaign.keys;
-            boolean hasEffect = keys.has("to")
-                    ? state == null
-                    : person.efficacy < keys.path("efficacy").asDouble();
-            if (campaign.isActiveAs("vaccination")
-                    && hasEffect
-                    && Keys.allowsName(keys.path("from"), state == null ? person.state : state)
-                    && campaign.takeDose(person, tick)) {
-                state = keys.has("to") ? keys.get("to").asText() : state;
+            if (campaign.isActiveAs("vaccination", person) && campaign.takeDose(person, state, tick)) {
+                campaign.reachedPeople.add(person);
+                person.events.add("doses");
+                state = keys.has("to") && state == null ? keys.get("to").asText() : state;
                 person.efficacy = keys.path("efficacy").asDouble(person.efficacy);
             }
         }

@@ -1,57 +1,106 @@
 package io.tickgraph.engine.models.naive;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** The keys that all interventions share, and the selection of the people whom a vaccination reaches. */
+/** The keys that all interventions share, and the selection of the people whom one reaches. */
 final class NaiveIntervention {
-    private static final List<String> WEEKDAYS = List.of("mon", "tue", "wed", "thu", "fri", "sat", "sun");
+    static final List<String> WEEKDAYS = List.of("mon", "tue", "wed", "thu", "fri", "sat", "sun");
 
     final JsonNode keys;
     final String name;
+
+    /** The people who have had a dose, or the cases that wait for the capacity of the next tick. */
+    final Set<Person> reachedPeople = new HashSet<>();
+
     private final JsonNode model;
+    private final int index;
     private final Draws draws;
-    private final NaiveThreshold threshold;
+    private final List<Person> people;
+    private final Map<String, NaiveThreshold> thresholdsByGroup = new HashMap<>();
+    private final Set<String> activeGroups = new HashSet<>();
     private final Set<Person> peopleWithDose;
-    private boolean isActive;
+    private List<Person> selectedPeople = List.of();
 
     NaiveIntervention(JsonNode model, int index, Draws draws, List<Person> people) {
         this.model = model;
+        this.index = index;
         this.draws = draws;
+        this.people = people;
         keys = model.get("interventions").get(index);
         name = "interventions." + index;
-        threshold = new NaiveThreshold(keys.path("threshold"));
         peopleWithDose = new HashSet<>(draws.selectSample(
                 "sample:" + name,
                 people.stream().filter(this::includesPerson),
                 keys.path("count").asInt()));
     }
 
-    /** {@code history} has the counters of all earlier ticks. */
-    void beginTick(List<Map<String, Long>> history) {
-        int tick = history.size();
-        int day = WEEKDAYS.indexOf(model.path("first_weekday").asText("mon"))
-                + tick / model.path("ticks_per_day").asInt(1);
-        isActive = tick >= keys.path("start").asInt();
-        if (isActive && keys.has("threshold")) {
-            isActive = tick > 0
-                    && threshold.compareLevel(
-                            tick,
-                            Keys.listElements(keys.at("/threshold/counters")).stream()
-                                    .mapToDouble(counter -> history.getLast()
-                                            .getOrDefault(counter.asText(), 0L)
-                                            .doubleValue())
-                                    .sum());
-        }
-        isActive &=
-                tick <= keys.path("end").asInt(tick) && Keys.allowsName(keys.path("weekdays"), WEEKDAYS.get(day % 7));
+    /** Reads the states and events of the previous tick, and adds the activations to {@code rows}. */
+    void beginTick(int tick, int weekday, Set<String> rows) {
+        int startTick = keys.path("start").asInt();
+        boolean isScheduled = tick >= startTick
+                && tick <= keys.path("end").asInt(tick)
+                && Keys.allowsName(keys.path("weekdays"), WEEKDAYS.get(weekday));
+        people.stream().collect(Collectors.groupingBy(this::getGroup)).forEach((group, members) -> {
+            boolean holds = !keys.has("threshold")
+                    || thresholdsByGroup
+                            .computeIfAbsent(group, _ -> new NaiveThreshold(keys.get("threshold")))
+                            .measureGroup(tick, startTick, members);
+            boolean isActive = holds && isScheduled;
+            boolean hasChanged = isActive ? activeGroups.add(group) : activeGroups.remove(group);
+            if (hasChanged && keys.has("threshold")) {
+                rows.add("activations[" + index + ", " + (group.isEmpty() ? "" : group + ", ")
+                        + (isActive ? "1]" : "0]"));
+            }
+        });
+        selectedPeople = selectPeople(tick);
     }
 
-    boolean isActiveAs(String type) {
-        return isActive && keys.get("type").asText().equals(type);
+    private List<Person> selectPeople(int tick) {
+        int countPerDay = keys.path("doses_per_day").asInt()
+                + keys.path("tests_per_day").asInt()
+                + keys.path("cases_per_day").asInt();
+        var selection = NaiveSelection.createForTick(
+                draws, name, countPerDay, model.path("ticks_per_day").asInt(1), tick);
+        if (keys.has("tests_per_day")) {
+            return selection.selectByWeight(
+                    people.stream()
+                            .filter(person -> includesPerson(person) && !person.isDiagnosed && person.resultTick < tick)
+                            .toList(),
+                    person -> keys.has("weights")
+                            ? keys.get("weights").path(person.state).asDouble()
+                            : 1);
+        }
+        List<Person> candidates = keys.has("cases_per_day")
+                ? List.copyOf(reachedPeople)
+                : people.stream()
+                        .filter(person -> includesPerson(person)
+                                && Keys.allowsName(keys.path("from"), person.state)
+                                && (keys.path("repeat").asBoolean() || !reachedPeople.contains(person)))
+                        .toList();
+        return selection.selectByPriority(
+                candidates,
+                keys.has("priority") ? Keys.listElements(keys.get("priority")) : List.of(keys.path("priority")));
+    }
+
+    private String getGroup(Person person) {
+        return keys.path("threshold").has("by")
+                ? person.getLabel(keys.at("/threshold/by").asText())
+                : "";
+    }
+
+    boolean isActiveAs(String type, Person person) {
+        return keys.get("type").asText().equals(type) && activeGroups.contains(getGroup(person));
+    }
+
+    boolean hasSelected(Person person) {
+        return selectedPeople.contains(person);
     }
 
     boolean includesPerson(Person person) {
@@ -60,14 +109,21 @@ final class NaiveIntervention {
                         < keys.path("compliance").asDouble(1);
     }
 
-    /** Returns whether an eligible person is vaccinated in {@code tick}. */
-    boolean takeDose(Person person, int tick) {
+    /** Returns whether a person is vaccinated in {@code tick}; {@code enteredState} is null without another change. */
+    boolean takeDose(Person person, @Nullable String enteredState, int tick) {
+        if (keys.has("doses_per_day")) {
+            return hasSelected(person);
+        }
         double delayTicks = Math.floor(draws.drawUniform(name + ".rollout", person, 0)
                 * keys.path("rollout").asInt(1));
         return includesPerson(person)
+                && (keys.has("to")
+                        ? enteredState == null
+                        : person.efficacy < keys.path("efficacy").asDouble())
+                && Keys.allowsName(keys.path("from"), enteredState == null ? person.state : enteredState)
                 && tick >= keys.path("start").asInt() + delayTicks
                 && draws.drawUniform(name + ".uptake", person, tick)
                         < keys.path("probability").asDouble(1)
-                && (!keys.has("count") || peopleWithDose.remove(person));
+                && (!keys.has("count") || (peopleWithDose.contains(person) && !reachedPeople.contains(person)));
     }
 }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Computes the hazards at the end of one tick, and the infections that they cause in the next. */
 final class NaiveTransmission {
@@ -38,12 +39,17 @@ final class NaiveTransmission {
             strength *= getFactor(entry, contact);
         }
         for (NaiveIntervention closure : interventions) {
-            if (closure.isActiveAs("closure")
-                    && (closure.includesPerson(contact.sender()) || closure.includesPerson(contact.recipient()))) {
+            if (Stream.of(contact.sender(), contact.recipient())
+                    .anyMatch(person -> closure.isActiveAs("closure", person) && closure.includesPerson(person))) {
                 strength *= getFactor(closure.keys, contact);
             }
         }
         return strength;
+    }
+
+    boolean isSusceptible(Person person) {
+        return Keys.listElements(model.path("transmissions")).stream()
+                .anyMatch(entry -> Keys.allowsName(entry.get("from"), person.state));
     }
 
     /** {@code contacts} ascend by sender. */

@@ -1,7 +1,9 @@
 package io.tickgraph.engine.models.naive;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The attributes and the mutable state of one person. */
@@ -13,6 +15,11 @@ public final class Person {
     int exitTick;
     int isolatedUntil;
     double efficacy;
+    int resultTick = -1;
+    boolean isDiagnosed;
+
+    /** The names of the counters to which the person adds 1 in the current tick. */
+    final List<String> events = new ArrayList<>();
 
     /** An attribute is a {@link Number} or a label. */
     public Person(long id, Map<String, Object> attributes) {

@@ -1,0 +1,70 @@
+package io.tickgraph.api;
+
+import java.util.function.ToIntFunction;
+
+/**
+ * Selects, in each tick T &gt; 0 in which {@code trigger} is active, exactly the number of candidates that {@code quota}
+ * specifies, or all if there are fewer. It wakes them; see {@link Vertex#isSelected}. Each class gives its members with the
+ * smallest {@link #computeRank}.
+ *
+ * @param classifier returns the class of a vertex after T-1, or {@link #NO_CLASS}. It must depend on the attributes and
+ *     fields only, because an engine calls it again only for the vertices that it updates.
+ */
+public record Selection(
+        int index, String name, Trigger trigger, Quota quota, ToIntFunction<VertexState> classifier, long key) {
+    public static final int NO_CLASS = -1;
+    public static final int COHORT_BITS = 10;
+    public static final int COHORT_COUNT = 1 << COHORT_BITS;
+
+    private static final int COHORT_SHIFT = Long.SIZE - COHORT_BITS;
+
+    /** Returns the cohort of a vertex, a constant hash of its id. */
+    public static int computeCohort(long vertexId) {
+        return (int) (Hashing.mix64(vertexId) >>> COHORT_SHIFT);
+    }
+
+    /** Returns the position of {@code cohort} in a random permutation. */
+    public static int computeCohortRank(long tickKey, int cohort) {
+        int value = cohort;
+        for (int shift = 0; shift + COHORT_BITS <= Long.SIZE; shift += COHORT_BITS) {
+            // Each step is a bijection on COHORT_BITS bits.
+            value = ((value + (int) (tickKey >>> shift)) * 0x2B5) & (COHORT_COUNT - 1);
+            value ^= value >>> (COHORT_BITS / 2);
+        }
+        return value;
+    }
+
+    /**
+     * Returns a rank that is compared as a signed number, and is distinct for distinct ids. Each tick shuffles the
+     * cohorts, and the vertices within each, so an engine finds the smallest ranks from a count per cohort.
+     */
+    public static long computeRank(long tickKey, long vertexId) {
+        long lowMask = (1L << COHORT_SHIFT) - 1;
+        long low = ((Hashing.mix64(vertexId) ^ tickKey) * Hashing.GAMMA) & lowMask;
+        return (((long) computeCohortRank(tickKey, computeCohort(vertexId)) << COHORT_SHIFT) | low) ^ Long.MIN_VALUE;
+    }
+
+    public long computeTickKey(int tick) {
+        return RandomStream.drawWithKey(key, tick);
+    }
+
+    /** Returns the number of vertices that each class gives in {@code tick}. */
+    public long[] allocateCounts(int tick, long[] classSizes) {
+        return quota.allocateCounts(tick, classSizes, RandomStream.toUnitInterval(Hashing.mix64(computeTickKey(tick))));
+    }
+
+    /** Calls {@link #classifier} and checks its result. */
+    public int classifyVertex(VertexState vertex) {
+        int classIndex = classifier.applyAsInt(vertex);
+        if (classIndex < NO_CLASS || classIndex >= quota.classCount()) {
+            throw new IllegalArgumentException("Selection '" + name + "' has no class " + classIndex);
+        }
+        return classIndex;
+    }
+
+    /** Excludes the components whose hash codes differ between processes. */
+    @Override
+    public int hashCode() {
+        return name.hashCode();
+    }
+}

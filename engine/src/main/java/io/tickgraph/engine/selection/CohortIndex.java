@@ -1,0 +1,53 @@
+package io.tickgraph.engine.selection;
+
+import io.tickgraph.api.Selection;
+import io.tickgraph.engine.memory.CheckedArray;
+import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.graph.GraphShard;
+import java.util.Objects;
+import java.util.function.IntConsumer;
+
+/** The vertices of a shard, sorted by {@link Selection#computeCohort}. It is built on first use. */
+final class CohortIndex {
+    private static final int VERTICES_START = Selection.COHORT_COUNT + 1;
+
+    private final GraphShard graph;
+
+    /** The start of each cohort in this array, the end of the last, then the vertices. */
+    final CheckedArray entries;
+
+    CohortIndex(GraphShard graph, NativeArena arena) {
+        this.graph = graph;
+        entries = new CheckedArray(VERTICES_START + graph.getVertexCount(), Integer.BYTES, arena);
+        entries.enableAccessTracking();
+    }
+
+    void visitCohort(int cohort, IntConsumer visitor) {
+        if (!entries.isAllocated()) {
+            sortVertices();
+        }
+        int start = (int) entries.getAndMark(cohort);
+        int end = (int) entries.getAndMark(cohort + 1);
+        // A corrupt entry must not become an address.
+        Objects.checkFromToIndex(start, end, VERTICES_START + graph.getVertexCount());
+        entries.markAccessed(start, end);
+        for (int index = start; index < end; index++) {
+            visitor.accept(Objects.checkIndex((int) entries.get(index), graph.getVertexCount()));
+        }
+    }
+
+    private void sortVertices() {
+        entries.ensureAllocated();
+        int[] starts = new int[VERTICES_START];
+        for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
+            starts[Selection.computeCohort(graph.getVertexId(vertex)) + 1]++;
+        }
+        for (int cohort = 0; cohort < starts.length; cohort++) {
+            starts[cohort] += cohort == 0 ? VERTICES_START : starts[cohort - 1];
+            entries.set(cohort, starts[cohort]);
+        }
+        for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
+            entries.set(starts[Selection.computeCohort(graph.getVertexId(vertex))]++, vertex);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.tickgraph.engine.selection;
+
+import io.tickgraph.api.VertexState;
+import io.tickgraph.engine.global.DeclaredPlan;
+import io.tickgraph.engine.global.GlobalsView;
+import io.tickgraph.engine.global.SelectionState;
+import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.engine.state.ShardState;
+import io.tickgraph.graph.GraphShard;
+import java.util.BitSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** One selection in one shard. The index is a cache: it is built when first needed, and dropped after the last tick. */
+public final class ShardSelection {
+    /** The number of active ticks by which an executor can be ahead of a new coordinator without a replay. */
+    private static final int REMEMBERED_TICK_COUNT = 1024;
+
+    private final SelectionState state;
+    private final CandidateIndex index;
+    private final BitSet selectedVertices = new BitSet();
+    private final NavigableMap<Integer, long[]> wordsByTick = new TreeMap<>();
+    private boolean isIndexed;
+
+    private ShardSelection(SelectionState state, CandidateIndex index) {
+        this.state = state;
+        this.index = index;
+    }
+
+    public static ShardSelection[] createSelections(
+            DeclaredPlan plan, GraphShard graph, ShardState shardState, NativeArena arena) {
+        if (plan.getSelections().isEmpty()) {
+            return new ShardSelection[0];
+        }
+        var cohorts = new CohortIndex(graph, arena);
+        shardState.addCheckedState("cohorts", cohorts.entries);
+        return plan.getSelections().stream()
+                .map(state -> {
+                    var index = new CandidateIndex(state, graph, cohorts, arena);
+                    shardState.addCheckedState(
+                            "classes of selection " + state.selection().name(), index.classes);
+                    shardState.addCheckedState(
+                            "class sizes of selection " + state.selection().name(), index.sizes);
+                    return new ShardSelection(state, index);
+                })
+                .toArray(ShardSelection[]::new);
+    }
+
+    /**
+     * Starts the index if the tick after that of {@code globals} needs it.
+     *
+     * @return whether the caller must now pass every vertex to {@link #classifyVertex}
+     */
+    public boolean startIndex(long[] globals) {
+        if (isIndexed || state.getTick(globals) == 0) {
+            return false;
+        }
+        index.allocateMemory();
+        isIndexed = true;
+        return true;
+    }
+
+    /** Returns whether each updated vertex must be passed to {@link #classifyVertex}. */
+    public boolean isIndexed() {
+        return isIndexed;
+    }
+
+    public void classifyVertex(int vertex, VertexState view) {
+        index.classifyVertex(vertex, view);
+    }
+
+    /** Returns the term of a setup round, for an executor whose last tick is {@code lastTick}. */
+    public long[] computeTerm(long[] globals, int lastTick) {
+        long[] term = state.createTerm(globals);
+        if (term.length == 0) {
+            return term;
+        }
+        int tick = state.getTick(globals);
+        long[] words = wordsByTick.get(tick);
+        if (lastTick < tick) {
+            index.fillHistograms(globals, term);
+        } else if (words != null) {
+            state.reportWords(term, words);
+        } else {
+            throw new IllegalStateException("Cannot repeat selection '"
+                    + state.selection().name() + "' for tick=" + tick + " at lastTick=" + lastTick);
+        }
+        return term;
+    }
+
+    /** Finds the selected vertices, before any vertex changes. {@code changesAll} discards the index afterwards. */
+    public void beginTick(GlobalsView view, boolean changesAll) {
+        selectedVertices.clear();
+        if (state.getTick(view.globals()) != 0) {
+            index.addSelectedVertices(view.globals(), selectedVertices);
+            wordsByTick.put(view.tick(), state.copyWords(view.globals()));
+            if (wordsByTick.size() > REMEMBERED_TICK_COUNT) {
+                wordsByTick.pollFirstEntry();
+            }
+        }
+        isIndexed &=
+                !changesAll && view.tick() < state.selection().trigger().rule().lastTick();
+    }
+
+    public void wakeVertices(IndexSet activeVertices) {
+        selectedVertices.stream().forEach(activeVertices::add);
+    }
+
+    public boolean isSelected(int vertex) {
+        return selectedVertices.get(vertex);
+    }
+}

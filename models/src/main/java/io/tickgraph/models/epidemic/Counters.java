@@ -1,0 +1,64 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.Counter;
+import io.tickgraph.api.ModelBuilder;
+import io.tickgraph.api.Parameter;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The columns of {@code ticks.csv}.
+ *
+ * @param occupancy by state, the number of people in it
+ * @param entries by state, the number of entries in the tick
+ */
+record Counters(Counter[] occupancy, Counter[] entries, Map<String, Counter> byName) {
+    static Counters declareCounters(ModelBuilder builder, Stage stage) {
+        List<String> states = stage.disease().states();
+        var counters = new Counters(
+                states.stream().map(builder::addGauge).toArray(Counter[]::new),
+                states.stream().map(state -> builder.addCounter("new_" + state)).toArray(Counter[]::new),
+                new LinkedHashMap<>());
+        Stream.concat(Stream.of(counters.occupancy), Stream.of(counters.entries))
+                .forEach(counter -> counters.byName.put(counter.name(), counter));
+        // A fork keeps the columns of its ancestors, since its results include their ticks.
+        stage.listLineage().stream()
+                .flatMap(ancestor -> listEventNames(ancestor).stream())
+                .distinct()
+                .forEach(name -> counters.byName.put(name, builder.addCounter(name)));
+        return counters;
+    }
+
+    private static List<String> listEventNames(Stage stage) {
+        boolean isRequested = stage.model().get("outputs").get("interventions").asBooleanOr(false);
+        Set<String> keys = stage.model().get("interventions").asList().stream()
+                .flatMap(table -> table.getKeys().stream())
+                .collect(Collectors.toSet());
+        var names = new ArrayList<String>();
+        if (isRequested || keys.contains("doses_per_day")) {
+            names.add("doses");
+        }
+        if (isRequested || keys.contains("tests_per_day") || keys.contains("cases_per_day")) {
+            names.addAll(List.of("tests", "detected", "traced", "isolated"));
+        }
+        return names;
+    }
+
+    /** Resolves one column name or a list of them; by default, the two columns of each state. */
+    List<Counter> parseCountersOrAll(Parameter parameter) {
+        return parameter.isPresent()
+                ? parseCounters(parameter)
+                : Stream.concat(Stream.of(occupancy), Stream.of(entries)).toList();
+    }
+
+    List<Counter> parseCounters(Parameter parameter) {
+        return Parameters.parseNames(parameter, List.copyOf(byName.keySet())).stream()
+                .mapToObj(List.copyOf(byName.values())::get)
+                .toList();
+    }
+}

@@ -1,0 +1,70 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.Counter;
+import io.tickgraph.api.Field;
+import io.tickgraph.api.Parameter;
+import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexState;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The effect of one vaccination intervention on a person.
+ *
+ * @param to the state of a vaccinated person, or {@link StateChange#NONE} to keep the state
+ * @param protection the value for {@link PersonFields#protection}
+ * @param doseRecord see {@link DoseRecords}
+ */
+record Dose(
+        PersonFields fields,
+        BitSet from,
+        int to,
+        int protection,
+        @Nullable Field doseRecord,
+        boolean allowsRepeat,
+        Counting counting,
+        @Nullable Counter counter) {
+    static Dose parseDose(Configuration configuration, InterventionEntry entry) {
+        Parameter table = entry.table();
+        List<String> states = entry.stage().disease().states();
+        boolean changesState =
+                Parameters.requireExclusiveKey(table, "to", "efficacy").equals("to");
+        BitSet from = changesState
+                ? Parameters.parseNames(table.get("from"), states)
+                : Parameters.parseNamesOrAll(table.get("from"), states);
+        int to = changesState ? Parameters.parseName(table.get("to"), states) : StateChange.NONE;
+        if (changesState && from.get(to)) {
+            throw table.get("to").createError("state '" + states.get(to) + "' must not be in 'from'");
+        }
+        return new Dose(
+                configuration.fields(),
+                from,
+                to,
+                (int) Math.round(table.get("efficacy").asDoubleIn(0, 1, 0) * PersonFields.FULL_PROTECTION),
+                DoseRecords.findField(configuration, entry),
+                DoseRecords.allowsRepeat(table),
+                configuration.counting(),
+                configuration.counting().findCounter("doses"));
+    }
+
+    boolean isEligible(VertexState person, int state) {
+        return from.get(state) && (doseRecord == null || allowsRepeat || person.getLong(doseRecord) == 0);
+    }
+
+    boolean hasEffect(Vertex person, long change) {
+        return to == StateChange.NONE ? person.getLong(fields.protection()) < protection : change == StateChange.NONE;
+    }
+
+    /** Returns {@code change}, or the dose's change of state if there was none. */
+    long giveDose(Vertex person, long change) {
+        counting.countEvent(person, counter);
+        if (doseRecord != null) {
+            person.setLong(doseRecord, 1);
+        }
+        if (protection > 0) {
+            person.setLong(fields.protection(), Math.max(protection, person.getLong(fields.protection())));
+        }
+        return change == StateChange.NONE ? to : change;
+    }
+}

@@ -1,0 +1,71 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.Parameter;
+import io.tickgraph.api.RandomStream;
+import io.tickgraph.api.Sample;
+import io.tickgraph.api.TriggerRule;
+import io.tickgraph.api.Vertex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A vaccination that visits everyone in each active tick.
+ *
+ * @param recipients the members for whom a dose exists; null if all
+ */
+record Rollout(
+        Activity activity,
+        Dose dose,
+        Members members,
+        @Nullable Sample recipients,
+        Timing timing) implements Vaccination {
+    /** Spreads the doses over the active ticks. */
+    record Timing(
+            int startTick,
+            int rolloutTicks,
+            RandomStream rolloutStream,
+            double probability,
+            RandomStream uptakeStream) {
+        boolean isDue(Vertex person) {
+            int delayTicks = (int) (Members.drawConstant(rolloutStream, person) * rolloutTicks);
+            return person.getTick() - startTick >= delayTicks && person.drawDouble(uptakeStream) < probability;
+        }
+    }
+
+    static Rollout declareRollout(Configuration configuration, InterventionEntry entry, Dose dose, Members members) {
+        Parameter table = entry.table();
+        if (table.get("rollout").isPresent() && table.get("threshold").isPresent()) {
+            throw table.get("rollout")
+                    .createError("'rollout' counts from 'start'; with 'threshold', set 'probability' instead");
+        }
+        var timing = new Timing(
+                Vaccination.findStartTick(entry),
+                table.get("rollout").asIntIn(1, Integer.MAX_VALUE, 1),
+                entry.declareStream(configuration, "rollout"),
+                table.get("probability").asDoubleIn(0, 1, 1),
+                entry.declareStream(configuration, "uptake"));
+        if (timing.rolloutTicks > 1 && timing.startTick > entry.parseTicks().firstTick()) {
+            configuration.builder().requireCorrectedRule("the 'rollout' of a vaccination that a fork adds");
+        }
+        Parameter count = table.get("count");
+        return new Rollout(
+                Activity.declareActivity(configuration, entry, TriggerRule.Wake.WHILE_ACTIVE),
+                dose,
+                members,
+                count.isPresent()
+                        ? configuration
+                                .builder()
+                                .addSample("interventions." + entry.index(), count.asLongIn(0, Long.MAX_VALUE), members)
+                        : null,
+                timing);
+    }
+
+    @Override
+    public long vaccinatePerson(Vertex person, int state, long change) {
+        boolean isDue = activity.isActiveFor(person)
+                && dose.isEligible(person, change == StateChange.NONE ? state : StateChange.getState(change))
+                && dose.hasEffect(person, change)
+                && (recipients == null ? members.test(person) : person.isInSample(recipients))
+                && timing.isDue(person);
+        return isDue ? dose.giveDose(person, change) : change;
+    }
+}

@@ -1,0 +1,112 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.GraphSchema;
+import io.tickgraph.api.GroupTrigger;
+import io.tickgraph.api.VertexAttribute;
+import io.tickgraph.api.VertexView;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes as much of a sender's attributes as the filters and groups of closures distinguish, so that a recipient can
+ * evaluate any number of closures for both ends of an edge.
+ *
+ * @param digits by attribute index; null for an attribute that is not encoded
+ */
+record SenderProfile(@Nullable Digit[] digits, int bitCount) {
+    static final int MAX_BIT_COUNT = 50;
+
+    /** Holds the index of the last of {@code lowerBounds} that the attribute reaches or, if that is null, its value. */
+    record Digit(VertexAttribute attribute, double @Nullable [] lowerBounds, int shift, long mask) {
+        private long encodeValue(VertexView person) {
+            if (lowerBounds == null) {
+                return (person.getLong(attribute) & mask) << shift;
+            }
+            int index = Arrays.binarySearch(lowerBounds, person.getDouble(attribute) + 0.0);
+            return (long) (index >= 0 ? index : -index - 2) << shift;
+        }
+
+        private double decodeValue(long profile) {
+            int digit = (int) ((profile >>> shift) & mask);
+            return lowerBounds == null ? digit : lowerBounds[digit];
+        }
+    }
+
+    /** A person who is in the same groups and matches the same filters as the sender. */
+    record Sender(SenderProfile format, long id, long profile) implements VertexView {
+        @Override
+        public long getId() {
+            return id;
+        }
+
+        @Override
+        public int getOutDegree() {
+            throw new UnsupportedOperationException("A signal does not carry its sender's degree");
+        }
+
+        @Override
+        public long getLong(VertexAttribute attribute) {
+            double value = getDouble(attribute);
+            // A bound that is no integer starts a range without any listed value.
+            return value == Math.rint(value) ? (long) value : Long.MIN_VALUE;
+        }
+
+        @Override
+        public double getDouble(VertexAttribute attribute) {
+            return Objects.requireNonNull(format.digits[attribute.index()]).decodeValue(profile);
+        }
+    }
+
+    static SenderProfile createProfile(Configuration configuration, List<InterventionEntry> closures) {
+        GraphSchema graph = configuration.builder().getGraph();
+        List<PersonFilter.Condition> conditions = closures.stream()
+                .flatMap(entry ->
+                        Stream.of(PersonFilter.parseFilter(entry.table().get("where"), graph)
+                                .conditions()))
+                .toList();
+        List<VertexAttribute> groupAttributes = closures.stream()
+                .flatMap(entry -> Stream.ofNullable(GroupLevel.parseAttribute(entry, graph)))
+                .toList();
+        var digits = new Digit[graph.vertexAttributes().size()];
+        int bitCount = 0;
+        for (VertexAttribute attribute : graph.vertexAttributes()) {
+            DoubleStream breaks = conditions.stream()
+                    .filter(condition -> condition.attribute().index() == attribute.index())
+                    .flatMapToDouble(PersonFilter.Condition::listBreaks);
+            double[] lowerBounds = DoubleStream.concat(DoubleStream.of(Double.NEGATIVE_INFINITY), breaks)
+                    .sorted()
+                    .distinct()
+                    .toArray();
+            boolean isGroup = groupAttributes.contains(attribute);
+            int groupCount = attribute.labels().isEmpty()
+                    ? GroupTrigger.GROUP_COUNT
+                    : attribute.labels().size();
+            if (isGroup || lowerBounds.length > 1) {
+                int width =
+                        Integer.SIZE - Integer.numberOfLeadingZeros((isGroup ? groupCount : lowerBounds.length) - 1);
+                digits[attribute.index()] =
+                        new Digit(attribute, isGroup ? null : lowerBounds, bitCount, (1L << width) - 1);
+                bitCount += width;
+            }
+        }
+        if (bitCount > MAX_BIT_COUNT) {
+            throw closures.getLast()
+                    .table()
+                    .createError("the closures distinguish 2^" + bitCount
+                            + " combinations of attribute values, expected at most 2^" + MAX_BIT_COUNT);
+        }
+        return new SenderProfile(digits, bitCount);
+    }
+
+    long encodeProfile(VertexView person) {
+        long profile = 0;
+        for (Digit digit : digits) {
+            profile |= digit == null ? 0 : digit.encodeValue(person);
+        }
+        return profile;
+    }
+}
