@@ -55,7 +55,7 @@ class EpidemicDifferentialTest extends ModelTestBase {
     @MethodSource("generateSeeds")
     void equalsNaiveImplementationWithAndWithoutForks(long seed) throws IOException {
         var random = new SplittableRandom(seed);
-        var generator = new RandomScenario(random, random.nextBoolean() ? "region" : "sex");
+        var generator = new RandomScenario(random, random.nextBoolean() ? "region" : "sex", random.nextInt(3) == 0);
         boolean directed = random.nextInt(4) == 0;
         List<TestEdge> edges = generateEdges(random, directed);
         Graph graph = createGraph(
@@ -112,6 +112,9 @@ class EpidemicDifferentialTest extends ModelTestBase {
     private static List<Entry> generateEntries(RandomScenario generator, String disease, int[] stageTicks) {
         SplittableRandom random = generator.random();
         var entries = new ArrayList<>(List.of(new Entry("state='I', count=5", "tick", 0, false)));
+        if (generator.hasVariants()) {
+            entries.add(new Entry("type='vaccination', vaccine='v', compliance=0.2, end=20", "start", 3, false));
+        }
         for (int stage = 0; stage < 3; stage++) {
             int seedTick = stage == 0 && random.nextBoolean() ? random.nextInt(10) : stageTicks[stage];
             for (String keys : random.nextBoolean() ? generator.generateSeeds(stage) : List.<String>of()) {

@@ -72,6 +72,9 @@ class EpidemicModelTest extends ModelTestBase {
             3   | 0.4 | weight_scale=0.1
             2   | 7   | layer_factors=[{layers='school', factor=3}]
             1   | 0.5 | susceptibility=0.25
+            1   | 2.5 | infectivity={by='sex', values={f=2, m=0.5}}
+            1   | 2.5 | schedules=[{layers='school', season={amplitude=0.5, peak=0}}]
+            1   | 0.5 | schedules=[{hours={min=22, max=3}}]
             3   | 3   | transmissions.0.layers=['school']
             3   | 1   | transmissions.0.contact='I'
             1   | 0.5 | interventions=[{type='vaccination', efficacy=0.75}]
@@ -134,6 +137,37 @@ class EpidemicModelTest extends ModelTestBase {
                                 "first_weekday='Fri'",
                                 "interventions.0={type='Closure', weekdays=['Sat', 'SUN']}")
                         .listDigests());
+    }
+
+    @Test
+    void infectsWithLaplaceTransformOfGammaSusceptibility() throws IOException {
+        ModelRun run = ModelRun.runModel(
+                createExposureGraph(1), 5, EXPOSURE, "susceptibility={distribution='gamma', mean=1, shape=0.3}");
+        assertBinomial(PERSON_COUNT, 1 - Math.pow(1 - 10 * Math.log(0.8) / 0.3, -0.3), run.getFinalCount("E"));
+    }
+
+    @Test
+    void treatsDatesAsTheirTicks() throws IOException {
+        Graph graph = createGraph(500, generateRandomEdges(500, 3000));
+        String template = "ticks=%s\n[model]\n%s\n" + STATES + """
+                ticks_per_day = 2
+                transmissions = [{ from = "S", to = "I", contact = "I", probability = 0.03 }]
+                seeds = [{ tick = %s, state = "I", count = 20 }]
+                interventions = [{ type = "closure", start = %s, end = %s }]
+                schedules = [{ weekdays = { tue = 0 }, season = { amplitude = 1, peak = %s }, series = '''%s''' }]
+                """;
+        String dates = template.formatted(
+                "2020-03-07",
+                "start_date=2020-02-27",
+                "2020-02-28",
+                "'2020-03-01'",
+                "2020-03-02",
+                "2019-11-19",
+                "\"\",\"date\",\"factor\"\r\n\"1\",\"2020-03-05\",2\r\n\"2\",2020-01-01, 5e-1\r\n");
+        String ticks = template.formatted(19, "first_weekday='thu'", 2, 6, 9, -200, "tick,factor\n0,0.5\n14,2");
+        assertEquals(
+                ModelRun.runScenario(graph, Scenario.parseToml(ticks)).listDigests(),
+                ModelRun.runScenario(graph, Scenario.parseToml(dates)).listDigests());
     }
 
     @Test
@@ -348,6 +382,17 @@ class EpidemicModelTest extends ModelTestBase {
             interventions=[{type='closure', layers='shop'}]           | [home, school]
             interventions=[{type='closure', layer='school'}]          | layer
             interventions=[{type='closure', start=5, end=4}]          | found 4
+            interventions=[{type='closure', start=2020-03-01}]        | requires model.start_date
+            start_date='2020-02-30'                                   | found '2020-02-30'
+            schedules=[{layers='home'}]                               | at least one of the keys
+            schedules=[{series="tick;factor\\n1;0,5"}]                 | line 2: expected 1 comma-separated fields
+            schedules=[{series="tick,factor\\n1,NA"}]                  | line 2: expected a number
+            schedules=[{series="tick,factor\\n1,1\\n1,2"}]              | line 3: an earlier row has the same tick
+            schedules=[{by='sex', series="tick,factor,sex\\n1,1,x"}]   | 'x' is no value of the attribute 'sex'
+            variants=[{name='a', severity=2}]                         | require a transition with 'severe = true'
+            interventions=[{type='vaccination', vaccine='v'}]         | no element of model.immunity
+            interventions=[{type='vaccination', efficacy=1, doses_per_day=5, count=9}] | mutually exclusive
+            interventions=[{type='isolation', source='testing', duration=1}]           | no intervention of type 'testing'
             interventions=[{type='curfew'}]                           | found 'curfew'
             interventions=[{type='vaccination', from='S', to='S'}]    | must not be in 'from'
             transitions=[{from='E', to='I', dwell={distribution='fixed', ticks=0}}]                  | found 0

@@ -4,16 +4,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Generates the parts of small epidemic scenarios, as TOML. A table is returned without its braces. */
-record RandomScenario(SplittableRandom random, String groupAttribute) {
+record RandomScenario(SplittableRandom random, String groupAttribute, boolean hasVariants) {
     static final int PERSON_COUNT = 150;
     static final int LAST_TICK = 24;
 
     private static final String[] FILTERS = {
         "{sex='f'}", "{sex='m'}", "{age={max=39}}", "{age={min=20}}", "{age={min=10, max=79}, sex='f'}"
     };
+
+    private static final String VARIANTS = """
+            variants=[{name='a'}, {name='b', transmissibility=1.7, severity=1.3}]
+            immunity=[
+              {source=['a', 'v'], protection={a=0.9, b=0.4}, severe_protection=0.5, half_life=6},
+              {source='b', protection={b=0.7}},
+            ]""";
 
     /** Returns the lines of {@code [model]} other than seeds and interventions. */
     String generateDisease() {
@@ -30,7 +38,7 @@ record RandomScenario(SplittableRandom random, String groupAttribute) {
                 "transitions="
                         + formatList(Stream.of(
                                 "from='E', to='A', dwell=" + generateDwell(),
-                                "from='E', to='I', dwell=" + generateDwell() + ", probability="
+                                "from='E', to='I', severe=true, dwell=" + generateDwell() + ", probability="
                                         + selectOption("0.7", "{by='age', breaks=[30], values=[0.4, 0.9]}"),
                                 "from='A', to='R', dwell=" + generateDwell(),
                                 "from='I', to='R', dwell=" + generateDwell(),
@@ -41,7 +49,12 @@ record RandomScenario(SplittableRandom random, String groupAttribute) {
                         "layer_factors=[{layers='home', factor=2}]", "layer_factors=[{layers='school', factor=0}]"),
                 selectRarely(
                         "susceptibility={by='sex', values={f=0.5}, default=1.5}",
-                        "susceptibility={by='age', breaks=[18, 65], values=[0, 1, 2]}"),
+                        "susceptibility={by='age', breaks=[18, 65], values=[0, 1, 2]}",
+                        "susceptibility=" + generatePersonFactor()),
+                selectRarely("infectivity=" + generatePersonFactor()),
+                selectRarely("schedules="
+                        + formatList(Stream.generate(this::generateSchedule).limit(2))),
+                hasVariants ? VARIANTS : "",
                 selectRarely(
                         "isolation={layers='school'}", "isolation={factor=0.3}", "isolation={layers='home', factor=2}"),
                 selectRarely("ticks_per_day=2", "first_weekday='fri'"),
@@ -62,6 +75,7 @@ record RandomScenario(SplittableRandom random, String groupAttribute) {
                     selector,
                     selectOption("", "where=" + selectOption(FILTERS)),
                     selectRarely("from='S'", "from=['S', 'R']"),
+                    hasVariants ? selectOption("", "variant='b'") : "",
                     selector.startsWith("count") ? "" : selectRarely("every=5", "every=2, end=20")));
         }
         return seeds;
@@ -115,6 +129,30 @@ record RandomScenario(SplittableRandom random, String groupAttribute) {
                                 "threshold={" + generateThreshold(!effect.matches(".*(doses|tests)_per_day.*")) + "}"));
     }
 
+    private String generatePersonFactor() {
+        return selectOption(
+                "{distribution='gamma', shape=1, mean=1.5}",
+                "[{attribute='age', max=120}, 0.03]",
+                "[{by='sex', values={f=0, m=2}}, {distribution='gamma', shape=1, mean=2}]");
+    }
+
+    private String generateSchedule() {
+        return joinKeys(
+                selectOption(
+                        "season={amplitude=0.9, peak=100}",
+                        "weekdays={sat=0, mon=2}",
+                        "hours={min=3, max=8}",
+                        "weekdays={sun=0.5}, hours="
+                                + IntStream.range(0, 24)
+                                        .mapToObj(hour -> hour / 8.0)
+                                        .toList(),
+                        "series=\"tick,factor\\n3,2.5\\n6,0\\n9,1\"",
+                        "by='region', series=\"tick,factor,region\\n2,0,1000\\n4,3,1070\\n9,2,1000\""),
+                selectOption("", "layers='home'"),
+                selectRarely("where=" + selectOption(FILTERS)),
+                selectRarely("start=4, end=11"));
+    }
+
     String generateNarrowClosure() {
         int age = random.nextInt(90);
         return joinKeys(
@@ -129,7 +167,11 @@ record RandomScenario(SplittableRandom random, String groupAttribute) {
     }
 
     private String generateDose() {
-        return selectOption("from='S', to='V'", "from=['S', 'R'], to='V'", "efficacy=0.5", "efficacy=0.9, from='S'");
+        return selectOption(
+                "from='S', to='V'",
+                "from=['S', 'R'], to='V'",
+                hasVariants ? "vaccine='v'" : "efficacy=0.5",
+                "efficacy=0.9, from='S'");
     }
 
     private String generateDetection(boolean hasTesting) {
@@ -159,7 +201,8 @@ record RandomScenario(SplittableRandom random, String groupAttribute) {
         return selectOption(
                 "{distribution='fixed', ticks=" + random.nextInt(1, 5) + "}",
                 "{distribution='uniform', min=1, max=6}",
-                "{distribution='geometric', mean=3}");
+                "{distribution='geometric', mean=3}",
+                "{by='age', breaks=[40], values=[{distribution='fixed', ticks=2}, {distribution='geometric', mean=4}]}");
     }
 
     String selectOption(String... options) {

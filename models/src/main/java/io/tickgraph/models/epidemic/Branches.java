@@ -50,6 +50,14 @@ record Branches(Disease.Transition[] transitions, int remainderIndex) {
                 remainderIndex = index;
             }
         }
+        for (Disease.Transition transition : transitions) {
+            if (transition.isSevere() && (transition.probability() == null || remainderIndex < 0)) {
+                throw transition
+                        .source()
+                        .createError("a severe transition requires 'probability', and another of " + subject
+                                + " without it");
+            }
+        }
         if (!probabilities.isEmpty()) {
             checkStrata(transitions.getLast().source(), subject, probabilities, remainderIndex >= 0);
         }
@@ -92,12 +100,13 @@ record Branches(Disease.Transition[] transitions, int remainderIndex) {
     }
 
     /** Returns the branch at {@code quantile} in [0, 1). */
-    int selectBranch(VertexView person, double quantile) {
+    int selectBranch(VertexView person, double quantile, double severity) {
         double cumulative = 0;
         int lastPossibleIndex = 0;
         for (int index = 0; index < transitions.length; index++) {
             StratifiedValue stratified = transitions[index].probability();
             double probability = stratified == null ? 0 : stratified.getValue(person);
+            probability *= severity != 1 && transitions[index].isSevere() ? severity : 1;
             cumulative += probability;
             if (quantile < cumulative) {
                 return index;

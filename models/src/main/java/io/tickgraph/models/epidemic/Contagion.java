@@ -2,6 +2,7 @@ package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Vertex;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sending side of transmission. While all signals are equivalent, they have the type {@code counted}, without
@@ -12,7 +13,9 @@ record Contagion(
         BySendingTick<Restrictions> restrictions,
         SignalType counted,
         BySendingTick<SignalType> detailed,
-        DetailedTicks detailedTicks) {
+        DetailedTicks detailedTicks,
+        PersonFactor infectivity,
+        @Nullable Variants variants) {
     /** Updates the wake flag and the repeating broadcast after a change of state or isolation. */
     void updateSignals(Vertex person, int previousState, int state) {
         if (table.isSusceptible(state) != table.isSusceptible(previousState)) {
@@ -54,6 +57,12 @@ record Contagion(
         }
         int membershipMask = restrictions.current().computeMembership(person, person.getTick(), ~0);
         long payload = Exposure.encodePayload(state, membershipMask);
+        if (restrictions.current().format().isExtended()) {
+            int variant = variants == null ? 0 : variants.getVariant(person);
+            payload |= ExposureFormat.encodeSource(
+                    variant,
+                    infectivity.getValue(person) * (variants == null ? 1 : variants.getTransmissibility(variant)));
+        }
         restrictions.current().format().sendPayload(person, detailed.current(), payload, true);
         if ((membershipMask & Restrictions.ISOLATION_BIT) != 0) {
             person.stayActive(); // The payload changes when the isolation ends.

@@ -46,6 +46,7 @@ record Counters(Counter[] occupancy, Counter[] entries, Map<String, Counter> byN
         if (isRequested || keys.contains("tests_per_day") || keys.contains("cases_per_day")) {
             names.addAll(List.of("tests", "detected", "traced", "isolated"));
         }
+        Variants.parseNames(stage).forEach(name -> names.add(Variants.formatCounterName(name)));
         return names;
     }
 

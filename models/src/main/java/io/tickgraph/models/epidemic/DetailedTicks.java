@@ -1,7 +1,7 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.TriggerRule;
-import java.util.List;
+import java.util.ArrayList;
 import java.util.stream.Stream;
 
 /** The ticks in which signals can differ from each other. In all others, it suffices to count them. */
@@ -14,15 +14,18 @@ record DetailedTicks(int firstTick, int lastTick) {
         if (needsInfector
                 || table.classCount() > 1
                 || table.dependsOnLayer()
-                || !function.strength().isUniform()) {
+                || !function.strength().isUniform()
+                || ExposureFormat.hasSource(configuration.stage())) {
             return ALL;
         }
-        List<ActiveTicks> schedules = Stream.concat(
-                        Stream.of(function.restrictions().current().all())
-                                .map(restriction -> restriction.activity().ticks()),
-                        Restrictions.listRecipientClosures(configuration.stage()).stream()
-                                .map(InterventionEntry::parseTicks))
-                .toList();
+        Restrictions restrictions = function.restrictions().current();
+        var schedules = new ArrayList<ActiveTicks>();
+        Stream.of(restrictions.all())
+                .forEach(restriction -> schedules.add(restriction.activity().ticks()));
+        Restrictions.listRecipientClosures(configuration.stage()).forEach(entry -> schedules.add(entry.parseTicks()));
+        if (restrictions.schedules() != null) {
+            restrictions.schedules().all().forEach(schedule -> schedules.add(schedule.ticks()));
+        }
         if (schedules.isEmpty()) {
             return NONE;
         }

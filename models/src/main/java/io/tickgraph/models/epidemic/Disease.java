@@ -19,10 +19,16 @@ record Disease(List<String> states, int initialState, List<Transmission> transmi
      * One branch out of a state.
      *
      * @param probability null for the remainder of the other branches
+     * @param isSevere whether the severity of the variant multiplies {@code probability}
      * @param source the scenario node, for error messages
      */
     record Transition(
-            int from, int to, @Nullable StratifiedValue probability, DwellDistribution dwell, Parameter source) {}
+            int from,
+            int to,
+            @Nullable StratifiedValue probability,
+            boolean isSevere,
+            DwellTime dwell,
+            Parameter source) {}
 
     static Disease parseDisease(Parameter model, GraphSchema graph, Layers layers) {
         List<String> states = parseStateNames(Parameters.getElements(model.get("states")));
@@ -44,7 +50,8 @@ record Disease(List<String> states, int initialState, List<Transmission> transmi
                     probability.isPresent()
                             ? StratifiedValue.parseValue(probability, graph, value -> value.asDoubleIn(0, 1))
                             : null,
-                    DwellParser.parseDwell(entry.get("dwell")),
+                    entry.get("severe").asBooleanOr(false),
+                    DwellTime.parseDwell(entry.get("dwell"), graph),
                     entry));
         }
         return new Disease(states, 0, transmissions, transitions);

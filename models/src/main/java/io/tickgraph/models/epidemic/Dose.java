@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param to the state of a vaccinated person, or {@link StateChange#NONE} to keep the state
  * @param protection the value for {@link PersonFields#protection}
+ * @param vaccine see {@link Immunity#acquisition}
  * @param doseRecord see {@link DoseRecords}
  */
 record Dose(
@@ -21,6 +22,7 @@ record Dose(
         BitSet from,
         int to,
         int protection,
+        @Nullable Field vaccine,
         @Nullable Field doseRecord,
         boolean allowsRepeat,
         Counting counting,
@@ -28,8 +30,8 @@ record Dose(
     static Dose parseDose(Configuration configuration, InterventionEntry entry) {
         Parameter table = entry.table();
         List<String> states = entry.stage().disease().states();
-        boolean changesState =
-                Parameters.requireExclusiveKey(table, "to", "efficacy").equals("to");
+        boolean changesState = Parameters.requireExclusiveKey(table, "to", "efficacy", "vaccine")
+                .equals("to");
         BitSet from = changesState
                 ? Parameters.parseNames(table.get("from"), states)
                 : Parameters.parseNamesOrAll(table.get("from"), states);
@@ -42,6 +44,7 @@ record Dose(
                 from,
                 to,
                 (int) Math.round(table.get("efficacy").asDoubleIn(0, 1, 0) * PersonFields.FULL_PROTECTION),
+                table.get("vaccine").isPresent() ? Immunity.parseVaccine(configuration, table.get("vaccine")) : null,
                 DoseRecords.findField(configuration, entry),
                 DoseRecords.allowsRepeat(table),
                 configuration.counting(),
@@ -53,7 +56,9 @@ record Dose(
     }
 
     boolean hasEffect(Vertex person, long change) {
-        return to == StateChange.NONE ? person.getLong(fields.protection()) < protection : change == StateChange.NONE;
+        return to == StateChange.NONE
+                ? vaccine != null || person.getLong(fields.protection()) < protection
+                : change == StateChange.NONE;
     }
 
     /** Returns {@code change}, or the dose's change of state if there was none. */
@@ -61,6 +66,9 @@ record Dose(
         counting.countEvent(person, counter);
         if (doseRecord != null) {
             person.setLong(doseRecord, 1);
+        }
+        if (vaccine != null) {
+            person.setLong(vaccine, person.getTick() + 1L);
         }
         if (protection > 0) {
             person.setLong(fields.protection(), Math.max(protection, person.getLong(fields.protection())));

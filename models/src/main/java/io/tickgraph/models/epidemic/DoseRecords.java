@@ -32,7 +32,11 @@ final class DoseRecords {
     }
 
     static boolean allowsRepeat(Parameter table) {
-        return table.get("repeat").asBooleanOr(!table.get("count").isPresent() && !DailyDoses.isUsedBy(table));
+        return table.get("repeat").asBooleanOr(!table.get("count").isPresent() && !isAlwaysRecorded(table));
+    }
+
+    private static boolean isAlwaysRecorded(Parameter table) {
+        return DailyDoses.isUsedBy(table) || table.get("vaccine").isPresent();
     }
 
     private static String formatFieldName(InterventionEntry entry) {
@@ -41,7 +45,7 @@ final class DoseRecords {
 
     private static boolean needsRecord(InterventionEntry entry, StateGraph changes) {
         Parameter table = entry.table();
-        if (allowsRepeat(table) || table.get("repeat").isPresent() || DailyDoses.isUsedBy(table)) {
+        if (allowsRepeat(table) || table.get("repeat").isPresent() || isAlwaysRecorded(table)) {
             return !allowsRepeat(table);
         }
         List<String> states = entry.stage().disease().states();

@@ -2,7 +2,6 @@ package io.tickgraph.models.epidemic;
 
 import java.util.Arrays;
 import java.util.TreeMap;
-import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntToDoubleFunction;
 
 /**
@@ -76,21 +75,16 @@ final class DwellDistribution {
     }
 
     static DwellDistribution createGamma(double shape, double scale) {
-        return createRounded(x -> SpecialFunctions.computeGammaSurvival(shape, x / scale));
+        return createRounded(ContinuousDistribution.createGamma(shape, scale));
     }
 
     static DwellDistribution createNormal(double mean, double standardDeviation) {
         return createRounded(x -> SpecialFunctions.computeNormalSurvival((x - mean) / standardDeviation));
     }
 
-    static DwellDistribution createLogNormal(double logMean, double logStandardDeviation) {
-        return createRounded(
-                x -> SpecialFunctions.computeNormalSurvival((StrictMath.log(x) - logMean) / logStandardDeviation));
-    }
-
     /** Rounds a continuous variable to the nearest integer, and values below 1 to 1. */
-    private static DwellDistribution createRounded(DoubleUnaryOperator survival) {
-        return new DwellDistribution(ticks -> survival.applyAsDouble(ticks + 0.5));
+    static DwellDistribution createRounded(ContinuousDistribution distribution) {
+        return new DwellDistribution(ticks -> distribution.computeSurvival(ticks + 0.5));
     }
 
     int sampleTicks(long randomBits) {

@@ -20,8 +20,8 @@ final class DwellParser {
             case "geometric" ->
                 DwellDistribution.createGeometric(dwell.get("mean").asDoubleIn(1, DwellDistribution.MAX_TICKS));
             case "discrete" -> parseDiscrete(dwell);
-            case "gamma" -> parseGamma(dwell);
-            case "lognormal" -> parseLogNormal(dwell);
+            case "gamma" -> DwellDistribution.createRounded(parseGamma(dwell));
+            case "lognormal" -> DwellDistribution.createRounded(parseLogNormal(dwell));
             default -> DwellDistribution.createNormal(parsePositive(dwell.get("mean")), parsePositive(dwell.get("sd")));
         };
     }
@@ -59,27 +59,28 @@ final class DwellParser {
         return createDiscrete(dwell, values, probabilities);
     }
 
-    private static DwellDistribution parseGamma(Parameter dwell) {
+    static ContinuousDistribution parseGamma(Parameter dwell) {
         if (Parameters.requireExclusiveKey(dwell, "shape", "sd").equals("shape")) {
             double shape = parseGammaShape(dwell.get("shape"));
             String key = Parameters.requireExclusiveKey(dwell, "scale", "mean");
-            return DwellDistribution.createGamma(
+            return ContinuousDistribution.createGamma(
                     shape, parsePositive(dwell.get(key)) / (key.equals("mean") ? shape : 1));
         }
         double mean = parsePositive(dwell.get("mean"));
         double ratio =
                 mean / dwell.get("sd").asDoubleIn(mean / StrictMath.sqrt(MAX_GAMMA_SHAPE), DwellDistribution.MAX_TICKS);
-        return DwellDistribution.createGamma(ratio * ratio, mean / (ratio * ratio));
+        return ContinuousDistribution.createGamma(ratio * ratio, mean / (ratio * ratio));
     }
 
-    private static DwellDistribution parseLogNormal(Parameter dwell) {
+    static ContinuousDistribution parseLogNormal(Parameter dwell) {
         if (Parameters.requireExclusiveKey(dwell, "meanlog", "mean").equals("meanlog")) {
-            return DwellDistribution.createLogNormal(
+            return ContinuousDistribution.createLogNormal(
                     dwell.get("meanlog").asDoubleIn(-100, 100), parsePositive(dwell.get("sdlog")));
         }
         double mean = parsePositive(dwell.get("mean"));
         double ratio = parsePositive(dwell.get("sd")) / mean;
         double logVariance = StrictMath.log1p(ratio * ratio);
-        return DwellDistribution.createLogNormal(StrictMath.log(mean) - logVariance / 2, StrictMath.sqrt(logVariance));
+        return ContinuousDistribution.createLogNormal(
+                StrictMath.log(mean) - logVariance / 2, StrictMath.sqrt(logVariance));
     }
 }

@@ -70,7 +70,7 @@ final class EpiHiperParser {
             DwellDistribution dwell = parseDwell(entry.get("dwellTime"));
             if (totalWeights[from] > 0) {
                 var probability = StratifiedValue.createConstant(parseBranchWeight(entry) / totalWeights[from]);
-                transitions.add(new Disease.Transition(from, to, probability, dwell, entry));
+                transitions.add(new Disease.Transition(from, to, probability, false, new DwellTime(dwell), entry));
             }
         }
         return transitions;

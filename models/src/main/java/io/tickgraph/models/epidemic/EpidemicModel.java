@@ -27,6 +27,7 @@ public final class EpidemicModel implements Model {
         for (Stage ancestor : stage.listLineage()) {
             DoseRecords.declareFields(configuration.withStage(ancestor));
             CaseRule.declareFields(configuration.withStage(ancestor));
+            Variants.declareFields(configuration.withStage(ancestor));
             testing = Testing.declareTesting(configuration.withStage(ancestor));
         }
         return declareProgram(configuration, testing);
@@ -53,20 +54,23 @@ public final class EpidemicModel implements Model {
                 other -> TracingRules.declareRules(
                         other, restrictions.getRules(other.stage().firstTick())));
 
-        var trial = InfectionTrial.declareTrial(builder);
+        var trial = InfectionTrial.declareTrial(configuration);
         var table = TransmissionTable.buildTable(stage.model(), disease, stage.layers());
         var function = ExposureFunction.parseFunction(configuration, table, restrictions);
         var types = SignalTypes.declareTypes(configuration, table, trial, function, tracing);
+        Variants variants = Variants.parseVariants(configuration);
         var contagion = new Contagion(
                 table,
                 restrictions,
                 types.counted(),
                 types.detailed(),
-                DetailedTicks.declareTicks(configuration, table, function, transitions != null));
+                DetailedTicks.declareTicks(configuration, table, function, transitions != null),
+                PersonFactor.parseFactor(configuration, stage.model().get("infectivity"), "infectivity"),
+                variants);
         return new EpidemicProgram(
                 disease.initialState(),
                 fields,
-                Progression.declareProgression(builder, disease, fields),
+                Progression.declareProgression(builder, disease, fields, variants),
                 Infection.declareInfection(builder, contagion, fields, trial),
                 ScheduledEvents.declareEvents(configuration),
                 CaseResponse.declareResponse(configuration, testing, isolationRules, tracing, types.tracing()),

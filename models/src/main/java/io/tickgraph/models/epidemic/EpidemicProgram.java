@@ -24,6 +24,7 @@ record EpidemicProgram(
     public void initialize(Vertex person) {
         events.seeding().checkFeasibility(person);
         person.setLong(fields.state(), initialState);
+        infection.checkSusceptibility(person);
         counting.countInitialState(person, initialState);
         if (activations != null) {
             activations.writeRows(person);
@@ -73,6 +74,7 @@ record EpidemicProgram(
     public void adaptToFork(Vertex person) {
         int state = person.getInt(fields.state());
         events.seeding().checkFeasibility(person);
+        infection.checkSusceptibility(person);
         progression.adaptToFork(person, state);
         infection.contagion().resetSignals(person, state);
         counting.countInNewGroups(person, state);
@@ -84,6 +86,9 @@ record EpidemicProgram(
     private void applyChange(Vertex person, int previousState, long change) {
         int state = StateChange.getState(change);
         person.setLong(fields.state(), state);
+        if (progression.variants() != null) {
+            progression.variants().handleChange(person, change);
+        }
         progression.scheduleExit(person, previousState, state);
         counting.countTransition(person, previousState, state);
 

@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * The extension of an {@link Exposure} for the scenarios that need more than its three bytes.
  *
- * <p>Above those, the payload has 20 bits of source properties, then the {@link SenderProfile}, which moves to a second
+ * <p>Above those, the payload has the variant and the infectivity, then the {@link SenderProfile}, which moves to a second
  * word if it does not fit. A second delivered word has the layer, the variant and the profile.
  */
 record ExposureFormat(SenderProfile profile, int payloadBytes) {
@@ -19,15 +19,45 @@ record ExposureFormat(SenderProfile profile, int payloadBytes) {
     private static final int PROFILE_SHIFT = SOURCE_SHIFT + VARIANT_BITS + Short.SIZE;
     private static final int LAYER_BITS = 9;
 
+    /** An infectivity is a float with 10 bits of mantissa, as a 16-bit difference from 1. */
+    private static final int DROPPED_MANTISSA_BITS = 13;
+
+    private static final int ONE_BITS = Float.floatToRawIntBits(1);
+
     static ExposureFormat selectFormat(Configuration configuration) {
         List<InterventionEntry> closures = Restrictions.listRecipientClosures(configuration.stage());
         var profile = SenderProfile.createProfile(configuration, closures);
-        boolean isExtended = !closures.isEmpty();
+        boolean isExtended = !closures.isEmpty()
+                || hasSource(configuration.stage())
+                || Schedules.mayDependOnRecipient(configuration.stage());
         return new ExposureFormat(
                 profile,
                 isExtended
                         ? Long.BYTES * Math.ceilDiv(PROFILE_SHIFT + profile.bitCount(), Long.SIZE)
                         : Exposure.PAYLOAD_BYTES);
+    }
+
+    /** Returns whether senders in one state can differ in variant or infectivity. */
+    static boolean hasSource(Stage stage) {
+        return stage.model().get("infectivity").isPresent()
+                || !Variants.parseNames(stage).isEmpty();
+    }
+
+    /** Returns the bits of a payload; they are 0 for the first variant and an infectivity of 1. */
+    static long encodeSource(int variant, double infectivity) {
+        int difference =
+                Float.floatToRawIntBits((float) infectivity + 0f) - ONE_BITS + (1 << (DROPPED_MANTISSA_BITS - 1));
+        long code = Math.clamp(difference >> DROPPED_MANTISSA_BITS, Short.MIN_VALUE, Short.MAX_VALUE) & 0xFFFF;
+        return ((code << VARIANT_BITS) | variant) << SOURCE_SHIFT;
+    }
+
+    static double getInfectivity(long payload) {
+        int code = (short) (payload >>> (SOURCE_SHIFT + VARIANT_BITS));
+        return code == Short.MIN_VALUE ? 0 : Float.intBitsToFloat(ONE_BITS + (code << DROPPED_MANTISSA_BITS));
+    }
+
+    static int getVariant(long secondWord) {
+        return (int) (secondWord >>> LAYER_BITS) & ((1 << VARIANT_BITS) - 1);
     }
 
     boolean isExtended() {

@@ -45,8 +45,9 @@ record ExposureFunction(
         return rules.restrictSignal(
                 signal,
                 sharesLayers ? layer : rules.layers().getIndex(signal),
-                strength.computeStrength(signal, layer),
+                (rules.format().isExtended() ? ExposureFormat.getInfectivity(signal.getPayload(0)) : 1)
+                        * strength.computeStrength(signal, layer),
                 classes[layer],
-                0);
+                false);
     }
 }

@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  * @param unitBounds the bounds for weight 1, by sender state, then by layer and the sender's isolation bit
  */
 record HazardBound(
-        double[][] unitBounds, Layers layers, @Nullable EdgeAttribute weight) implements WakeFunction {
+        double[][] unitBounds, Layers layers, @Nullable EdgeAttribute weight, boolean hasInfectivity)
+        implements WakeFunction {
+    /** Keeps the products with further multipliers finite. */
+    private static final double MAX_BOUND = 1e200;
+
     static HazardBound computeBound(ExposureFunction function, TransmissionTable table, InfectionTrial trial) {
         double[] classBounds = IntStream.range(0, table.classCount())
                 .mapToDouble(contactClass -> trial.computeHazardBound(table, contactClass))
@@ -38,11 +42,15 @@ record HazardBound(
                         .mapToDouble(index -> classes[index / 2] == TransmissionTable.NO_CLASS
                                 ? 0
                                 : Math.min(
-                                        Double.MAX_VALUE,
+                                        MAX_BOUND,
                                         layerFactors[index / 2] * classBounds[classes[index / 2]] * maxFactors[index]))
                         .toArray())
                 .toArray(double[][]::new);
-        return new HazardBound(bounds, function.layers(), function.strength().weight());
+        return new HazardBound(
+                bounds,
+                function.layers(),
+                function.strength().weight(),
+                current.format().isExtended() || inherited.format().isExtended());
     }
 
     /** Returns the largest product of restrictions, by layer and the sender's isolation bit. */
@@ -50,7 +58,11 @@ record HazardBound(
         Restriction isolation = restrictions.byMembershipBit()[0];
         double[] maxFactors = new double[2 * restrictions.layers().count()];
         for (int layer = 0; layer < restrictions.layers().count(); layer++) {
-            maxFactors[2 * layer] = computeMaxAmplification(restrictions.all(), layer);
+            double scheduleFactor = restrictions.schedules() == null
+                    ? 1
+                    : restrictions.schedules().computeMaxFactor(layer);
+            maxFactors[2 * layer] =
+                    Math.min(MAX_BOUND, scheduleFactor * computeMaxAmplification(restrictions.all(), layer));
             double isolationFactor = isolation.layers()[layer] ? Math.min(1, isolation.factor()) : 1;
             maxFactors[2 * layer + 1] = restrictions.usesIsolation() ? maxFactors[2 * layer] * isolationFactor : 0;
         }
@@ -72,7 +84,7 @@ record HazardBound(
             }
             maxProduct = Math.max(maxProduct, product);
         }
-        return Math.min(maxProduct, Double.MAX_VALUE);
+        return maxProduct;
     }
 
     @Override
@@ -80,6 +92,7 @@ record HazardBound(
         int index = 2 * layers.getIndex(edge) + (Exposure.getMask(payload) & Restrictions.ISOLATION_BIT);
         double[] bounds = unitBounds[Exposure.getIndex(payload)];
         double bound = index < bounds.length ? bounds[index] : 0;
+        bound *= hasInfectivity ? ExposureFormat.getInfectivity(payload) : 1;
         // The summand covers a product that underflows.
         return Double.MIN_NORMAL + (weight == null ? bound : bound * EdgeWeights.getWeight(edge, weight));
     }

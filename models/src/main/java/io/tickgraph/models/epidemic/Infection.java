@@ -10,7 +10,7 @@ import io.tickgraph.api.Vertex;
 record Infection(
         Contagion contagion,
         PersonFields fields,
-        StratifiedValue susceptibility,
+        PersonFactor susceptibility,
         RandomStream infectionStream,
         RandomStream infectorStream,
         RandomStream outcomeStream) {
@@ -50,7 +50,8 @@ record Infection(
     }
 
     private long drawFromCounted(Vertex person, TransmissionTable.Outcomes outcomes, int signalCount) {
-        double multiplier = computeSusceptibility(person);
+        double multiplier = computeSusceptibility(person)
+                * (contagion.variants() == null ? 1 : contagion.variants().computeSusceptibility(person, 0));
         long unitHazard =
                 multiplier == 1 ? outcomes.unitHazard() : Hazard.quantizeRate(outcomes.totalRate() * multiplier);
         if (!Hazard.causesEvent(Hazard.multiplySaturating(unitHazard, signalCount), person.drawLong(infectionStream))) {
@@ -82,17 +83,33 @@ record Infection(
             cumulative += computeRate(person, outcomes, ++index);
         }
         int contactClass = Exposure.getIndex(person.getSignalWord(getDetailedType(person), index, 0));
-        return StateChange.encodeInfection(outcomes[contactClass].selectState(person, outcomeStream), index);
+        int state = outcomes[contactClass].selectState(person, outcomeStream);
+        return StateChange.encodeInfection(
+                contagion.variants() == null ? state : StateChange.encodeVariant(state, getVariant(person, index)),
+                index);
     }
 
     private double computeRate(Vertex person, TransmissionTable.Outcomes[] outcomes, int signalIndex) {
         long word = person.getSignalWord(getDetailedType(person), signalIndex, 0);
         double rate = outcomes[Exposure.getIndex(word)].totalRate() * Exposure.getStrength(word);
+        if (contagion.variants() != null) {
+            rate *= contagion.variants().computeSusceptibility(person, getVariant(person, signalIndex));
+        }
         return rate
                 * contagion
                         .restrictions()
                         .getRules(person.getTick() - 1)
-                        .computeRecipientFactor(person, getDetailedType(person), signalIndex, word);
+                        .computeRecipientFactor(person, getDetailedType(person), signalIndex, word, false);
+    }
+
+    private int getVariant(Vertex person, int signalIndex) {
+        SignalType type = getDetailedType(person);
+        return type.wordCount() == 1 ? 0 : ExposureFormat.getVariant(person.getSignalWord(type, signalIndex, 1));
+    }
+
+    /** Fails for a susceptibility above its declared bound, which could otherwise lose infections unnoticed. */
+    void checkSusceptibility(Vertex person) {
+        susceptibility.getValue(person);
     }
 
     private double computeSusceptibility(Vertex person) {

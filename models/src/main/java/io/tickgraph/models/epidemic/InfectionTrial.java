@@ -1,22 +1,21 @@
 package io.tickgraph.models.epidemic;
 
-import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.RandomStream;
 import java.util.Arrays;
 
 /** The random stream and the susceptibility of the draw that decides an infection. */
-record InfectionTrial(StratifiedValue susceptibility, RandomStream stream) {
+record InfectionTrial(PersonFactor susceptibility, RandomStream stream) {
     /** Covers the rounding of a strength to a float and of products in another order. */
     private static final double ROUNDING_MARGIN = 1.0001;
 
     /** Covers the upward quantization of a hazard and the truncation of the draw to 53 bits. */
     private static final double ABSOLUTE_MARGIN = 0x1p-50;
 
-    static InfectionTrial declareTrial(ModelBuilder builder) {
+    static InfectionTrial declareTrial(Configuration configuration) {
         return new InfectionTrial(
-                StratifiedValue.parseValue(
-                        builder.getParameters().get("susceptibility"), builder.getGraph(), Parameters::parseMultiplier),
-                builder.addRandomStream("infection"));
+                PersonFactor.parseFactor(
+                        configuration, configuration.stage().model().get("susceptibility"), "susceptibility"),
+                configuration.builder().addRandomStream("infection"));
     }
 
     /**
@@ -29,6 +28,6 @@ record InfectionTrial(StratifiedValue susceptibility, RandomStream stream) {
                 .mapToDouble(outcomes -> outcomes[contactClass].totalRate())
                 .max()
                 .orElse(0);
-        return maxRate * Arrays.stream(susceptibility.values()).max().orElse(0) * ROUNDING_MARGIN + ABSOLUTE_MARGIN;
+        return maxRate * susceptibility.getMaxValue() * ROUNDING_MARGIN + ABSOLUTE_MARGIN;
     }
 }

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /** Conversions that several parts of the epidemic configuration share. */
 final class Parameters {
     /** Keeps every product of multipliers finite. */
-    private static final double MAX_MULTIPLIER = 1e12;
+    static final double MAX_MULTIPLIER = 1e12;
 
     private static final double PROBABILITY_SUM_TOLERANCE = 1e-6;
     private static final int MAX_LISTED_NAME_COUNT = 20;

@@ -3,23 +3,33 @@ package io.tickgraph.models.epidemic;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.Vertex;
+import org.jspecify.annotations.Nullable;
 
 /** Schedules timed transitions. Branch and dwell time are drawn when a person enters a state. */
 record Progression(
-        PersonFields fields, Branches[] branchesByState, RandomStream branchStream, RandomStream dwellStream) {
-    static Progression declareProgression(ModelBuilder builder, Disease disease, PersonFields fields) {
+        PersonFields fields,
+        Branches[] branchesByState,
+        RandomStream branchStream,
+        RandomStream dwellStream,
+        @Nullable Variants variants) {
+    static Progression declareProgression(
+            ModelBuilder builder, Disease disease, PersonFields fields, @Nullable Variants variants) {
         return new Progression(
                 fields,
                 Branches.groupByState(disease),
                 builder.addRandomStream("branch"),
-                builder.addRandomStream("dwell"));
+                builder.addRandomStream("dwell"),
+                variants);
     }
 
     void scheduleExit(Vertex person, int previousState, int state) {
         Branches branches = branchesByState[state];
         int branch = 0;
         if (isBranching(state)) {
-            branch = branches.selectBranch(person, person.drawDouble(branchStream));
+            branch = branches.selectBranch(
+                    person,
+                    person.drawDouble(branchStream),
+                    variants == null ? 1 : variants.computeSeverity(person, state));
             person.setLong(fields.branch(), branch);
         } else if (isBranching(previousState)) {
             // Otherwise the field is already 0, so a disease without branches never accesses it.
@@ -27,7 +37,7 @@ record Progression(
         }
         int exitTick = 0;
         if (branches.transitions().length > 0) {
-            int dwellTicks = branches.transitions()[branch].dwell().sampleTicks(person.drawLong(dwellStream));
+            int dwellTicks = branches.transitions()[branch].dwell().sampleTicks(person, person.drawLong(dwellStream));
             exitTick = PersonFields.addTicks(person.getTick(), dwellTicks);
         }
         person.setTimer(fields.exitTick(), exitTick);

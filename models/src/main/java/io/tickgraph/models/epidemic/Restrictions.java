@@ -10,9 +10,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The closures and the isolation of one stage. The edge function applies those in {@code all}, for which a payload has
+ * The closures, the schedules and the isolation of one stage. The edge function applies those in {@code all}, for which a payload has
  * membership bits. The recipient applies the others, from the sender's profile.
  *
  * @param scheduled the elements of {@code all} that are scheduled in a tick
@@ -26,7 +27,8 @@ record Restrictions(
         boolean usesIsolation,
         Restriction[] byMembershipBit,
         ExposureFormat format,
-        TickCache<Restriction[]> recipientClosures) {
+        TickCache<Restriction[]> recipientClosures,
+        @Nullable Schedules schedules) {
     static final int ISOLATION_BIT = 1;
 
     static Restrictions declareRestrictions(Configuration configuration) {
@@ -72,7 +74,8 @@ record Restrictions(
                 usesIsolation,
                 byMembershipBit.toArray(Restriction[]::new),
                 ExposureFormat.selectFormat(configuration),
-                TickCache.indexByTick(recipientClosures.toArray(Restriction[]::new), Restriction::activity));
+                TickCache.indexByTick(recipientClosures.toArray(Restriction[]::new), Restriction::activity),
+                Schedules.parseSchedules(stage, configuration.builder().getGraph()));
     }
 
     /** Returns the closures with a threshold by group, and those for which no membership bit is left. */
@@ -130,9 +133,13 @@ record Restrictions(
      *
      * @return false if its strength is 0
      */
-    boolean restrictSignal(EdgeSignal signal, int layer, double initialStrength, int contactClass, int ignoredMask) {
+    boolean restrictSignal(EdgeSignal signal, int layer, double initialStrength, int contactClass, boolean isTracing) {
+        int ignoredMask = isTracing ? ISOLATION_BIT : 0;
         int senderMask = Exposure.getMask(signal.getPayload(0));
-        double strength = initialStrength;
+        double strength = schedules == null
+                ? initialStrength
+                : initialStrength
+                        * schedules.getFactors(signal.getTick(), isTracing).byLayer()[layer];
         int pendingMask = 0;
         for (Restriction restriction : scheduled.getValue(signal.getTick())) {
             if (restriction.layers()[layer]
@@ -154,8 +161,8 @@ record Restrictions(
     }
 
     /** Returns the product of the restrictions that {@link #restrictSignal} left. {@code word} is the signal's first. */
-    double computeRecipientFactor(Vertex recipient, SignalType type, int signalIndex, long word) {
-        double factor = format.isExtended() ? computeClosureFactor(recipient, type, signalIndex) : 1;
+    double computeRecipientFactor(Vertex recipient, SignalType type, int signalIndex, long word, boolean isTracing) {
+        double factor = format.isExtended() ? computeExtendedFactor(recipient, type, signalIndex, isTracing) : 1;
         for (int mask = computeMembership(recipient, recipient.getTick() - 1, Exposure.getMask(word));
                 mask != 0;
                 mask &= mask - 1) {
@@ -164,10 +171,12 @@ record Restrictions(
         return factor;
     }
 
-    private double computeClosureFactor(Vertex recipient, SignalType type, int signalIndex) {
+    private double computeExtendedFactor(Vertex recipient, SignalType type, int signalIndex, boolean isTracing) {
         long word = recipient.getSignalWord(type, signalIndex, 1);
         int layer = ExposureFormat.getLayer(word);
-        double factor = 1;
+        double factor = schedules == null
+                ? 1
+                : schedules.getFactors(recipient.getTick() - 1, isTracing).computeRecipientFactor(recipient, layer);
         for (Restriction closure : recipientClosures.getValue(recipient.getTick() - 1)) {
             if (closure.layers()[layer]
                     && (closure.affectedPerson(recipient, recipient)

@@ -52,7 +52,7 @@ record SeedEntry(Parameter table, int index, int tick, boolean isNew, BitSet fro
 
     private static String describeSeed(Parameter table) {
         return Parameters.describeKeys(
-                table, "state", "tick", "ids", "count", "fraction", "where", "from", "every", "end");
+                table, "state", "tick", "ids", "count", "fraction", "where", "from", "every", "end", "variant");
     }
 
     boolean isPeriodic() {
@@ -69,7 +69,18 @@ record SeedEntry(Parameter table, int index, int tick, boolean isNew, BitSet fro
                 table.get("where"), configuration.builder().getGraph());
     }
 
-    Seeding.Seed createSeed(Predicate<Vertex> selected) {
-        return new Seeding.Seed(selected, from, state);
+    Seeding.Seed createSeed(Stage stage, Predicate<Vertex> selected) {
+        Parameter variant = table.get("variant");
+        List<String> names = Variants.parseNames(stage);
+        boolean infects = variant.isPresent()
+                || (!names.isEmpty()
+                        && Cases.findInfectedStates(stage.disease()).get(state));
+        return new Seeding.Seed(
+                selected,
+                from,
+                infects
+                        ? StateChange.encodeVariant(
+                                state, variant.isPresent() ? Parameters.parseName(variant, names) : 0)
+                        : state);
     }
 }

@@ -129,7 +129,7 @@ final class SeedParser {
                 .seeds
                 .getFirst()
                 .selected();
-        return entry.createSeed(person -> person.isActive(trigger) && selected.test(person));
+        return entry.createSeed(configuration.stage(), person -> person.isActive(trigger) && selected.test(person));
     }
 
     private static TriggerRule createWakeRule(int firstTick, int lastTick) {
@@ -148,7 +148,8 @@ final class SeedParser {
         }
         long[] ids = ownIds.stream().mapToLong(Long::longValue).toArray();
         PersonFilter filter = entry.parseFilter(configuration);
-        seeds.add(entry.createSeed(person -> Arrays.binarySearch(ids, person.getId()) >= 0 && filter.test(person)));
+        seeds.add(entry.createSeed(
+                configuration.stage(), person -> Arrays.binarySearch(ids, person.getId()) >= 0 && filter.test(person)));
     }
 
     /** Entries with equal filters take consecutive ranges of one random order of the people not yet selected. */
@@ -173,6 +174,7 @@ final class SeedParser {
             Sample selected = builder.addSample(name, end, eligible, order, excluded);
             Sample taken = offset == 0 ? null : builder.addSample(name + ".taken", offset, eligible, order, excluded);
             seeds.add(entry.createSeed(
+                    configuration.stage(),
                     person -> person.isInSample(selected) && (taken == null || !person.isInSample(taken))));
             if (filter.conditions().length > 0 || !excluded.isEmpty()) {
                 checks.add(createSizeCheck(count, selected));

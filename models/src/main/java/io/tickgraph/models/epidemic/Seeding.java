@@ -14,8 +14,8 @@ import java.util.function.Predicate;
  * @param seedsByTick for each of {@code ticks}, the seeds in order of precedence
  */
 record Seeding(int[] ticks, Seed[][] seedsByTick, Seed[] periodicSeeds, List<Consumer<Vertex>> checks) {
-    /** Moves the {@code selected} people who are in one of the states {@code from} to {@code state}. */
-    record Seed(Predicate<Vertex> selected, BitSet from, int state) {}
+    /** Moves the {@code selected} people who are in one of the states {@code from} by the {@link StateChange} {@code change}. */
+    record Seed(Predicate<Vertex> selected, BitSet from, int change) {}
 
     /** Fails the run in its first tick if a seed cannot select the people that it specifies. */
     void checkFeasibility(Vertex person) {
@@ -38,7 +38,7 @@ record Seeding(int[] ticks, Seed[][] seedsByTick, Seed[] periodicSeeds, List<Con
     private static int findFirstMatch(Seed[] seeds, Vertex person, int state) {
         for (Seed seed : seeds) {
             if (seed.from().get(state) && seed.selected().test(person)) {
-                return seed.state();
+                return seed.change();
             }
         }
         return StateChange.NONE;

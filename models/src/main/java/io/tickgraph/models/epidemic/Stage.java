@@ -34,7 +34,12 @@ record Stage(
                 Parameters.requireExclusiveKey(model, "states", "epihiper").equals("epihiper")
                         ? EpiHiperParser.parseDisease(model.get("epihiper"), layers)
                         : Disease.parseDisease(model, graph, layers);
-        return new Stage(parent, firstTick, model, layers, disease, Calendar.parseCalendar(model));
+        var calendar = Calendar.parseCalendar(model);
+        if (parent != null && parent.calendar.dates() != null && !parent.calendar.equals(calendar)) {
+            throw model.get("start_date")
+                    .createError("a fork must keep the start_date and ticks_per_day of its parent");
+        }
+        return new Stage(parent, firstTick, model, layers, disease, calendar);
     }
 
     /** Returns the ancestors, earliest first, and this stage. */

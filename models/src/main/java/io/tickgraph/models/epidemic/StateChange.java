@@ -9,6 +9,8 @@ final class StateChange {
     /** The signal index of an infection by signals that were only counted. */
     static final int UNKNOWN_SIGNAL = -2;
 
+    private static final int VARIANT_SHIFT = 16;
+
     private StateChange() {}
 
     static long encodeInfection(int state, int signalIndex) {
@@ -16,7 +18,17 @@ final class StateChange {
     }
 
     static int getState(long change) {
-        return (int) change;
+        return (int) change & ((1 << VARIANT_SHIFT) - 1);
+    }
+
+    /** Returns {@code state} as the start of an infection with the variant at index {@code variant}. */
+    static int encodeVariant(int state, int variant) {
+        return ((variant + 1) << VARIANT_SHIFT) | state;
+    }
+
+    /** Returns the index of the variant plus one; 0 if the change has none. */
+    static int getVariantNumber(long change) {
+        return (int) change >>> VARIANT_SHIFT;
     }
 
     static int getSignalIndex(long change) {

@@ -82,8 +82,7 @@ record TracingRules(Rule[] rules, ContactStrength strength, Restrictions restric
         if (tracedMask == 0 || signal.getSourceId() == signal.getTargetId()) {
             return false;
         }
-        return restrictions.restrictSignal(
-                signal, layer, strength.computeStrength(signal, layer), tracedMask, Restrictions.ISOLATION_BIT);
+        return restrictions.restrictSignal(signal, layer, strength.computeStrength(signal, layer), tracedMask, true);
     }
 
     /** Returns the longest duration for which the signals of {@code type} make {@code person} isolate; 0 if none. */
@@ -91,8 +90,9 @@ record TracingRules(Rule[] rules, ContactStrength strength, Restrictions restric
         int tracedMask = 0;
         for (int index = person.getSignalCount(type) - 1; index >= 0; index--) {
             long word = person.getSignalWord(type, index, 0);
-            tracedMask |=
-                    restrictions.computeRecipientFactor(person, type, index, word) > 0 ? Exposure.getIndex(word) : 0;
+            tracedMask |= restrictions.computeRecipientFactor(person, type, index, word, true) > 0
+                    ? Exposure.getIndex(word)
+                    : 0;
         }
         int durationTicks = 0;
         for (; tracedMask != 0; tracedMask &= tracedMask - 1) {

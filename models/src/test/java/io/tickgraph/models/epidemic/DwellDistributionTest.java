@@ -43,7 +43,9 @@ class DwellDistributionTest {
         assertMoments(DwellDistribution.createNormal(12, 2), 12, 4 + roundingVariance);
         double mean = Math.exp(3 + 0.125);
         assertMoments(
-                DwellDistribution.createLogNormal(3, 0.5), mean, mean * mean * Math.expm1(0.25) + roundingVariance);
+                DwellDistribution.createRounded(ContinuousDistribution.createLogNormal(3, 0.5)),
+                mean,
+                mean * mean * Math.expm1(0.25) + roundingVariance);
     }
 
     @Test

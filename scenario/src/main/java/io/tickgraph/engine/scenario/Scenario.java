@@ -3,6 +3,7 @@ package io.tickgraph.engine.scenario;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.ScenarioHistory;
+import io.tickgraph.api.TickCalendar;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -46,11 +47,11 @@ public final class Scenario {
         checkTopLevelKeys(root);
         var settings = new TrackedParameter(root);
         seed = settings.get("seed").asLongIn(Long.MIN_VALUE, Long.MAX_VALUE, 0);
-        tickCount = settings.get("ticks").asIntIn(0, MAX_TICK_COUNT);
+        tickCount = parseTick(settings.get("ticks"), MAX_TICK_COUNT);
         Parameter verify = settings.get("verify");
         verifyMode = verify.isPresent() ? readChoice(verify, List.of("sampled", "all")) : "sampled";
         snapshotTicks = settings.get("snapshot_ticks").asList().stream()
-                .map(tick -> tick.asIntIn(0, MAX_TICK_COUNT))
+                .map(tick -> parseTick(tick, MAX_TICK_COUNT))
                 .distinct()
                 .sorted()
                 .toList();
@@ -144,6 +145,14 @@ public final class Scenario {
 
     public long getSeed() {
         return seed;
+    }
+
+    /** Returns a tick in {@code 0..maxTick}. A date stands for its last tick. */
+    public int parseTick(Parameter parameter, int maxTick) {
+        TickCalendar calendar = parameter.getKind() == Parameter.Kind.STRING
+                ? TickCalendar.parseCalendar(createModelParameters())
+                : null;
+        return TickCalendar.parseTickIn(parameter, calendar, true, 0, maxTick);
     }
 
     /** Returns the last tick; tick 0 is the initial state. */
@@ -241,6 +250,7 @@ public final class Scenario {
                 .writeHistory(root)
                 .withEntry(INLINED_PATHS_KEY, createNode(inlinedPaths))
                 .withEntry("seed", createNode(seed))
+                .withEntry("ticks", createNode((long) tickCount))
                 .withEntry("verify", createNode(verifyMode))
                 .withEntry(
                         "snapshot_ticks",

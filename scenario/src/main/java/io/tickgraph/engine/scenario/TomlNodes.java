@@ -1,6 +1,7 @@
 package io.tickgraph.engine.scenario;
 
 import io.tickgraph.api.InvalidInputException;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -39,9 +40,10 @@ final class TomlNodes {
             case TomlArray array -> convertArray(array, location, depth);
             case Double real -> Node.createReal(real, location);
             case Boolean _, Long _, String _ -> new Node.Scalar(value, location);
+            case LocalDate date -> new Node.Scalar(date.toString(), location);
             default ->
-                throw new InvalidInputException(
-                        location + ": found the date or time " + value + "; use a tick number or a quoted string");
+                throw new InvalidInputException(location + ": found the date or time " + value
+                        + "; use a tick number, a date without a time or a quoted string");
         };
     }
 

@@ -41,7 +41,6 @@ final class NaiveCaseResponse {
         }
     }
 
-    /** Supports the diseases of {@code RandomScenario}, whose infected states are E, A and I. */
     private void testPerson(Person person, int tick) {
         for (NaiveIntervention testing : interventions) {
             if (testing.isActiveAs("testing", person) && testing.hasSelected(person)) {
@@ -49,7 +48,7 @@ final class NaiveCaseResponse {
                 JsonNode keys = testing.keys;
                 boolean isInfected = keys.has("states")
                         ? Keys.allowsName(keys.get("states"), person.state)
-                        : List.of("E", "A", "I").contains(person.state);
+                        : NaiveVariants.isInfected(person.state);
                 double probability = isInfected
                         ? keys.path("sensitivity").asDouble(1)
                         : 1 - keys.path("specificity").asDouble(1);
@@ -99,7 +98,7 @@ final class NaiveCaseResponse {
             contacts.stream()
                     .filter(contact -> contact.sender().id == person.id && contact.recipient().id != person.id)
                     .filter(contact -> Keys.allowsName(rule.keys.path("layers"), contact.layer())
-                            && transmission.computeStrength(contact) > 0)
+                            && transmission.computeStrength(contact, tick, false) > 0)
                     .filter(contact -> draws.drawForEdge(rule.name + ".contact", contact, tick)
                             < rule.keys.path("contact_probability").asDouble(1))
                     .forEach(contact -> notices.add(new Notice(contact.recipient(), rule)));

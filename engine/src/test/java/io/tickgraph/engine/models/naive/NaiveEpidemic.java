@@ -45,26 +45,32 @@ public final class NaiveEpidemic {
         Map<Person, JsonNode> seeds =
                 NaiveSeeds.selectPeople(Keys.listElements(model.path("seeds")), draws, people, tick);
         var rows = new TreeSet<String>();
-        int weekday =
-                (NaiveIntervention.WEEKDAYS.indexOf(model.path("first_weekday").asText("mon"))
-                                + tick / model.path("ticks_per_day").asInt(1))
-                        % 7;
+        int weekday = new NaiveSchedules(model).getWeekday(tick);
         interventions.forEach(intervention -> intervention.beginTick(tick, weekday, rows));
         people.forEach(person -> person.events.clear());
         for (Person person : people) {
             Optional<NaiveTransmission.Infection> infection = transmission.drawInfection(person, tick);
             String state = null;
             long infectorId = -1;
+            String variant = "";
             if (seeds.containsKey(person)) {
                 state = seeds.get(person).get("state").asText();
+                variant = seeds.get(person)
+                        .path("variant")
+                        .asText(
+                                NaiveVariants.isInfected(state)
+                                        ? model.at("/variants/0/name").asText()
+                                        : "");
             } else if (infection.isPresent()) {
                 state = infection.get().state();
+                variant = infection.get().variant();
                 infectorId = infection.get().infectorId();
             } else if (person.exitTick == tick) {
                 state = person.nextState;
             }
             state = vaccinatePerson(person, state, tick);
             if (state != null) {
+                new NaiveVariants(model).enterState(person, state, variant, tick);
                 progression.enterState(person, state, tick);
                 person.events.add("new_" + state);
                 rows.add("transitions" + List.of(person.id, state, infectorId));
@@ -83,6 +89,7 @@ public final class NaiveEpidemic {
             if (campaign.isActiveAs("vaccination", person) && campaign.takeDose(person, state, tick)) {
                 campaign.reachedPeople.add(person);
                 person.events.add("doses");
+                person.immunityTicks.put(keys.path("vaccine").asText(), tick);
                 state = keys.has("to") && state == null ? keys.get("to").asText() : state;
                 person.efficacy = keys.path("efficacy").asDouble(person.efficacy);
             }

@@ -119,11 +119,13 @@ final class NaiveIntervention {
         return includesPerson(person)
                 && (keys.has("to")
                         ? enteredState == null
-                        : person.efficacy < keys.path("efficacy").asDouble())
+                        : keys.has("vaccine")
+                                || person.efficacy < keys.path("efficacy").asDouble())
                 && Keys.allowsName(keys.path("from"), enteredState == null ? person.state : enteredState)
                 && tick >= keys.path("start").asInt() + delayTicks
                 && draws.drawUniform(name + ".uptake", person, tick)
                         < keys.path("probability").asDouble(1)
-                && (!keys.has("count") || (peopleWithDose.contains(person) && !reachedPeople.contains(person)));
+                && (!keys.has("count") || peopleWithDose.contains(person))
+                && (!reachedPeople.contains(person) || (!keys.has("count") && !keys.has("vaccine")));
     }
 }

@@ -8,10 +8,14 @@ record NaiveProgression(JsonNode model, Draws draws) {
         person.state = state;
         person.exitTick = -1;
         double quantile = draws.drawUniform("branch", person, tick);
+        var variants = new NaiveVariants(model);
+        double severity = variants.getProperty(person.variant, "severity")
+                * (1 - variants.computeProtection(person, "severe_protection", person.variant, tick));
         JsonNode selected = null;
         for (JsonNode transition : model.path("transitions")) {
             if (transition.get("from").asText().equals(state) && quantile >= 0) {
-                quantile -= person.selectValue(transition.path("probability")).asDouble();
+                quantile -= person.selectValue(transition.path("probability")).asDouble()
+                        * (transition.has("severe") ? severity : 1);
                 selected = quantile < 0 || !transition.has("probability") ? transition : selected;
             }
         }

@@ -6,15 +6,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Computes the hazards at the end of one tick, and the infections that they cause in the next. */
 final class NaiveTransmission {
-    record Infection(long infectorId, String state) {}
+    record Infection(long infectorId, String state, String variant) {}
 
     private record Outcome(String state, double hazard) {}
 
-    private record Signal(long senderId, List<Outcome> outcomes) {
+    private record Signal(long senderId, String variant, List<Outcome> outcomes) {
         double sumHazards() {
             return outcomes.stream().mapToDouble(Outcome::hazard).sum();
         }
@@ -31,8 +32,8 @@ final class NaiveTransmission {
         this.interventions = interventions;
     }
 
-    /** Returns the product of weight, layer factor and closures. */
-    double computeStrength(Contact contact) {
+    /** Returns the product of weight, layer factor, schedules and closures. */
+    double computeStrength(Contact contact, int tick, boolean includesWeek) {
         double strength = (model.path("weight_attribute").asBoolean(true) ? contact.weight() : 1)
                 * model.path("weight_scale").asDouble(1);
         for (JsonNode entry : model.path("layer_factors")) {
@@ -44,12 +45,11 @@ final class NaiveTransmission {
                 strength *= getFactor(closure.keys, contact);
             }
         }
-        return strength;
+        return strength * new NaiveSchedules(model).computeFactor(contact, tick, includesWeek);
     }
 
     boolean isSusceptible(Person person) {
-        return Keys.listElements(model.path("transmissions")).stream()
-                .anyMatch(entry -> Keys.allowsName(entry.get("from"), person.state));
+        return new NaiveVariants(model).isSusceptible(person.state);
     }
 
     /** {@code contacts} ascend by sender. */
@@ -72,7 +72,7 @@ final class NaiveTransmission {
             }
             signalsByRecipient
                     .computeIfAbsent(recipient, _ -> new ArrayList<>())
-                    .add(new Signal(contact.sender().id, outcomes));
+                    .add(new Signal(contact.sender().id, contact.sender().variant, outcomes));
         }
     }
 
@@ -88,16 +88,39 @@ final class NaiveTransmission {
         Signal signal = Draws.selectByWeight(signals, Signal::sumHazards, draws.drawUniform("infector", person, tick));
         Outcome outcome =
                 Draws.selectByWeight(signal.outcomes, Outcome::hazard, draws.drawUniform("outcome", person, tick));
-        return Optional.of(new Infection(signal.senderId, outcome.state));
+        return Optional.of(new Infection(signal.senderId, outcome.state, signal.variant));
     }
 
     private double computeMultiplier(Contact contact, int tick) {
         Person recipient = contact.recipient();
         boolean isIsolated = tick < Math.max(contact.sender().isolatedUntil, recipient.isolatedUntil);
-        return computeStrength(contact)
+        var variants = new NaiveVariants(model);
+        String variant = contact.sender().variant;
+        double infectivity = computePersonFactor(contact.sender(), model.path("infectivity"), "infectivity")
+                * variants.getProperty(variant, "transmissibility");
+        double unit = Math.scalb(1.0, Math.getExponent(infectivity) - 10);
+        return computeStrength(contact, tick, true)
+                * (Math.floor(infectivity / unit + 0.5) * unit)
+                * (1 - variants.computeProtection(recipient, "protection", variant, tick + 1))
                 * (isIsolated ? getFactor(model.path("isolation"), contact) : 1)
-                * recipient.selectValue(model.path("susceptibility")).asDouble(1)
+                * computePersonFactor(recipient, model.path("susceptibility"), "susceptibility")
                 * (1 - recipient.efficacy);
+    }
+
+    /** The only supported distribution is the exponential one. */
+    private double computePersonFactor(Person person, JsonNode factor, String purpose) {
+        if (factor.isArray()) {
+            return IntStream.range(0, factor.size())
+                    .mapToDouble(index -> computePersonFactor(person, factor.get(index), purpose + "." + index))
+                    .reduce(1, (left, right) -> left * right);
+        }
+        if (factor.has("distribution")) {
+            return -factor.get("mean").asDouble()
+                    * Math.log(1 - (Math.floor(draws.drawUniform(purpose, person, 0) * 4096) + 0.5) / 4096);
+        }
+        return factor.has("attribute")
+                ? person.getNumber(factor.get("attribute").asText())
+                : person.selectValue(factor).asDouble(1);
     }
 
     private static double getFactor(JsonNode table, Contact contact) {

@@ -17,6 +17,8 @@ public final class Person {
     double efficacy;
     int resultTick = -1;
     boolean isDiagnosed;
+    String variant = "";
+    final Map<String, Integer> immunityTicks = new HashMap<>();
 
     /** The names of the counters to which the person adds 1 in the current tick. */
     final List<String> events = new ArrayList<>();

@@ -1,0 +1,121 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.GraphSchema;
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.Parameter;
+import io.tickgraph.api.RandomStream;
+import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexAttribute;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The {@code infectivity} or {@code susceptibility} of a person. */
+interface PersonFactor {
+    double getValue(Vertex person);
+
+    double getMaxValue();
+
+    /** {@code name} identifies the random values. */
+    static PersonFactor parseFactor(Configuration configuration, Parameter parameter, String name) {
+        GraphSchema graph = configuration.builder().getGraph();
+        if (parameter.getKind() == Parameter.Kind.LIST) {
+            List<Parameter> elements = Parameters.getElements(parameter);
+            if (elements.size() > Product.MAX_FACTOR_COUNT) {
+                throw parameter.createError(
+                        "expected at most " + Product.MAX_FACTOR_COUNT + " factors, found " + elements.size());
+            }
+            return IntStream.range(0, elements.size())
+                    .mapToObj(index -> parseFactor(configuration, elements.get(index), name + "." + index))
+                    .reduce(Product::new)
+                    .orElseThrow();
+        }
+        String key = parameter.getKind() == Parameter.Kind.TABLE
+                ? Parameters.requireExclusiveKey(parameter, "by", "attribute", "distribution")
+                : "";
+        return switch (key) {
+            case "attribute" -> FromAttribute.parseFactor(parameter, graph);
+            case "distribution" ->
+                new Drawn(
+                        parseQuantiles(parameter), configuration.declarations().declareStream(name));
+            default -> new Stratified(StratifiedValue.parseValue(parameter, graph, Parameters::parseMultiplier));
+        };
+    }
+
+    private static float[] parseQuantiles(Parameter table) {
+        boolean isGamma = Parameters.parseKeyword(table.get("distribution"), List.of("gamma", "lognormal")) == 0;
+        ContinuousDistribution distribution =
+                isGamma ? DwellParser.parseGamma(table) : DwellParser.parseLogNormal(table);
+        var quantiles = new float[1 << Drawn.QUANTILE_BITS];
+        for (int index = 0; index < quantiles.length; index++) {
+            quantiles[index] = Math.min(
+                    (float) Parameters.MAX_MULTIPLIER, distribution.computeQuantile((index + 0.5) / quantiles.length));
+        }
+        return quantiles;
+    }
+
+    record Stratified(StratifiedValue value) implements PersonFactor {
+        @Override
+        public double getValue(Vertex person) {
+            return value.getValue(person);
+        }
+
+        @Override
+        public double getMaxValue() {
+            return Arrays.stream(value.values()).max().orElse(0);
+        }
+    }
+
+    /** One of {@code quantiles}, drawn once per person. */
+    record Drawn(float[] quantiles, RandomStream stream) implements PersonFactor {
+        private static final int QUANTILE_BITS = 12;
+
+        @Override
+        public double getValue(Vertex person) {
+            return quantiles[(int) (stream.draw(person.getId(), 0, 0) >>> (Long.SIZE - QUANTILE_BITS))];
+        }
+
+        @Override
+        public double getMaxValue() {
+            return quantiles[quantiles.length - 1];
+        }
+    }
+
+    record FromAttribute(VertexAttribute attribute, double max) implements PersonFactor {
+        private static FromAttribute parseFactor(Parameter table, GraphSchema graph) {
+            VertexAttribute attribute = Attributes.parseVertexAttribute(table.get("attribute"), graph);
+            Attributes.checkNumeric(table.get("attribute"), attribute);
+            return new FromAttribute(
+                    attribute, table.get("max").asDoubleIn(0, Parameters.MAX_MULTIPLIER, Parameters.MAX_MULTIPLIER));
+        }
+
+        @Override
+        public double getValue(Vertex person) {
+            double value = person.getDouble(attribute);
+            if (!(value >= 0 && value <= max)) {
+                throw new InvalidInputException("The attribute '" + attribute.name() + "' is " + value
+                        + ", expected a factor between 0 and " + max);
+            }
+            return value;
+        }
+
+        @Override
+        public double getMaxValue() {
+            return max;
+        }
+    }
+
+    record Product(PersonFactor left, PersonFactor right) implements PersonFactor {
+        private static final int MAX_FACTOR_COUNT = 8;
+
+        @Override
+        public double getValue(Vertex person) {
+            return left.getValue(person) * right.getValue(person);
+        }
+
+        @Override
+        public double getMaxValue() {
+            return left.getMaxValue() * right.getMaxValue();
+        }
+    }
+}
