@@ -30,7 +30,9 @@ public interface GlobalPlan {
     long[] advanceGlobals(int tick, long[] globals, List<long[]> contributions);
 
     /** Returns the part of {@code globals} that executors need. The rest is state that only a coordinator reads. */
-    long[] selectShardGlobals(long[] globals);
+    default long[] selectShardGlobals(long[] globals) {
+        return globals;
+    }
 
     List<String> getCounterNames();
 

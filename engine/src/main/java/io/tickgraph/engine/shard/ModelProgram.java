@@ -82,6 +82,9 @@ record ModelProgram(
                 / (double) Math.max(1, manifest.vertexCount());
         double cutDegree = meanDegree * manifest.cutFraction();
         double vertexBytes = UPDATE_BYTES_PER_VERTEX
+                + (model.selections().isEmpty()
+                        ? 0
+                        : Integer.BYTES + model.selections().size())
                 + (model.signalTypes().stream().anyMatch(type -> type.randomWake() != null)
                         ? WAKE_DRAW_BYTES_PER_VERTEX
                         : 0)

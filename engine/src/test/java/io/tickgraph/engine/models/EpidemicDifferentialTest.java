@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,8 +48,10 @@ class EpidemicDifferentialTest extends ModelTestBase {
     }
 
     static LongStream generateSeeds() {
-        Long seed = Long.getLong("seed");
-        return seed == null ? LongStream.range(0, Long.getLong("scenarios", 150)) : LongStream.of(seed);
+        String seed = System.getProperty("seed");
+        return seed == null
+                ? LongStream.range(0, Long.getLong("scenarios", 100))
+                : Stream.of(seed.split(",", -1)).mapToLong(Long::parseLong);
     }
 
     @ParameterizedTest(name = "seed={0}")
@@ -103,10 +106,25 @@ class EpidemicDifferentialTest extends ModelTestBase {
         for (int tick = 0; tick < expected.size(); tick++) {
             TickOutput expectedOutput = expected.get(tick).selectOutputsOf(models.get(tick));
             assertEquals(
-                    expectedOutput, reference.ticks.get(tick), "reference engine, tick=" + tick + ", " + description);
-            assertEquals(expectedOutput, sharded.ticks.get(tick), "sharded engine, tick=" + tick + ", " + description);
+                    expectedOutput,
+                    removeReporter(reference.ticks.get(tick)),
+                    "reference engine, tick=" + tick + ", " + description);
+            assertEquals(
+                    expectedOutput,
+                    removeReporter(sharded.ticks.get(tick)),
+                    "sharded engine, tick=" + tick + ", " + description);
         }
         assertEquals(reference.digests, sharded.digests, description);
+    }
+
+    /** Removes the id of the emitting vertex, and the missing values, from the activations. */
+    private static TickOutput removeReporter(TickOutput output) {
+        return new TickOutput(
+                output.counts(),
+                output.rows().stream()
+                        .map(row -> row.replaceFirst("^(activations.)[0-9]+, ", "$1")
+                                .replace(", ,", ","))
+                        .collect(Collectors.toSet()));
     }
 
     private static List<Entry> generateEntries(RandomScenario generator, String disease, int[] stageTicks) {

@@ -79,7 +79,8 @@ class ScenarioTest {
             [model]     | [Model]      | s.toml:4: unknown key 'Model'. Did you mean 'model'?
             = 10        | = -1         | s.toml:2: ticks: expected an integer in 0..1000000000, found -1
             = 10        | = "10"       | s.toml:2: ticks: expected an integer, found the string "10"
-            = 10        | = 2027-01-01 | s.toml:2: found the date or time 2027-01-01
+            = 10        | = 2027-01-01 | s.toml:2: ticks: the date 2027-01-01 requires model.start_date
+            = 10        | = 08:30:00   | s.toml:2: found the date or time 08:30
             0.02        | 0,02         | s.toml:8: invalid TOML
             0.02        | nan          | s.toml:8: expected a finite number
             0.02        | 1.5          | s.toml:8: model.transmissions[0].probability:
@@ -98,7 +99,7 @@ class ScenarioTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             ticks             | expected KEY=VALUE
             tick=3            | --set tick=3: unknown key 'tick'. Did you mean 'ticks'?
-            ticks=3#4         | found the string "3#4"
+            ticks=3#4         | a date such as 2020-03-16, found '3#4'
             ticks.x=3         | ticks is neither a table nor an array
             model.states.3=R  | expected an index in 0..2
             model.states=['S' | invalid TOML

@@ -22,7 +22,7 @@ record DetailedTicks(int firstTick, int lastTick) {
         var schedules = new ArrayList<ActiveTicks>();
         Stream.of(restrictions.all())
                 .forEach(restriction -> schedules.add(restriction.activity().ticks()));
-        Restrictions.listRecipientClosures(configuration.stage()).forEach(entry -> schedules.add(entry.parseTicks()));
+
         if (restrictions.schedules() != null) {
             restrictions.schedules().all().forEach(schedule -> schedules.add(schedule.ticks()));
         }

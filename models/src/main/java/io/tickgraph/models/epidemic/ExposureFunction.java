@@ -22,9 +22,8 @@ record ExposureFunction(
         Layers layers = configuration.stage().layers();
         boolean readsLayer = table.dependsOnLayer()
                 || strength.dependsOnLayer()
-                || restrictions.current().all().length
-                                + restrictions.inherited().all().length
-                        > 0;
+                || restrictions.current().readsLayer()
+                || restrictions.inherited().readsLayer();
         return new ExposureFunction(
                 table.contactClasses(),
                 readsLayer ? layers : Layers.SINGLE,

@@ -13,10 +13,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The closures, the schedules and the isolation of one stage. The edge function applies those in {@code all}, for which a payload has
+ * The closures, the schedules and the isolation of one stage. The edge function applies those in {@code scheduled}, for which a payload has
  * membership bits. The recipient applies the others, from the sender's profile.
  *
- * @param scheduled the elements of {@code all} that are scheduled in a tick
+ * @param scheduled the restrictions of the edge function, by tick
  * @param byMembershipBit element i has bit i of a membership mask; the first is isolation
  */
 record Restrictions(
@@ -66,10 +66,11 @@ record Restrictions(
             configuration.builder().requireCorrectedRule("a fork's change of a closure or of isolation");
         }
         Restriction[] restrictions = all.toArray(Restriction[]::new);
+        all.addAll(recipientClosures);
         return new Restrictions(
                 configuration.fields(),
                 stage.layers(),
-                restrictions,
+                all.toArray(Restriction[]::new),
                 TickCache.indexByTick(restrictions, Restriction::activity),
                 usesIsolation,
                 byMembershipBit.toArray(Restriction[]::new),
@@ -114,6 +115,10 @@ record Restrictions(
             }
         }
         return effects;
+    }
+
+    boolean readsLayer() {
+        return all.length > 0 || format.isExtended() || schedules != null;
     }
 
     /** Returns the restrictions in {@code candidateMask} of which {@code person} is a member in {@code tick}. */

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.duckdb.DuckDBAppender;
 
 /**
@@ -96,6 +98,13 @@ final class RowResultTable implements ResultTable {
 
     @Override
     public List<TableColumn> listColumns() {
+        return listAllColumns().stream()
+                .filter(column -> !column.name().isEmpty())
+                .toList();
+    }
+
+    /** Includes the id, whose name is empty if the file omits it. */
+    private List<TableColumn> listAllColumns() {
         var columns = new ArrayList<>(List.of(TableColumn.TICK, TableColumn.ofLong(table.idColumnName())));
         table.columns()
                 .forEach(column ->
@@ -109,13 +118,14 @@ final class RowResultTable implements ResultTable {
 
     @Override
     public void writeCsv(Path file, int lastTick) throws SQLException {
-        List<String> names = TableColumn.listNames(listColumns());
-        String values = ScratchDatabase.joinColumns(
-                names.size(),
-                index -> (textIdColumns.contains(index)
+        List<String> names = TableColumn.listNames(listAllColumns());
+        String values = IntStream.range(0, names.size())
+                .filter(index -> !names.get(index).isEmpty())
+                .mapToObj(index -> (textIdColumns.contains(index)
                                 ? ScratchDatabase.escapeFormula(getSqlColumn(index))
                                 : getSqlColumn(index))
-                        + " AS " + ScratchDatabase.quoteIdentifier(FormulaEscape.escapeText(names.get(index))));
+                        + " AS " + ScratchDatabase.quoteIdentifier(FormulaEscape.escapeText(names.get(index))))
+                .collect(Collectors.joining(", "));
         database.executeSql(
                 "COPY (SELECT %s FROM %s t WHERE t.c0 <= %s ORDER BY t.c0, %s, t.c%s) TO %s (FORMAT csv, HEADER)"
                         .formatted(

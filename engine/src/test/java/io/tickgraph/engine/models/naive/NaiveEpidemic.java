@@ -91,7 +91,8 @@ public final class NaiveEpidemic {
                 person.events.add("doses");
                 person.immunityTicks.put(keys.path("vaccine").asText(), tick);
                 state = keys.has("to") && state == null ? keys.get("to").asText() : state;
-                person.efficacy = keys.path("efficacy").asDouble(person.efficacy);
+                person.efficacy =
+                        Math.max(person.efficacy, keys.path("efficacy").asDouble());
             }
         }
         return state;

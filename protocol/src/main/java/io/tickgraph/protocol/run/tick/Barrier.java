@@ -76,7 +76,10 @@ public final class Barrier {
         Frontier next = ((Idle) state).next();
         if (plan.needsSetup(next.globals())) {
             state = new InSetup();
-            jobs.startJob(new Job.Setup(next.globals()), next, results -> finishSetup(next, results));
+            jobs.startJob(
+                    new Job.Setup(plan.selectShardGlobals(next.globals())),
+                    next,
+                    results -> finishSetup(next, results));
             return;
         }
         var open = new OpenTick(next, plan.wakesAllShards(next.tick() + 1, next.globals()), environment.getNanos());
@@ -189,7 +192,9 @@ public final class Barrier {
     private void sendRelease(Routing.Target target, Manifests manifests, IntPredicate isReleased, int relayVersion) {
         List<Integer> shards = target.selectShards(isReleased);
         if (!shards.isEmpty()) {
-            environment.send(target.worker().address(), manifests.createRelease(epoch, shards, relayVersion));
+            environment.send(
+                    target.worker().address(),
+                    manifests.createRelease(epoch, plan::selectShardGlobals, shards, relayVersion));
         }
     }
 

@@ -6,6 +6,7 @@ import io.tickgraph.protocol.state.Frontier;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Derives from a frontier which shards execute the next tick, and which batches each must have received. */
@@ -31,7 +32,8 @@ final class Manifests {
         return awake;
     }
 
-    Order.Release createRelease(RunEpoch epoch, List<Integer> shards, int relayVersion) {
+    Order.Release createRelease(
+            RunEpoch epoch, UnaryOperator<long[]> selectGlobals, List<Integer> shards, int relayVersion) {
         if (sourceWords == null) {
             sourceWords = transposeDestinations();
         }
@@ -40,7 +42,8 @@ final class Manifests {
             releases.add(new Order.ShardRelease(
                     shard, before.getPosition(shard).tick(), BitSet.valueOf(sourceWords[shard])));
         }
-        return new Order.Release(epoch, before.tick() + 1, before.globals(), releases, relayVersion);
+        return new Order.Release(
+                epoch, before.tick() + 1, selectGlobals.apply(before.globals()), releases, relayVersion);
     }
 
     private long[][] transposeDestinations() {
