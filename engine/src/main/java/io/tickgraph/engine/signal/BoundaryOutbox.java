@@ -29,6 +29,8 @@ final class BoundaryOutbox {
     /** The entries of all vertices, retained from the first tick in which all broadcast once, if the heap allows. */
     private SoftReference<@Nullable BoundaryEntries> allEntries = new SoftReference<>(null);
 
+    private int allEntriesChecksum;
+    private final PreparedEntries[] preparedByRole = new PreparedEntries[SectionKind.ROLE_COUNT];
     private final RepeatCounts repeatCounts;
     private final boolean combinesFanIn;
     private @Nullable PartialResults partials;
@@ -40,6 +42,7 @@ final class BoundaryOutbox {
         format = new PayloadFormat(type);
         graph = topology.getGraph();
         repeatCounts = parts.addPart(new RepeatCounts(graph, parts));
+        Arrays.setAll(preparedByRole, _ -> new PreparedEntries(parts));
         // Without a payload, a dense broadcast already costs at most one bit.
         combinesFanIn = PayloadFormat.combinesPayloads(type)
                 && type.payloadBytes() > 0
@@ -59,36 +62,39 @@ final class BoundaryOutbox {
         if (senders.getSize() == 0) {
             return 0;
         }
-        BoundaryEntries entries =
-                workspace.getTypeBuffers(type).sender().entriesByRole().get(role);
+        BoundaryEntries entries;
         if (role == SectionKind.ONCE && senders.getSize() == graph.getVertexCount()) {
-            entriesByRole[role] = allEntries.get();
-            if (entriesByRole[role] != null) {
-                return (long) graph.getLocalEdgeCount() + graph.getOutgoingEdgeCount();
+            entries = allEntries.get();
+            if (entries == null || entries.computeChecksum() != allEntriesChecksum) {
+                entries = new BoundaryEntries();
+                entries.loadEntries(graph, senders, weights, hasPayloads(role), workspace);
+                allEntries = new SoftReference<>(entries);
+                allEntriesChecksum = entries.computeChecksum();
             }
-            entries = new BoundaryEntries();
-            allEntries = new SoftReference<>(entries);
-        }
-        long signalCount = 0;
-        EdgeBatch batch = workspace.edges;
-        workspace.boundaryEntries.resize(0);
-        workspace.boundarySenders.resize(0);
-        for (int first = 0; first < senders.getSize(); first += batch.rowCount) {
-            batch.selectSources(false, senders, first, EdgeBatch.NO_PAYLOADS);
-            batch.loadBoundaryEntries(graph);
-            signalCount += sumOutDegrees(batch, weights, first);
-            workspace.boundaryEntries.appendAll(batch.targets, batch.targetCount);
-            if (role != SectionKind.ONCE) {
-                repeatCounts.addEntries(batch, weights, first);
-            }
-            if (role != SectionKind.TOGGLE && payloads.length > 0) {
-                batch.appendSourceOfEachTarget(workspace.boundarySenders);
+        } else {
+            entries = getBuffer(role, workspace);
+            if (!preparedByRole[role].takeEntries(senders, weights, entries)) {
+                entries.loadEntries(graph, senders, weights, hasPayloads(role), workspace);
             }
         }
-        entries.resetEntries(graph.getShardCount());
-        entries.sortEntries(graph, workspace.boundaryEntries, workspace.boundarySenders);
+        if (role != SectionKind.ONCE) {
+            repeatCounts.addCounts(entries.getWeightSums());
+        } else if (combinesFanIn && senders.getSize() >= FanInClasses.MIN_CLASS_SIZE) {
+            topology.discardCorruptFanInClasses();
+            partials = null;
+        }
         entriesByRole[role] = entries;
-        return signalCount;
+        return entries.getSignalCount();
+    }
+
+    /** Does most of the work of a later {@link #setSenders}, if that gets equal arguments. */
+    void prepareSenders(int role, IndexList senders, int[] weights, Workspace workspace) {
+        // With fewer senders, keeping the entries would cost more than loading them.
+        if (senders.getSize() >= graph.getShardCount()) {
+            BoundaryEntries entries = getBuffer(role, workspace);
+            entries.loadEntries(graph, senders, weights, hasPayloads(role), workspace);
+            preparedByRole[role].storeEntries(senders, weights, entries);
+        }
     }
 
     /** Returns whether there is anything to encode. */
@@ -111,12 +117,12 @@ final class BoundaryOutbox {
         }
     }
 
-    private static long sumOutDegrees(EdgeBatch batch, int[] weights, int firstWeight) {
-        long sum = 0;
-        for (int row = 0; row < batch.rowCount; row++) {
-            sum += (long) weights[firstWeight + row] * batch.outDegrees[row];
-        }
-        return sum;
+    private BoundaryEntries getBuffer(int role, Workspace workspace) {
+        return workspace.getTypeBuffers(type).sender().entriesByRole().get(role);
+    }
+
+    private boolean hasPayloads(int role) {
+        return role != SectionKind.TOGGLE && payloads.length > 0;
     }
 
     private void writeSections(int role, int destinationShard, ByteWriter output, Workspace workspace) {
@@ -140,7 +146,7 @@ final class BoundaryOutbox {
         if (start < end) {
             writeSenders(role, destinationShard, indexes, start, end, output);
         }
-        if (role != SectionKind.TOGGLE) {
+        if (start < end && hasPayloads(role)) {
             format.writePayloads(payloads, vertices, start, end, output);
         }
     }

@@ -18,7 +18,7 @@ final class BroadcastCalls {
     private final IndexList calls = new IndexList();
 
     /** The payload words of the calls whose mode is not {@link #NONE}. */
-    private final LongArrayList payloadWords = new LongArrayList();
+    private final LongArrayList payloadWords = new LongArrayList(Long.SIZE);
 
     void clear() {
         calls.resize(0);
@@ -53,26 +53,36 @@ final class BroadcastCalls {
         payloadWords.addElements(payloadWords.size(), list.getWords(), 0, payloadCount * list.getWordCount());
     }
 
-    /** Lists each member of {@code senders} that a call gives another payload than it has in {@code payloads}. */
-    void selectNewPayloads(IndexSet senders, StateColumn[] payloads, IndexList vertices) {
+    /** Flags the calls whose payload differs from the one in {@code payloads}. */
+    void flagNewPayloads(StateColumn[] payloads, IndexList scratch) {
         int[] values = calls.getValues();
-        int[] callers = vertices.resize(getSize());
-        for (int index = 0; index < getSize(); index++) {
-            callers[index] = values[index] >>> FLAG_BITS;
+        int[] vertices = scratch.resize(payloads.length == 0 ? 0 : getSize());
+        for (int index = 0; index < scratch.getSize(); index++) {
+            vertices[index] = values[index] >>> FLAG_BITS;
         }
-        PayloadFormat.prefetchPayloads(payloads[0], callers, 0, getSize());
-        vertices.resize(0);
+        // A call without a payload reads the words of the next one, and ignores them.
+        payloadWords.ensureCapacity(payloadWords.size() + payloads.length);
         long[] words = payloadWords.elements();
-        for (int index = 0, position = 0; index < getSize(); index++) {
-            int vertex = values[index] >>> FLAG_BITS;
-            int sends = getSendBit(values[index]);
-            for (int word = 0; (sends & senders.getBit(vertex)) != 0 && word < payloads.length; word++) {
-                if (payloads[word].getAndMark(vertex) != words[position + word]) {
-                    vertices.append(vertex);
-                    break;
-                }
+        for (int word = 0; word < payloads.length && !payloadWords.isEmpty(); word++) {
+            StateColumn column = payloads[word];
+            PayloadFormat.prefetchPayloads(column, vertices, 0, getSize());
+            for (int index = 0, position = word; index < getSize(); index++) {
+                long difference = column.getAndMark(vertices[index]) ^ words[position];
+                int sends = getSendBit(values[index]);
+                values[index] |= (sends & Long.signum(difference)) * NEW_PAYLOAD;
+                position += sends * payloads.length;
             }
-            position += sends * payloads.length;
+        }
+    }
+
+    /** Lists the members of {@code senders} with a flagged call. */
+    void selectNewPayloads(IndexSet senders, IndexList vertices) {
+        int[] values = calls.getValues();
+        vertices.resize(0);
+        for (int index = 0; index < getSize(); index++) {
+            if ((getNewPayloadBit(values[index]) & senders.getBit(values[index] >>> FLAG_BITS)) != 0) {
+                vertices.append(values[index] >>> FLAG_BITS);
+            }
         }
         retainLastEntries(vertices, 0);
     }
@@ -84,12 +94,8 @@ final class BroadcastCalls {
         for (int word = 0; word < payloads.length; word++) {
             StateColumn column = payloads[word];
             for (int index = 0, position = word; index < getSize(); index++) {
-                int vertex = values[index] >>> FLAG_BITS;
                 if (getSendBit(values[index]) != 0) {
-                    if (column.getAndMark(vertex) != words[position]) {
-                        column.setBits(vertex, words[position]);
-                        values[index] |= NEW_PAYLOAD;
-                    }
+                    column.setBits(values[index] >>> FLAG_BITS, words[position]);
                     position += payloads.length;
                 }
             }
@@ -148,8 +154,8 @@ final class BroadcastCalls {
         vertices.resize(count);
     }
 
-    /** Lists the calls that start or end a repeating broadcast, unless {@code senders} already reflects that. */
-    void selectToggles(IndexSet senders, IndexList vertices, int[] weights) {
+    /** Lists the calls that end a repeating broadcast, with weight -1, and optionally those that start one. */
+    void selectToggles(IndexSet senders, boolean includesStarts, IndexList vertices, int[] weights) {
         int[] values = calls.getValues();
         int[] selected = vertices.resize(getSize());
         int count = 0;
@@ -158,7 +164,7 @@ final class BroadcastCalls {
             int weight = ((call & REPEATING) >>> 1) - senders.getBit(call >>> FLAG_BITS);
             selected[count] = call >>> FLAG_BITS;
             weights[count] = weight;
-            count += weight & 1;
+            count += weight & (includesStarts ? 1 : weight >>> (Integer.SIZE - 1));
         }
         vertices.resize(count);
     }

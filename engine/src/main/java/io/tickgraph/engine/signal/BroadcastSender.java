@@ -129,6 +129,18 @@ public final class BroadcastSender implements Sender {
     @Override
     public void suspendTick(Workspace workspace) {
         calls.copyTo(suspendedCalls);
+        if (hasCalls()) {
+            IndexList vertices = workspace.sources;
+            calls.flagNewPayloads(payloads, vertices);
+            calls.retainLastCalls();
+            int[] weights = workspace.senderWeights.resize(calls.getSize());
+            if (payloads.length > 0) {
+                calls.selectStarts(senders, vertices, weights);
+                outbox.prepareSenders(SectionKind.START, vertices, weights, workspace);
+            }
+            calls.selectToggles(senders, payloads.length == 0, vertices, weights);
+            outbox.prepareSenders(SectionKind.TOGGLE, vertices, weights, workspace);
+        }
     }
 
     @Override
@@ -149,8 +161,9 @@ public final class BroadcastSender implements Sender {
         }
         if (hasCalls()) {
             senders.prefetchIfDense(calls.getSize());
+            calls.flagNewPayloads(payloads, workspace.sources);
             if (payloads.length > 0 && changes.isComplete()) {
-                calls.selectNewPayloads(senders, payloads, workspace.sources);
+                calls.selectNewPayloads(senders, workspace.sources);
                 changes.recordRemovals(workspace.sources, payloads);
             }
             calls.storePayloads(payloads);
@@ -231,7 +244,7 @@ public final class BroadcastSender implements Sender {
             senders.addAscending(vertices.getValues(), vertices.getSize());
         }
         if (hasRepeatingCall || repeatingSenderCount.get() > 0) {
-            calls.selectToggles(senders, vertices, weights);
+            calls.selectToggles(senders, payloads.length == 0, vertices, weights);
             countRepeats(SectionKind.TOGGLE, vertices, weights, workspace);
             senders.toggleAscending(vertices.getValues(), vertices.getSize());
         }

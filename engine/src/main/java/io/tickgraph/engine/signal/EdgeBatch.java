@@ -65,6 +65,15 @@ final class EdgeBatch extends RowBatch {
         System.arraycopy(senders.getWords(), first * wordCount, words, 0, rowCount * wordCount);
     }
 
+    /** Replaces the rows with the next of the sources {@code first..end-1}, without words. */
+    void selectRange(boolean remoteSources, int first, int end) {
+        resetRows(remoteSources, getRowCapacity(remoteSources), 0);
+        rowCount = Math.min(getRowCapacity(remoteSources), end - first);
+        for (int row = 0; row < rowCount; row++) {
+            sources[row] = first + row;
+        }
+    }
+
     /** Sets the words of each row to the payload of its source. */
     void loadPayloads(CheckedArray[] payloads) {
         PayloadFormat.loadPayloads(payloads, sources, 0, rowCount, words);
@@ -132,8 +141,12 @@ final class EdgeBatch extends RowBatch {
         return remote ? graph.getGroupSourceId(sources[row]) : graph.getVertexId(sources[row]);
     }
 
+    private static int getRowCapacity(boolean remoteSources) {
+        return remoteSources ? TARGET_GROUP_COUNT : TARGET_ROW_COUNT;
+    }
+
     private void copySources(boolean remoteSources, IndexList senders, int first, int wordCount) {
-        int rowCapacity = remoteSources ? TARGET_GROUP_COUNT : TARGET_ROW_COUNT;
+        int rowCapacity = getRowCapacity(remoteSources);
         resetRows(remoteSources, rowCapacity, wordCount);
         appendSources(senders.getValues(), first, Math.min(rowCapacity, senders.getSize() - first));
     }

@@ -1,13 +1,16 @@
 package io.tickgraph.engine.signal;
 
+import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
 import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.CheckedLong;
+import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.graph.GraphShard;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The signals of one type that the vertices of a shard receive, and the vertices' wake flags. A recipient's words are
@@ -18,7 +21,9 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
 
     final SignalType type;
     final GraphShard graph;
+    final IncomingEdges incomingEdges;
     final WakeFlags flags;
+    final @Nullable WakeFilter wakeFilter;
 
     /** Per vertex, the sum of what each of its signals adds, which is at least 1. */
     final SignalCounts counts;
@@ -32,8 +37,11 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
     /** Whether there are signals that model code may read. */
     private boolean open;
 
-    Inbox(SignalType type, ShardTopology topology, NativeArena arena, CheckedParts parts) {
-        this.type = type;
+    /** With a {@link RandomWake}, a vertex's wake probability is at most its count times {@code unitsPerCount}. */
+    Inbox(SignalProgram.Plan plan, int unitsPerCount, IncomingEdges incomingEdges, NativeArena arena, CheckedParts parts) {
+        this.incomingEdges = incomingEdges;
+        type = plan.type();
+        ShardTopology topology = incomingEdges.getTopology();
         graph = topology.getGraph();
         int vertexCount = graph.getVertexCount();
         flags = new WakeFlags(vertexCount, parts);
@@ -41,6 +49,7 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
         words = parts.addPart(new CombinedWords(type.combiners(), topology.getMaxDegree(), counts, arena));
         lists = new SignalLists(graph, type, arena);
         signalCount = parts.addPart(new CheckedLong());
+        wakeFilter = type.randomWake() == null ? null : new WakeFilter(plan, graph, counts, unitsPerCount, flags.getNonWaking(), parts);
     }
 
     public final void setWakeFlag(int vertex, boolean wakes) {
@@ -83,7 +92,11 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
     abstract boolean computeRowAddends(EdgeBatch batch, int sign, int[] addends);
 
     /** Does the part of {@link #wakeRecipients} that later changes of a few broadcasts do not invalidate. */
-    abstract void prepareWakes(int tick);
+    final void prepareWakes(int tick) {
+        if (wakeFilter != null) {
+            wakeFilter.prepareDraws(tick, signalCount.get());
+        }
+    }
 
     /** Adds the vertices that the signals wake to {@code activeVertices}. There is at least one signal. */
     abstract void addWokenVertices(int tick, IndexSet activeVertices, Workspace workspace);
@@ -98,13 +111,31 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
     final void deliverRows(int sign, Workspace workspace) {
         EdgeBatch batch = workspace.edges;
         int[] addends = workspace.positions.resize(batch.rowCount);
-        if (!batch.remote && counts.isDense() && computeRowAddends(batch, sign, addends)) {
-            batch.locateLocalEdges(graph, SignalCounts.ROW_SURPLUS_BYTES);
-            signalCount.add((long) sign * batch.targetCount);
-            counts.addToRows(batch, addends);
-        } else {
+        if (!counts.isDense() || !computeRowAddends(batch, sign, addends)) {
             batch.loadEdges(graph);
             deliverEdges(sign, workspace);
+        } else if (batch.remote) {
+            IndexList targets = workspace.boundaryEntries;
+            incomingEdges.getGroupTargets().listTargets(batch, addends, targets, workspace.senderWeights);
+            signalCount.add((long) sign * targets.getSize());
+            addToCounts(targets.getValues(), targets.getSize(), workspace.senderWeights.getValues(), sign);
+        } else {
+            batch.locateLocalEdges(graph, SignalCounts.ROW_SURPLUS_BYTES);
+            signalCount.add((long) sign * batch.targetCount);
+            counts.addToRows(batch, addends); // Local signals precede the wake draws.
+        }
+    }
+
+    /** Adds {@code addends}, which have {@code sign}, to the counts of {@code targets[0..count)}. */
+    final void addToCounts(int[] targets, int count, int[] addends, int sign) {
+        counts.addToEach(targets, count, addends);
+        repeatDraws(targets, count, sign);
+    }
+
+    /** Must follow a change with {@code sign} of the counts of {@code targets[0..count)}. */
+    final void repeatDraws(int[] targets, int count, int sign) {
+        if (wakeFilter != null && sign > 0) {
+            wakeFilter.addCandidates(targets, count);
         }
     }
 
@@ -123,7 +154,13 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
     }
 
     /** Removes all signals. It runs just before a delivery, which then finds the memory in the cache. */
-    abstract void clearSignals(Workspace workspace);
+    void clearSignals(Workspace workspace) {
+        counts.clearCounts();
+        signalCount.set(0);
+        if (wakeFilter != null) {
+            wakeFilter.discardDraws();
+        }
+    }
 
     /** Adds the vertices that the signals wake to {@code activeVertices}, and makes the signals readable. */
     final void wakeRecipients(int tick, IndexSet activeVertices, Workspace workspace) {

@@ -5,7 +5,7 @@ import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.graph.GraphShard;
 
-/** Finds the edges along which given vertices receive broadcasts. All signal types of a shard share it. */
+/** The indexes of the edges into a shard's vertices, which all its signal types share. */
 final class IncomingEdges {
     private final ShardTopology topology;
     private final GraphShard graph;
@@ -14,14 +14,18 @@ final class IncomingEdges {
     private final ReverseIndex localIndex;
 
     private final ReverseIndex remoteIndex;
+    private final GroupTargets groupTargets;
 
     IncomingEdges(ShardTopology topology, ShardState state, NativeArena arena) {
         this.topology = topology;
         graph = topology.getGraph();
-        localIndex = new ReverseIndex(graph, false, arena);
-        remoteIndex = new ReverseIndex(graph, true, arena);
-        state.addCheckedState("reverse index of local edges", localIndex);
-        state.addCheckedState("reverse index of cut edges", remoteIndex);
+        localIndex = new ReverseIndex(graph, false, state, arena);
+        remoteIndex = new ReverseIndex(graph, true, state, arena);
+        groupTargets = new GroupTargets(graph, state, arena);
+    }
+
+    GroupTargets getGroupTargets() {
+        return groupTargets;
     }
 
     ShardTopology getTopology() {
@@ -39,7 +43,7 @@ final class IncomingEdges {
         if (index == null) {
             neighbors.loadEdges(graph);
         } else {
-            index.loadSources(neighbors);
+            index.loadSources(neighbors, workspace);
         }
         int count = neighbors.selectTargets(broadcasts.sources(), 1, workspace.positions);
         EdgeBatch signals = workspace.edges;

@@ -46,7 +46,8 @@ final class PayloadFormat {
     }
 
     static void prefetchPayloads(NativeArray values, int[] sources, int start, int end) {
-        if (values.isAllocated()) {
+        // The hardware prefetcher suffices for dense sources.
+        if (values.isAllocated() && start < end && Math.abs(sources[end - 1] - sources[start]) > 4L * (end - start)) {
             Prefetcher.getCurrent()
                     .touchElements(values.getAddress(0), 1L << values.getSizeShift(), sources, start, end);
         }

@@ -9,6 +9,7 @@ import io.tickgraph.engine.memory.NativeArena;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * An inbox that evaluates signals only for the vertices that need them. A delivered signal merely adds its
@@ -60,8 +61,6 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
     }
 
     private final EdgeEvaluator evaluator;
-    private final WakeFilter wakeFilter;
-    private final IncomingEdges incomingEdges;
     private final Broadcasts localBroadcasts;
     private final Broadcasts repeatingGroups;
     private final Broadcasts onceGroups;
@@ -81,14 +80,11 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
             Broadcasts repeatingGroups,
             NativeArena arena,
             CheckedParts parts) {
-        super(plan.type(), incomingEdges.getTopology(), arena, parts);
-        this.incomingEdges = incomingEdges;
+        super(plan, RandomWake.UNIT_COUNT / MAX_LEVEL, incomingEdges, arena, parts);
         this.localBroadcasts = localBroadcasts;
         this.repeatingGroups = repeatingGroups;
         onceGroups = Broadcasts.createForGroups(type, graph, arena, parts);
         evaluator = new EdgeEvaluator(plan, graph);
-        wakeFilter =
-                new WakeFilter(plan, graph, counts, RandomWake.UNIT_COUNT / MAX_LEVEL, flags.getNonWaking(), parts);
     }
 
     /** Returns a level of at least 1. An invalid probability gets the highest, so that its signal is evaluated. */
@@ -129,10 +125,7 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         EdgeBatch batch = workspace.edges;
         int[] levels = workspace.positions.resize(batch.targetCount);
         evaluator.computeLevels(batch, sign, levels);
-        counts.addToEach(batch.targets, batch.targetCount, levels);
-        if (sign > 0) {
-            wakeFilter.addCandidates(batch.targets, batch.targetCount);
-        }
+        addToCounts(batch.targets, batch.targetCount, levels, sign);
     }
 
     @Override
@@ -144,27 +137,16 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
     }
 
     @Override
-    void clearSignals(Workspace workspace) {
-        counts.clearCounts();
-        signalCount.set(0);
-        wakeFilter.discardDraws();
-    }
-
-    @Override
-    void prepareWakes(int tick) {
-        wakeFilter.prepareDraws(tick, signalCount.get());
-    }
-
-    @Override
     void addWokenVertices(int tick, IndexSet active, Workspace workspace) {
         slots = workspace.getTypeBuffers(type).slots();
-        wakeFilter.findVertices(tick, signalCount.get(), slots.vertices);
+        WakeFilter filter = Objects.requireNonNull(wakeFilter);
+        filter.findVertices(tick, signalCount.get(), slots.vertices);
         slots.assignSlots(graph.getVertexCount());
         pullSignals(0, workspace);
-        long tickKey = wakeFilter.computeTickKey(tick);
+        long tickKey = filter.computeTickKey(tick);
         int[] vertices = slots.vertices.getValues();
         for (int slot = 0; slot < slots.vertices.getSize(); slot++) {
-            if (wakeFilter.drawUnits(tickKey, vertices[slot]) < slots.wakeUnits.getValues()[slot]) {
+            if (filter.drawUnits(tickKey, vertices[slot]) < slots.wakeUnits.getValues()[slot]) {
                 checkFailure(slot);
                 active.add(vertices[slot]);
             }

@@ -3,6 +3,7 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.api.Combiner;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.Reduction;
+import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ModelException;
@@ -18,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 /** An inbox in which a signal is stored or combined when it is delivered. A vertex is its own slot. */
 final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
     private final @Nullable EdgeEvaluator evaluator;
-    private final @Nullable WakeFilter wakeFilter;
 
     /** Whether an edge function gives each signal a wake probability. */
     private final boolean sumsUnits;
@@ -26,23 +26,18 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
     /** The sum of those probabilities per vertex, in units. */
     private final CombinedWords unitSums;
 
-    PushInbox(SignalProgram.Plan plan, ShardTopology topology, NativeArena arena, CheckedParts parts) {
-        super(plan.type(), topology, arena, parts);
+    PushInbox(SignalProgram.Plan plan, IncomingEdges incomingEdges, NativeArena arena, CheckedParts parts) {
+        super(plan, computeUnitsPerSignal(plan.type()), incomingEdges, arena, parts);
         evaluator = plan.edgeLoop() == null ? null : new EdgeEvaluator(plan, graph);
-        RandomWake randomWake = type.randomWake();
-        sumsUnits = randomWake != null && evaluator != null;
+        sumsUnits = type.randomWake() != null && evaluator != null;
         List<Combiner> unitCombiners =
                 sumsUnits ? List.of(Combiner.ofBounded(Reduction.SUM, RandomWake.UNIT_COUNT)) : List.of();
-        unitSums = parts.addPart(new CombinedWords(unitCombiners, topology.getMaxDegree(), counts, arena));
-        wakeFilter = randomWake == null
-                ? null
-                : new WakeFilter(
-                        plan,
-                        graph,
-                        counts,
-                        RandomWake.convertToUnits(sumsUnits ? 1 : randomWake.probability()),
-                        flags.getNonWaking(),
-                        parts);
+        unitSums = parts.addPart(new CombinedWords(unitCombiners, incomingEdges.getTopology().getMaxDegree(), counts, arena));
+    }
+
+    private static int computeUnitsPerSignal(SignalType type) {
+        RandomWake randomWake = type.randomWake();
+        return RandomWake.convertToUnits(randomWake == null || type.edgeFunction() != null ? 1 : randomWake.probability());
     }
 
     @Override
@@ -111,18 +106,7 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
     void clearSignals(Workspace workspace) {
         words.clearWords(workspace.sources);
         unitSums.clearWords(workspace.sources);
-        counts.clearCounts();
-        signalCount.set(0);
-        if (wakeFilter != null) {
-            wakeFilter.discardDraws();
-        }
-    }
-
-    @Override
-    void prepareWakes(int tick) {
-        if (wakeFilter != null) {
-            wakeFilter.prepareDraws(tick, signalCount.get());
-        }
+        super.clearSignals(workspace);
     }
 
     @Override
@@ -183,8 +167,6 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
         if (!type.combined()) {
             lists.appendBatch(batch);
         }
-        if (wakeFilter != null && multiplicity > 0) {
-            wakeFilter.addCandidates(batch.targets, batch.targetCount);
-        }
+        repeatDraws(batch.targets, batch.targetCount, multiplicity);
     }
 }

@@ -7,12 +7,10 @@ import java.util.Arrays;
 
 /** The number of repeating broadcasts toward each destination shard. Their total is also their checksum. */
 final class RepeatCounts implements CheckedState {
-    private final GraphShard graph;
     private final int[] counts;
     private final CheckedLong total;
 
     RepeatCounts(GraphShard graph, CheckedParts parts) {
-        this.graph = graph;
         counts = new int[graph.getShardCount()];
         total = parts.addPart(new CheckedLong());
     }
@@ -25,15 +23,12 @@ final class RepeatCounts implements CheckedState {
         return counts[destinationShard] != 0;
     }
 
-    /** Adds the weight of each row of {@code batch}, which has boundary entries, to the row's destinations. */
-    void addEntries(EdgeBatch batch, int[] weights, int firstWeight) {
-        int[] entries = batch.targets;
-        int[] rows = batch.targetRows;
+    /** Adds one of {@code changes} per destination shard. */
+    void addCounts(int[] changes) {
         int change = 0;
-        for (int position = 0; position < batch.targetCount; position++) {
-            int weight = weights[firstWeight + rows[position]];
-            counts[graph.getDestinationShard(entries[position])] += weight;
-            change += weight;
+        for (int shard = 0; shard < counts.length; shard++) {
+            counts[shard] += changes[shard];
+            change += changes[shard];
         }
         total.add(change);
     }

@@ -1,59 +1,53 @@
 package io.tickgraph.engine.signal;
 
-import io.tickgraph.engine.CorruptStateException;
-import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.engine.memory.NativeArena;
-import io.tickgraph.engine.memory.NativeArray;
+import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.graph.GraphShard;
-import io.tickgraph.graph.Prefetcher;
 import java.util.Objects;
-import org.agrona.UnsafeApi;
 
-/**
- * The sources of each vertex's local or incoming cut edges, one element per edge. It is built at its first use and never
- * changes. A tick reads few elements, so each has a parity bit that is checked when it is read.
- */
-final class ReverseIndex implements CheckedState {
+/** The sources of each vertex's local or incoming cut edges, one element per edge. It is built at its first use. */
+final class ReverseIndex {
     private final GraphShard graph;
     private final boolean remote;
     private final int edgeCount;
 
     /** Each vertex's first position in {@link #sources}, followed by the edge count. */
-    private final NativeArray starts;
+    private final ParityArray starts;
 
-    private final NativeArray sources;
-    private boolean corrupt;
+    private final ParityArray sources;
 
     /** Creates an index of incoming groups if {@code remote}, otherwise of vertices. */
-    ReverseIndex(GraphShard graph, boolean remote, NativeArena arena) {
+    ReverseIndex(GraphShard graph, boolean remote, ShardState state, NativeArena arena) {
         this.graph = graph;
         this.remote = remote;
         edgeCount = remote ? graph.getIncomingEdgeCount() : graph.getLocalEdgeCount();
-        starts = new NativeArray(graph.getVertexCount() + 1, Integer.BYTES, arena);
-        sources = new NativeArray(edgeCount, Integer.BYTES, arena);
+        starts = new ParityArray(graph.getVertexCount() + 1, arena);
+        sources = new ParityArray(edgeCount, arena);
+        String name = remote ? "reverse index of cut edges" : "reverse index of local edges";
+        state.addCheckedState(name + ", starts", starts);
+        state.addCheckedState(name + ", sources", sources);
     }
 
     /** Fills the row of each vertex of {@code batch} with the sources of its edges. */
-    void loadSources(EdgeBatch batch) {
+    void loadSources(EdgeBatch batch, Workspace workspace) {
         if (!sources.isAllocated()) {
-            buildIndex();
+            buildIndex(workspace.edges);
         }
-        Prefetcher.getCurrent().touchElements(starts.getAddress(0), Integer.BYTES, batch.sources, 0, batch.rowCount);
+        starts.prefetchElements(batch.sources, batch.rowCount);
         int count = 0;
         for (int row = 0; row < batch.rowCount; row++) {
-            int start = readElement(starts, batch.sources[row]);
+            int start = starts.get(batch.sources[row]);
             batch.firstEdges[row] = start;
-            count += readElement(starts, batch.sources[row] + 1) - start;
+            count += starts.get(batch.sources[row] + 1) - start;
             batch.rowStarts[row + 1] = count;
         }
-        Prefetcher.getCurrent()
-                .touchElements(sources.getAddress(0), Integer.BYTES, batch.firstEdges, 0, batch.rowCount);
+        sources.prefetchElements(batch.firstEdges, batch.rowCount);
         batch.reserveTargets(count);
         batch.targetCount = count;
         int[] rows = batch.findTargetRows();
         for (int position = 0; position < count; position++) {
             int row = rows[position];
-            batch.targets[position] = readElement(sources, batch.firstEdges[row] + position - batch.rowStarts[row]);
+            batch.targets[position] = sources.get(batch.firstEdges[row] + position - batch.rowStarts[row]);
         }
     }
 
@@ -78,60 +72,45 @@ final class ReverseIndex implements CheckedState {
         }
     }
 
-    @Override
-    public boolean isIntact() {
-        return !corrupt;
-    }
-
-    @Override
-    public void flipBit(long bitIndex) {
-        if (sources.isAllocated()) {
-            int index = (int) (bitIndex / Integer.SIZE % (graph.getVertexCount() + 1L + edgeCount));
-            NativeArray array = index < edgeCount ? sources : starts;
-            index -= index < edgeCount ? 0 : edgeCount;
-            array.put(index, array.get(index) ^ (1L << (bitIndex % Integer.SIZE)));
-        }
-    }
-
     /** Sorts the edges by target with a counting sort, which keeps parallel edges adjacent. */
-    private void buildIndex() {
-        starts.ensureAllocated();
-        sources.ensureAllocated();
+    private void buildIndex(EdgeBatch batch) {
+        starts.allocateElements();
+        sources.allocateElements();
         int sourceCount = remote ? graph.getGroupCount() : graph.getVertexCount();
-        for (int source = 0; source < sourceCount; source++) {
-            countEdges(source);
+        for (int first = 0; first < sourceCount; first += batch.rowCount) {
+            batch.selectRange(remote, first, sourceCount);
+            batch.loadEdges(graph);
+            countEdges(batch.targets, batch.targetCount);
         }
         int end = 0;
         for (int vertex = 0; vertex <= graph.getVertexCount(); vertex++) {
-            end += UnsafeApi.getInt(starts.getAddress(vertex));
-            UnsafeApi.putInt(starts.getAddress(vertex), end);
+            end += starts.get(vertex);
+            starts.set(vertex, end);
         }
-        for (int source = sourceCount - 1; source >= 0; source--) {
-            insertEdges(source);
-        }
-        for (int vertex = 0; vertex <= graph.getVertexCount(); vertex++) {
-            UnsafeApi.putInt(starts.getAddress(vertex), addParity(UnsafeApi.getInt(starts.getAddress(vertex))));
-        }
-    }
-
-    private void countEdges(int source) {
-        for (int edge = getEdgeStart(source), end = getEdgeStart(source + 1); edge < end; edge++) {
-            long address = getStartAddress(source, edge);
-            UnsafeApi.putInt(address, UnsafeApi.getInt(address) + 1);
+        Objects.checkIndex(end, edgeCount + 1);
+        for (int first = 0; first < sourceCount; first += batch.rowCount) {
+            batch.selectRange(remote, first, sourceCount);
+            batch.loadEdges(graph);
+            insertEdges(batch.targets, batch.findTargetRows(), batch.targetCount, first);
         }
     }
 
-    private void insertEdges(int source) {
-        for (int edge = getEdgeStart(source), end = getEdgeStart(source + 1); edge < end; edge++) {
-            long address = getStartAddress(source, edge);
-            int position = Objects.checkIndex(UnsafeApi.getInt(address) - 1, edgeCount);
-            UnsafeApi.putInt(address, position);
-            UnsafeApi.putInt(sources.getAddress(position), addParity(source));
+    private void countEdges(int[] targets, int count) {
+        for (int position = 0; position < count; position++) {
+            int target = Objects.checkIndex(targets[position], graph.getVertexCount());
+            starts.set(target, starts.get(target) + 1);
         }
     }
 
-    private long getStartAddress(int source, int edge) {
-        return starts.getAddress(Objects.checkIndex(getTarget(source, edge), graph.getVertexCount()));
+    private void insertEdges(int[] targets, int[] rows, int count, int firstSource) {
+        for (int position = 0; position < count; position++) {
+            int index = starts.get(targets[position]) - 1;
+            starts.set(targets[position], index);
+            targets[position] = index;
+        }
+        for (int position = 0; position < count; position++) {
+            sources.set(Objects.checkIndex(targets[position], edgeCount), firstSource + rows[position]);
+        }
     }
 
     private int getEdgeStart(int source) {
@@ -142,18 +121,5 @@ final class ReverseIndex implements CheckedState {
         return remote
                 ? graph.getIncomingTarget(edge)
                 : graph.getLocalTarget(graph.getRowOffset(source), edge - graph.getLocalEdgeStart(source));
-    }
-
-    private static int addParity(int value) {
-        return value | (Integer.bitCount(value) << (Integer.SIZE - 1));
-    }
-
-    private int readElement(NativeArray array, int index) {
-        int element = UnsafeApi.getInt(array.getAddress(index));
-        if ((Integer.bitCount(element) & 1) != 0) {
-            corrupt = true;
-            throw new CorruptStateException(graph.getShardIndex(), "reverse index");
-        }
-        return element & Integer.MAX_VALUE;
     }
 }

@@ -3,6 +3,7 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.GraphShard;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ public final class ShardTopology {
     private final int[] firstSlots;
     private final int slotCount;
     private @Nullable FanInClasses fanInClasses;
+    private int fanInChecksum;
 
     public ShardTopology(GraphShard graph, GraphManifest manifest) {
         this.graph = graph;
@@ -57,9 +59,18 @@ public final class ShardTopology {
                 slotCount);
     }
 
+    /** Must precede the use of {@link #getFanInClasses} in each tick. Corrupt classes are then found again. */
+    void discardCorruptFanInClasses() {
+        if (fanInClasses != null
+                && !(fanInClasses.slots().isIntact() && Arrays.hashCode(fanInClasses.classIndexes()) == fanInChecksum)) {
+            fanInClasses = null;
+        }
+    }
+
     FanInClasses getFanInClasses() {
         if (fanInClasses == null) {
             fanInClasses = FanInClasses.findClasses(this);
+            fanInChecksum = Arrays.hashCode(fanInClasses.classIndexes());
         }
         return fanInClasses;
     }

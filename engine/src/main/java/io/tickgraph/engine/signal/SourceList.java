@@ -13,7 +13,8 @@ final class SourceList implements CheckedState {
     private final int wordCount;
     private IndexList sources = new IndexList();
     private long[] words = LongArrays.EMPTY_ARRAY;
-    private long checksum;
+    private int sourceChecksum;
+    private long wordChecksum;
 
     SourceList(int wordCount) {
         this.wordCount = wordCount;
@@ -44,7 +45,8 @@ final class SourceList implements CheckedState {
 
     /** Must follow the appending of the sources from index {@code first} to a list that is kept between ticks. */
     void addToChecksum(int first) {
-        checksum += computeChecksum(first);
+        sourceChecksum += sumSources(first);
+        wordChecksum += sumWords(first);
     }
 
     /** Replaces the content of a kept list. {@code count} words may be fewer than the sources have capacity for. */
@@ -68,7 +70,8 @@ final class SourceList implements CheckedState {
             words = LongArrays.EMPTY_ARRAY;
         }
         sources.resize(0);
-        checksum = 0;
+        sourceChecksum = 0;
+        wordChecksum = 0;
     }
 
     /** Must precede the use of a kept list. */
@@ -80,7 +83,7 @@ final class SourceList implements CheckedState {
 
     @Override
     public boolean isIntact() {
-        return checksum == computeChecksum(0);
+        return sourceChecksum == sumSources(0) && wordChecksum == sumWords(0);
     }
 
     @Override
@@ -92,17 +95,25 @@ final class SourceList implements CheckedState {
         }
     }
 
-    private long computeChecksum(int first) {
-        int[] values = sources.getValues();
-        int size = getSize();
-        long sourceSum = (long) size - first;
-        for (int index = first; index < size; index++) {
-            sourceSum += values[index];
+    /** Returns a checksum of {@code values[start..end)} and their number, which is the sum of those of its parts. */
+    static int sumValues(int[] values, int start, int end) {
+        int sum = end - start;
+        for (int index = start; index < end; index++) {
+            sum += values[index];
         }
+        return sum;
+    }
+
+    private int sumSources(int first) {
+        return sumValues(sources.getValues(), first, getSize());
+    }
+
+    private long sumWords(int first) {
+        int size = getSize();
         long wordSum = 0;
         for (int index = first * wordCount; index < size * wordCount; index++) {
             wordSum += words[index];
         }
-        return sourceSum + wordSum;
+        return wordSum;
     }
 }

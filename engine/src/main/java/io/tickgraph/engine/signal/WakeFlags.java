@@ -45,12 +45,24 @@ final class WakeFlags {
     }
 
     void applyChanges() {
-        int[] values = changes.getValues();
-        for (int index = 0; index < changes.getSize(); index++) {
-            if (nonWaking.getBit(values[index] >>> 1) != (values[index] & 1)) {
-                nonWaking.toggle(values[index] >>> 1);
-            }
+        nonWaking.prefetchIfDense(changes.getSize());
+        for (int start = 0; start < changes.getSize(); ) {
+            start = applyAscendingRun(changes.getValues(), start, changes.getSize());
         }
         changes.resize(0);
+    }
+
+    /** Applies the changes from index {@code start} while their vertices ascend, and returns the next index. */
+    private int applyAscendingRun(int[] values, int start, int end) {
+        int toggleCount = 0;
+        int index = start;
+        for (int previous = -1; index < end && values[index] >>> 1 > previous; index++) {
+            int change = values[index];
+            previous = change >>> 1;
+            values[toggleCount] = previous;
+            toggleCount += (nonWaking.getBit(previous) ^ change) & 1;
+        }
+        nonWaking.toggleAscending(values, toggleCount);
+        return index;
     }
 }
