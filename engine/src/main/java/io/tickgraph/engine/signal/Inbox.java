@@ -5,7 +5,6 @@ import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
 import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.CheckedLong;
-import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.graph.GraphShard;
@@ -21,7 +20,6 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
 
     final SignalType type;
     final GraphShard graph;
-    final IncomingEdges incomingEdges;
     final WakeFlags flags;
     final @Nullable WakeFilter wakeFilter;
 
@@ -38,10 +36,8 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
     private boolean open;
 
     /** With a {@link RandomWake}, a vertex's wake probability is at most its count times {@code unitsPerCount}. */
-    Inbox(SignalProgram.Plan plan, int unitsPerCount, IncomingEdges incomingEdges, NativeArena arena, CheckedParts parts) {
-        this.incomingEdges = incomingEdges;
+    Inbox(SignalProgram.Plan plan, int unitsPerCount, ShardTopology topology, NativeArena arena, CheckedParts parts) {
         type = plan.type();
-        ShardTopology topology = incomingEdges.getTopology();
         graph = topology.getGraph();
         int vertexCount = graph.getVertexCount();
         flags = new WakeFlags(vertexCount, parts);
@@ -111,25 +107,14 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
     final void deliverRows(int sign, Workspace workspace) {
         EdgeBatch batch = workspace.edges;
         int[] addends = workspace.positions.resize(batch.rowCount);
-        if (!counts.isDense() || !computeRowAddends(batch, sign, addends)) {
+        if (batch.remote || !counts.isDense() || !computeRowAddends(batch, sign, addends)) {
             batch.loadEdges(graph);
             deliverEdges(sign, workspace);
-        } else if (batch.remote) {
-            IndexList targets = workspace.boundaryEntries;
-            incomingEdges.getGroupTargets().listTargets(batch, addends, targets, workspace.senderWeights);
-            signalCount.add((long) sign * targets.getSize());
-            addToCounts(targets.getValues(), targets.getSize(), workspace.senderWeights.getValues(), sign);
         } else {
             batch.locateLocalEdges(graph, SignalCounts.ROW_SURPLUS_BYTES);
             signalCount.add((long) sign * batch.targetCount);
             counts.addToRows(batch, addends); // Local signals precede the wake draws.
         }
-    }
-
-    /** Adds {@code addends}, which have {@code sign}, to the counts of {@code targets[0..count)}. */
-    final void addToCounts(int[] targets, int count, int[] addends, int sign) {
-        counts.addToEach(targets, count, addends);
-        repeatDraws(targets, count, sign);
     }
 
     /** Must follow a change with {@code sign} of the counts of {@code targets[0..count)}. */

@@ -5,7 +5,7 @@ import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.graph.GraphShard;
 
-/** The indexes of the edges into a shard's vertices, which all its signal types share. */
+/** Finds the edges along which given vertices receive broadcasts. All signal types of a shard share it. */
 final class IncomingEdges {
     private final ShardTopology topology;
     private final GraphShard graph;
@@ -14,18 +14,12 @@ final class IncomingEdges {
     private final ReverseIndex localIndex;
 
     private final ReverseIndex remoteIndex;
-    private final GroupTargets groupTargets;
 
     IncomingEdges(ShardTopology topology, ShardState state, NativeArena arena) {
         this.topology = topology;
         graph = topology.getGraph();
         localIndex = new ReverseIndex(graph, false, state, arena);
         remoteIndex = new ReverseIndex(graph, true, state, arena);
-        groupTargets = new GroupTargets(graph, state, arena);
-    }
-
-    GroupTargets getGroupTargets() {
-        return groupTargets;
     }
 
     ShardTopology getTopology() {

@@ -61,6 +61,7 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
     }
 
     private final EdgeEvaluator evaluator;
+    private final IncomingEdges incomingEdges;
     private final Broadcasts localBroadcasts;
     private final Broadcasts repeatingGroups;
     private final Broadcasts onceGroups;
@@ -80,7 +81,8 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
             Broadcasts repeatingGroups,
             NativeArena arena,
             CheckedParts parts) {
-        super(plan, RandomWake.UNIT_COUNT / MAX_LEVEL, incomingEdges, arena, parts);
+        super(plan, RandomWake.UNIT_COUNT / MAX_LEVEL, incomingEdges.getTopology(), arena, parts);
+        this.incomingEdges = incomingEdges;
         this.localBroadcasts = localBroadcasts;
         this.repeatingGroups = repeatingGroups;
         onceGroups = Broadcasts.createForGroups(type, graph, arena, parts);
@@ -125,7 +127,8 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         EdgeBatch batch = workspace.edges;
         int[] levels = workspace.positions.resize(batch.targetCount);
         evaluator.computeLevels(batch, sign, levels);
-        addToCounts(batch.targets, batch.targetCount, levels, sign);
+        counts.addToEach(batch.targets, batch.targetCount, levels);
+        repeatDraws(batch.targets, batch.targetCount, sign);
     }
 
     @Override

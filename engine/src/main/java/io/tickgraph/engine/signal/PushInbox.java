@@ -26,13 +26,13 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
     /** The sum of those probabilities per vertex, in units. */
     private final CombinedWords unitSums;
 
-    PushInbox(SignalProgram.Plan plan, IncomingEdges incomingEdges, NativeArena arena, CheckedParts parts) {
-        super(plan, computeUnitsPerSignal(plan.type()), incomingEdges, arena, parts);
+    PushInbox(SignalProgram.Plan plan, ShardTopology topology, NativeArena arena, CheckedParts parts) {
+        super(plan, computeUnitsPerSignal(plan.type()), topology, arena, parts);
         evaluator = plan.edgeLoop() == null ? null : new EdgeEvaluator(plan, graph);
         sumsUnits = type.randomWake() != null && evaluator != null;
         List<Combiner> unitCombiners =
                 sumsUnits ? List.of(Combiner.ofBounded(Reduction.SUM, RandomWake.UNIT_COUNT)) : List.of();
-        unitSums = parts.addPart(new CombinedWords(unitCombiners, incomingEdges.getTopology().getMaxDegree(), counts, arena));
+        unitSums = parts.addPart(new CombinedWords(unitCombiners, topology.getMaxDegree(), counts, arena));
     }
 
     private static int computeUnitsPerSignal(SignalType type) {

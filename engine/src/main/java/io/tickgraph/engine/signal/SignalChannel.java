@@ -60,7 +60,7 @@ final class SignalChannel {
                 : new BroadcastSender(type, topology, state, localChanges, parts);
         inbox = strategy == DeliveryStrategy.PULL && sender instanceof BroadcastSender local
                 ? new PullInbox(plan, incomingEdges, local.getBroadcasts(), repeats.getBroadcasts(), arena, parts)
-                : new PushInbox(plan, incomingEdges, arena, parts);
+                : new PushInbox(plan, topology, arena, parts);
         sections = new SectionDelivery(type, graph, inbox, repeats, expiredGroups);
         state.addCheckedState("signals " + type.name(), parts);
     }
