@@ -110,22 +110,15 @@ final class EdgeBatch extends RowBatch {
         return targetRows;
     }
 
-    /** Returns the row of the target at {@code position}, or an empty row before it. */
-    int findRow(int position) {
-        int row = Arrays.binarySearch(rowStarts, 0, rowCount, position);
-        return row >= 0 ? row : ~row - 1;
-    }
-
     /** Lists the positions of the targets whose bit in {@code set} equals {@code bit}, and returns their number. */
     int selectTargets(IndexSet set, int bit, IndexList positions) {
-        int[] output = positions.resize(targetCount);
-        int count = 0;
-        for (int position = 0; position < targetCount; position++) {
-            output[count] = position;
-            count += set.getBit(targets[position]) ^ bit ^ 1;
+        positions.resize(0);
+        for (int first = 0; first < targetCount; first += Long.SIZE) {
+            int count = Math.min(Long.SIZE, targetCount - first);
+            long bits = gatherBits(set.getWords(), targets, first, first + count);
+            positions.appendBits(first, (bits ^ (bit - 1)) >>> (Long.SIZE - count));
         }
-        positions.resize(count);
-        return count;
+        return positions.getSize();
     }
 
     /** Appends the source of each target to {@code output}. Requires {@link #targetRows}. */
@@ -139,6 +132,16 @@ final class EdgeBatch extends RowBatch {
 
     long getSourceId(GraphShard graph, int row) {
         return remote ? graph.getGroupSourceId(sources[row]) : graph.getVertexId(sources[row]);
+    }
+
+    /** Returns the bits of {@code words} at {@code indexes[start..end)}, in the highest bits of a word. */
+    private static long gatherBits(long[] words, int[] indexes, int start, int end) {
+        long bits = 0;
+        for (int position = start; position < end; position++) {
+            int index = indexes[position];
+            bits = (bits >>> 1) | (words[index >>> IndexSet.WORD_SHIFT] >>> index << (Long.SIZE - 1));
+        }
+        return bits;
     }
 
     private static int getRowCapacity(boolean remoteSources) {

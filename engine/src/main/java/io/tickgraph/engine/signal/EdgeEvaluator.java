@@ -2,6 +2,7 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.api.Combiner;
 import io.tickgraph.api.EdgeFunction;
+import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.Reduction;
 import io.tickgraph.api.SignalType;
@@ -11,17 +12,12 @@ import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.graph.GraphShard;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a model's edge function and wake function to batches of edges. */
 final class EdgeEvaluator {
-    static final int OUTPUT_ROW_COUNT = 512;
-
     /** Receives the results of an edge function. */
     interface Sink {
         /** Accepts {@code signals}, whose targets are slots. {@code wakeUnits} has the wake probability of each row. */
@@ -33,19 +29,19 @@ final class EdgeEvaluator {
 
     final GraphShard graph;
     final int payloadWordCount;
-    final int defaultWakeUnits;
-
-    /** The unsigned bound of each word. */
-    final long[] maxWords;
+    final Combiner[] bounds;
 
     private final SignalType type;
     private final EdgeLoop loop;
-    private final long[] unsetWords;
+    private final int defaultWakeUnits;
 
     // What each function has read before, as in ShardEdge.readAttributes.
     private long edgeFunctionAttributes;
     private long wakeFunctionAttributes;
     private boolean wakeFunctionReadsEdge;
+
+    /** The first stream from which the edge function has drawn. */
+    private @Nullable RandomStream usedStream;
 
     private @Nullable TickView sendingTick;
 
@@ -60,12 +56,8 @@ final class EdgeEvaluator {
         RandomWake randomWake = type.randomWake();
         defaultWakeUnits = randomWake == null ? 0 : RandomWake.convertToUnits(randomWake.probability());
         payloadWordCount = type.getPayloadWordCount();
-        List<Combiner> bounds =
-                type.combined() ? type.combiners() : Collections.nCopies(type.wordCount(), Combiner.of(Reduction.SUM));
-        maxWords = bounds.stream().mapToLong(Combiner::maxValue).toArray();
-        unsetWords = bounds.stream()
-                .mapToLong(bound -> bound.reduction().getIdentity())
-                .toArray();
+        bounds = new Combiner[type.wordCount()];
+        Arrays.setAll(bounds, word -> type.combined() ? type.combiners().get(word) : Combiner.of(Reduction.SUM));
     }
 
     void setSendingTick(TickView view) {
@@ -99,27 +91,37 @@ final class EdgeEvaluator {
         currentSlots = slots;
         batch.touchEdgeValues(graph, edgeFunctionAttributes);
         batch.touchSourceIds(graph, batch.remote);
-        int count = skippedTargets == null
-                ? batch.targetCount
-                : batch.selectTargets(skippedTargets, 0, workspace.positions);
-        int[] positions = skippedTargets == null ? workspace.listAllPositions(count) : workspace.positions.getValues();
-        EdgeBatch output = workspace.evaluated;
-        for (int start = 0; start < count; start += OUTPUT_ROW_COUNT) {
-            presetRows(output, batch.remote, Math.min(OUTPUT_ROW_COUNT, count - start));
-            edgeFunctionAttributes |=
-                    loop.evaluateEdges(this, batch, positions, start, start + output.rowCount, workspace);
-            for (int index = 0; index < output.targetCount; index++) {
-                output.targets[index] = slots[output.targets[index]];
+        int count = skippedTargets == null ? batch.targetCount : batch.selectTargets(skippedTargets, 0, workspace.positions);
+        SignalCursor.Buffers buffers = workspace.cursorBuffers;
+        EdgeBatch output = buffers.output();
+        output.resetRows(batch.remote, SignalCursor.MAX_EDGE_COUNT, bounds.length);
+        output.singleEdgeRows = true;
+        var cursor = new SignalCursor(this, batch, buffers);
+        for (int start = 0; start < count; start += output.rowCount) {
+            output.rowCount = Math.min(SignalCursor.MAX_EDGE_COUNT, count - start);
+            if (skippedTargets == null) {
+                listRange(start, output.rowCount, buffers.positions());
+            } else {
+                System.arraycopy(workspace.positions.getValues(), start, buffers.positions(), 0, output.rowCount);
             }
-            sink.acceptSignals(output, workspace.wakeUnits);
+            presetRows(output, buffers.wakeUnits());
+            if (usedStream != null) {
+                cursor.prepareDraws(usedStream, output.rowCount);
+            }
+            loop.evaluateEdges(this, cursor, output.rowCount, buffers.acceptFlags());
+            listAcceptedSignals(batch, buffers);
+            sink.acceptSignals(output, buffers.wakeUnits());
         }
+        edgeFunctionAttributes |= cursor.readAttributes;
     }
 
-    /** Passes the exception of the edge function at a position of {@code batch} to the sink. */
-    void reportFailure(EdgeBatch batch, int row, int position, Throwable cause) {
-        var cursor = new SignalCursor(this, batch, LongArrays.EMPTY_ARRAY);
-        cursor.moveToRow(row);
-        cursor.moveToEdge(position, 0);
+    void recordStream(RandomStream stream) {
+        usedStream = usedStream == null ? stream : usedStream;
+    }
+
+    /** Passes the exception of the edge function for edge {@code index} of {@code cursor} to the sink. */
+    void reportFailure(SignalCursor cursor, int index, Throwable cause) {
+        int position = Workspace.getCurrent().cursorBuffers.positions()[index];
         ModelException failure = ModelException.wrapFailure(
                 "The edge function failed for the signal from vertex id=" + cursor.getSourceId() + " to id="
                         + cursor.getTargetId() + " in shard=" + graph.getShardIndex() + ", sent at tick="
@@ -139,16 +141,41 @@ final class EdgeEvaluator {
         }
     }
 
-    private void presetRows(EdgeBatch output, boolean remote, int rowCount) {
-        int wordCount = unsetWords.length;
-        output.resetRows(remote, OUTPUT_ROW_COUNT, wordCount);
-        output.singleEdgeRows = true;
-        output.rowCount = rowCount;
-        Arrays.fill(output.words, 0, rowCount * wordCount, 0);
-        for (int word = 0; word < wordCount; word++) {
-            for (int row = 0; unsetWords[word] != 0 && row < rowCount; row++) {
-                output.words[row * wordCount + word] = unsetWords[word];
+    private static void listRange(int start, int count, int[] output) {
+        for (int index = 0; index < count; index++) {
+            output[index] = start + index;
+        }
+    }
+
+    /** Gives each row the words and the wake probability of a signal whose function sets none. */
+    private void presetRows(EdgeBatch output, long[] wakeUnits) {
+        Arrays.fill(wakeUnits, 0, output.rowCount, defaultWakeUnits);
+        Arrays.fill(output.words, 0, output.rowCount * bounds.length, 0);
+        for (int word = 0; word < bounds.length; word++) {
+            long identity = bounds[word].reduction().getIdentity();
+            for (int row = 0; identity != 0 && row < output.rowCount; row++) {
+                output.words[row * bounds.length + word] = identity;
             }
+        }
+    }
+
+    /** Gives each accepted row of the output its source and its slot as a target. */
+    private void listAcceptedSignals(EdgeBatch batch, SignalCursor.Buffers buffers) {
+        EdgeBatch output = buffers.output();
+        byte[] acceptFlags = buffers.acceptFlags();
+        int[] outputRows = output.targetRows;
+        int count = 0;
+        for (int row = 0; row < output.rowCount; row++) {
+            outputRows[count] = row;
+            count += acceptFlags[row];
+        }
+        output.targetCount = count;
+        int[] positions = buffers.positions();
+        for (int index = 0; index < count; index++) {
+            output.targets[index] = currentSlots[positions[outputRows[index]]];
+        }
+        for (int row = 0; !type.combined() && row < output.rowCount; row++) {
+            output.sources[row] = batch.sources[batch.targetRows[positions[row]]];
         }
     }
 }

@@ -21,35 +21,16 @@ final class EdgeLoopTemplate implements EdgeLoop {
     }
 
     @Override
-    public long evaluateEdges(
-            EdgeEvaluator evaluator, EdgeBatch input, int[] positions, int start, int end, Workspace workspace) {
-        EdgeBatch output = workspace.evaluated;
-        long[] wakeUnits = workspace.wakeUnits;
-        var cursor = new SignalCursor(evaluator, input, output.words);
-        int acceptedCount = 0;
-        for (int index = start, row = input.findRow(positions[start]); index < end; row++) {
-            int rowEnd = input.rowStarts[row + 1];
-            if (positions[index] >= rowEnd) {
-                continue;
+    public void evaluateEdges(EdgeEvaluator evaluator, SignalCursor cursor, int count, byte[] acceptFlags) {
+        for (int index = 0; index < count; index++) {
+            cursor.moveTo(index);
+            try {
+                acceptFlags[index] = (byte) ((CONSTANT == null ? function : CONSTANT).apply(cursor) ? 1 : 0);
+            } catch (Throwable failure) {
+                acceptFlags[index] = 0;
+                evaluator.reportFailure(cursor, index, failure);
             }
-            cursor.moveToRow(row);
-            int source = input.sources[row];
-            do {
-                int outputRow = index - start;
-                cursor.moveToEdge(positions[index], outputRow);
-                output.sources[outputRow] = source;
-                output.targets[acceptedCount] = positions[index];
-                output.targetRows[acceptedCount] = outputRow;
-                try {
-                    acceptedCount += (CONSTANT == null ? function : CONSTANT).apply(cursor) ? 1 : 0;
-                } catch (Throwable failure) {
-                    evaluator.reportFailure(input, row, positions[index], failure);
-                }
-                wakeUnits[outputRow] = cursor.getWakeUnits();
-            } while (++index < end && positions[index] < rowEnd);
         }
-        output.targetCount = acceptedCount;
-        return cursor.readAttributes;
     }
 
     @Override

@@ -31,9 +31,14 @@ final class OutEdgeList extends ShardEdge {
     }
 
     void selectEdge(int source, int index, int currentTick) {
-        edge = findEdge(source, index);
+        findEdge(source, index);
         edgeIndex = index;
         tick = currentTick;
+    }
+
+    @Override
+    int getEdge() {
+        return edges.getInt(edgeIndex);
     }
 
     @Override

@@ -8,15 +8,15 @@ import io.tickgraph.graph.GraphShard;
 abstract class ShardEdge implements Edge {
     final GraphShard graph;
 
-    /** The current edge's index into the edge attribute columns. */
-    int edge;
-
     /** A bit for each attribute that the model has read, at its index modulo 64. */
     long readAttributes;
 
     ShardEdge(GraphShard graph) {
         this.graph = graph;
     }
+
+    /** Returns the current edge's index into the edge attribute columns. */
+    abstract int getEdge();
 
     @Override
     public final long getLong(EdgeAttribute attribute) {
@@ -30,6 +30,6 @@ abstract class ShardEdge implements Edge {
 
     private long getRawValue(EdgeAttribute attribute) {
         readAttributes |= 1L << attribute.index();
-        return graph.getEdgeAttribute(attribute.index()).getLong(edge);
+        return graph.getEdgeAttribute(attribute.index()).getLong(getEdge());
     }
 }

@@ -5,103 +5,124 @@ import io.tickgraph.api.Combiner;
 import io.tickgraph.api.EdgeSignal;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RandomWake;
-import io.tickgraph.api.Reduction;
 import io.tickgraph.api.TickView;
 import io.tickgraph.api.Trigger;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The argument of a model's edge function. Each call of an {@link EdgeLoop} creates one, so that the JIT compiler can
- * keep its fields in registers and move what depends only on the source, such as two thirds of a draw, out of a row.
+ * A block of selected edges of a batch, and the argument of a model's edge function for one of them. Moving to an edge
+ * only sets an index, so the function pays for nothing that it does not read.
  */
 final class SignalCursor extends ShardEdge implements EdgeSignal {
+    static final int MAX_EDGE_COUNT = 512;
+
+    /** Per-edge values of the current block. They belong to the thread's workspace. */
+    record Buffers(int[] positions, long[] draws, long[] wakeUnits, byte[] acceptFlags, EdgeBatch output) {
+        Buffers() {
+            this(new int[MAX_EDGE_COUNT], new long[MAX_EDGE_COUNT], new long[MAX_EDGE_COUNT], new byte[MAX_EDGE_COUNT], new EdgeBatch());
+        }
+    }
+
+    private final EdgeEvaluator evaluator;
     private final EdgeBatch input;
+    private final int[] rows;
+    private final int[] positions;
+    private final long[] draws;
+    private final long[] wakeUnits;
+    private final long[] inputWords;
     private final long[] outputWords;
-    private final long[] maxWords;
+    private final Combiner[] bounds;
     private final int payloadWordCount;
-    private final int defaultWakeUnits;
     private final TickView view;
-    private final int tick;
 
-    private long sourceId;
-    private int rowStart;
-    private int edgeOffset;
-    private int payloadOffset;
-    private int position;
-    private int outputOffset;
-    private int wakeUnits;
+    /** The stream whose draws {@link #prepareDraws} has stored. */
+    private @Nullable RandomStream preparedStream;
 
-    SignalCursor(EdgeEvaluator evaluator, EdgeBatch input, long[] outputWords) {
+    private int index;
+
+    SignalCursor(EdgeEvaluator evaluator, EdgeBatch input, Buffers buffers) {
         super(evaluator.graph);
+        this.evaluator = evaluator;
         this.input = input;
-        this.outputWords = outputWords;
-        maxWords = evaluator.maxWords;
+        rows = input.findTargetRows();
+        positions = buffers.positions;
+        draws = buffers.draws;
+        wakeUnits = buffers.wakeUnits;
+        inputWords = input.words;
+        outputWords = buffers.output.words;
+        bounds = evaluator.bounds;
         payloadWordCount = evaluator.payloadWordCount;
-        defaultWakeUnits = evaluator.defaultWakeUnits;
         view = evaluator.getSendingTick();
-        tick = view.getTick();
     }
 
-    void moveToRow(int row) {
-        sourceId = input.getSourceId(graph, row);
-        rowStart = input.rowStarts[row];
-        edgeOffset = input.firstEdges[row] - rowStart;
-        payloadOffset = row * payloadWordCount;
+    void moveTo(int edgeIndex) {
+        index = edgeIndex;
     }
 
-    /** Moves to a target of the current row. Its words go to {@code outputRow}. */
-    void moveToEdge(int targetPosition, int outputRow) {
-        position = targetPosition;
-        edge = edgeOffset + targetPosition;
-        outputOffset = outputRow * maxWords.length;
-        wakeUnits = defaultWakeUnits;
+    /**
+     * Draws for the {@code count} edges of the block. In the function, each draw would delay a branch that cannot be
+     * predicted; here they overlap.
+     */
+    void prepareDraws(RandomStream stream, int count) {
+        preparedStream = stream;
+        long tickKey = stream.computeTickKey(view.getTick(), 0);
+        long sourceKey = 0;
+        int previousRow = -1;
+        for (int edge = 0; edge < count; edge++) {
+            int position = positions[edge];
+            if (rows[position] != previousRow) {
+                previousRow = rows[position];
+                sourceKey = RandomStream.drawWithKey(tickKey, input.getSourceId(graph, previousRow));
+            }
+            int target = input.targets[position];
+            draws[edge] = position > 0 && input.targets[position - 1] == target
+                    ? drawForPosition(stream, position)
+                    : RandomStream.drawWithKey(sourceKey, graph.getVertexId(target));
+        }
     }
 
-    int getWakeUnits() {
-        return wakeUnits;
+    @Override
+    int getEdge() {
+        int position = positions[index];
+        return input.firstEdges[rows[position]] + position - input.rowStarts[rows[position]];
     }
 
     @Override
     public long getSourceId() {
-        return sourceId;
+        return input.getSourceId(graph, rows[positions[index]]);
     }
 
     @Override
     public long getTargetId() {
-        return graph.getVertexId(input.targets[position]);
+        return graph.getVertexId(input.targets[positions[index]]);
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality") // An equal stream merely takes the slower path.
     public long drawLong(RandomStream stream) {
-        int[] targets = input.targets;
-        long sourceKey = stream.draw(sourceId, tick, 0);
-        if (position > 0 && targets[position - 1] == targets[position]) {
-            sourceKey = stream.draw(sourceId, tick, position - findFirstParallelEdge(targets, rowStart, position));
-        }
-        return RandomStream.drawWithKey(sourceKey, getTargetId());
+        return stream == preparedStream ? draws[index] : drawUnprepared(stream);
     }
 
     @Override
     public long getPayload(int wordIndex) {
-        return input.words[payloadOffset + Objects.checkIndex(wordIndex, payloadWordCount)];
+        return inputWords[rows[positions[index]] * payloadWordCount + Objects.checkIndex(wordIndex, payloadWordCount)];
     }
 
     @Override
     public void setWord(int wordIndex, long value) {
-        if (Long.compareUnsigned(value, maxWords[wordIndex]) > 0) {
-            new Combiner(Reduction.SUM, maxWords[wordIndex]).checkWord(value);
-        }
-        outputWords[outputOffset + wordIndex] = value;
+        bounds[wordIndex].checkWord(value);
+        outputWords[index * bounds.length + wordIndex] = value;
     }
 
     @Override
     public void setWakeProbability(double probability) {
-        wakeUnits = RandomWake.convertToUnits(probability);
+        wakeUnits[index] = RandomWake.convertToUnits(probability);
     }
 
     @Override
     public int getTick() {
-        return tick;
+        return view.getTick();
     }
 
     @Override
@@ -114,17 +135,23 @@ final class SignalCursor extends ShardEdge implements EdgeSignal {
         return view.getAggregate(aggregate);
     }
 
-    /** Returns the first position from {@code start} with the target at {@code position}. A row is sorted by target. */
-    private static int findFirstParallelEdge(int[] targets, int start, int position) {
-        int low = start;
-        for (int high = position; low < high; ) {
-            int middle = (low + high) >>> 1;
-            if (targets[middle] < targets[position]) {
-                low = middle + 1;
+    private long drawUnprepared(RandomStream stream) {
+        evaluator.recordStream(stream);
+        return drawForPosition(stream, positions[index]);
+    }
+
+    private long drawForPosition(RandomStream stream, int position) {
+        int[] targets = input.targets;
+        // A row is sorted by target, so a binary search finds the first of the parallel edges.
+        int low = input.rowStarts[rows[position]];
+        for (int high = position, probe = high - 1; low < high; probe = (low + high) >>> 1) {
+            if (targets[probe] < targets[position]) {
+                low = probe + 1;
             } else {
-                high = middle;
+                high = probe;
             }
         }
-        return low;
+        return stream.drawForEdge(
+                input.getSourceId(graph, rows[position]), graph.getVertexId(targets[position]), position - low, view.getTick());
     }
 }

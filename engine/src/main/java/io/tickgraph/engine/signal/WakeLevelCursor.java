@@ -8,6 +8,7 @@ final class WakeLevelCursor extends ShardEdge {
     private final EdgeBatch batch;
     private int row;
     private int position;
+    private int edge;
 
     WakeLevelCursor(GraphShard graph, EdgeBatch batch) {
         super(graph);
@@ -18,6 +19,11 @@ final class WakeLevelCursor extends ShardEdge {
         row = rowIndex;
         position = targetPosition;
         edge = edgeIndex;
+    }
+
+    @Override
+    int getEdge() {
+        return edge;
     }
 
     @Override

@@ -26,8 +26,7 @@ final class Workspace {
     final IndexList boundarySenders = new IndexList();
     final EdgeBatch edges = new EdgeBatch();
     final EdgeBatch neighbors = new EdgeBatch();
-    final EdgeBatch evaluated = new EdgeBatch();
-    final long[] wakeUnits = new long[EdgeEvaluator.OUTPUT_ROW_COUNT];
+    final SignalCursor.Buffers cursorBuffers = new SignalCursor.Buffers();
     final WakeDraws wakeDraws = new WakeDraws();
     final ByteWriter outbox = new ByteWriter();
 
@@ -43,15 +42,6 @@ final class Workspace {
     /** Returns the address of {@code count} uninitialized 64-bit words. */
     long reserveOperands(int count) {
         return operands.reserveBytes((long) count * Long.BYTES);
-    }
-
-    /** Returns an array that starts with {@code 0..count-1}. */
-    int[] listAllPositions(int count) {
-        int[] values = positions.resize(count);
-        for (int index = 0; index < count; index++) {
-            values[index] = index;
-        }
-        return values;
     }
 
     TypeBuffers getTypeBuffers(SignalType type) {
