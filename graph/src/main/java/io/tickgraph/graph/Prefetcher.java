@@ -59,18 +59,23 @@ public final class Prefetcher {
 
     /** Loads the one or two lines of {@code sizeBytes}, at most 64, from each of {@code addresses[0..count)}. */
     void touchShortRanges(long[] addresses, int count, int sizeBytes) {
-        long[] output = reserveLines(2 * count);
-        int lineCount = 0;
+        long[] output = reserveLines(count);
         for (int index = 0; index < count; index++) {
-            long address = addresses[index];
-            output[lineCount] = address & -LINE_BYTES;
-            output[lineCount + 1] = (address & -LINE_BYTES) + LINE_BYTES;
-            lineCount += countLines(address, sizeBytes);
+            output[index] = findSpanningWord(addresses[index], sizeBytes);
         }
-        touchWords(output, lineCount);
+        touchWords(output, count);
     }
 
-    /** Loads the first lines of {@code count} rows of 24-bit targets, and {@code surplusBytes} after each. */
+    /** Like {@link #touchElements}, for the first two lines of elements of at least 8 bytes. */
+    public void touchRecords(long address, long strideBytes, int[] indexes, int start, int end) {
+        long[] output = reserveLines(end - start);
+        for (int index = start; index < end; index++) {
+            output[index - start] = findSpanningWord(address + indexes[index] * strideBytes, strideBytes);
+        }
+        touchWords(output, end - start);
+    }
+
+    /** Loads {@code count} rows of 24-bit targets, and {@code surplusBytes} after each. */
     void touchRows(long[] addresses, int[] rowStarts, int count, int surplusBytes) {
         long[] output = reserveLines(MAX_ROW_LINES * count);
         int lineCount = 0;
@@ -91,6 +96,11 @@ public final class Prefetcher {
     long[] reserveLines(int count) {
         lines = LongArrays.grow(lines, count, 0);
         return lines;
+    }
+
+    /** Returns the address of 8 bytes that overlap both of the first two lines of a range, or its only line. */
+    private static long findSpanningWord(long address, long sizeBytes) {
+        return address + Math.min(~(int) address & (LINE_BYTES - 1), (int) sizeBytes - Long.BYTES);
     }
 
     private static int countLines(long address, int sizeBytes) {

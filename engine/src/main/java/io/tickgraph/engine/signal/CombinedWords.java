@@ -123,12 +123,10 @@ final class CombinedWords implements CheckedState {
     }
 
     void prefetchTargets(int[] targets, int start, int end) {
-        if (address != 0) {
+        if (address != 0 && reductions.length > 1) {
+            Prefetcher.getCurrent().touchRecords(address, strideBytes, targets, start, end);
+        } else if (address != 0) {
             Prefetcher.getCurrent().touchElements(address, strideBytes, targets, start, end);
-            if (reductions.length > 1) {
-                // The last word may be in the next line.
-                Prefetcher.getCurrent().touchElements(address + strideBytes - Long.BYTES, strideBytes, targets, start, end);
-            }
         }
     }
 

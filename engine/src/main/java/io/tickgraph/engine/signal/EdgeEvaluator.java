@@ -91,7 +91,9 @@ final class EdgeEvaluator {
         currentSlots = slots;
         batch.touchEdgeValues(graph, edgeFunctionAttributes);
         batch.touchSourceIds(graph, batch.remote);
-        int count = skippedTargets == null ? batch.targetCount : batch.selectTargets(skippedTargets, 0, workspace.positions);
+        int count = skippedTargets == null
+                ? batch.targetCount
+                : batch.selectTargets(skippedTargets, 0, workspace.positions);
         SignalCursor.Buffers buffers = workspace.cursorBuffers;
         EdgeBatch output = buffers.output();
         output.resetRows(batch.remote, SignalCursor.MAX_EDGE_COUNT, bounds.length);

@@ -45,7 +45,9 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
         words = parts.addPart(new CombinedWords(type.combiners(), topology.getMaxDegree(), counts, arena));
         lists = new SignalLists(graph, type, arena);
         signalCount = parts.addPart(new CheckedLong());
-        wakeFilter = type.randomWake() == null ? null : new WakeFilter(plan, graph, counts, unitsPerCount, flags.getNonWaking(), parts);
+        wakeFilter = type.randomWake() == null
+                ? null
+                : new WakeFilter(plan, graph, counts, unitsPerCount, flags.getNonWaking(), parts);
     }
 
     public final void setWakeFlag(int vertex, boolean wakes) {

@@ -73,6 +73,7 @@ final class IncomingEdges {
                 rowCount++;
             }
             signals.rowStarts[rowCount] = edge + 1;
+            signals.targetRows[edge] = rowCount - 1;
             signals.targets[edge] = neighbors.sources[recipient];
             recipientIndexes[edge] = firstRecipient + recipient;
         }

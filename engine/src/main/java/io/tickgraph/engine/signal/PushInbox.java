@@ -37,7 +37,8 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
 
     private static int computeUnitsPerSignal(SignalType type) {
         RandomWake randomWake = type.randomWake();
-        return RandomWake.convertToUnits(randomWake == null || type.edgeFunction() != null ? 1 : randomWake.probability());
+        return RandomWake.convertToUnits(
+                randomWake == null || type.edgeFunction() != null ? 1 : randomWake.probability());
     }
 
     @Override

@@ -62,7 +62,8 @@ public final class ShardTopology {
     /** Must precede the use of {@link #getFanInClasses} in each tick. Corrupt classes are then found again. */
     void discardCorruptFanInClasses() {
         if (fanInClasses != null
-                && !(fanInClasses.slots().isIntact() && Arrays.hashCode(fanInClasses.classIndexes()) == fanInChecksum)) {
+                && !(fanInClasses.slots().isIntact()
+                        && Arrays.hashCode(fanInClasses.classIndexes()) == fanInChecksum)) {
             fanInClasses = null;
         }
     }

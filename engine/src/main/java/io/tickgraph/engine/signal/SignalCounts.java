@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SignalCounts implements CheckedState {
     /** How far {@link #addToRows} reads past the end of a row. */
-    static final int ROW_SURPLUS_BYTES = 2 * GraphShard.TARGET_BYTES + Long.BYTES;
+    static final int ROW_SURPLUS_BYTES = 2 * GraphShard.TARGET_BYTES + Integer.BYTES;
 
     /** After more than one signal per this many vertices, scanning all counts is cheaper than recording the targets. */
     private static final int DENSE_RATIO = 32;
@@ -28,6 +28,7 @@ final class SignalCounts implements CheckedState {
     /** Recording the targets anew pays once fewer than one in this many of the recorded signals remain. */
     private static final int STALE_RATIO = 4;
 
+    private static final int TARGET_BITS = GraphShard.TARGET_BYTES * Byte.SIZE;
     private static final long LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
     static final long EVEN_BYTES = 0x00FF00FF00FF00FFL;
 
@@ -279,21 +280,24 @@ final class SignalCounts implements CheckedState {
         long targets = rowAddress;
         long end = targets + (length & -4L) * GraphShard.TARGET_BYTES;
         for (; RowBatch.isBefore(targets, end); targets += 4 * GraphShard.TARGET_BYTES) {
-            usedBits |= addToTarget(address, mask, targets, 0, addend)
-                    | addToTarget(address, mask, targets, 1, addend)
-                    | addToTarget(address, mask, targets, 2, addend)
-                    | addToTarget(address, mask, targets, 3, addend);
+            long first = UnsafeApi.getLong(targets);
+            long second = UnsafeApi.getLong(targets + 2 * GraphShard.TARGET_BYTES);
+            usedBits |= addToByte(address + (first & mask), addend)
+                    | addToByte(address + ((first >>> TARGET_BITS) & mask), addend)
+                    | addToByte(address + (second & mask), addend)
+                    | addToByte(address + ((second >>> TARGET_BITS) & mask), addend);
         }
         // Adding zero to the targets past the end is cheaper than a branch that cannot be predicted.
         int remainder = length & 3;
+        long first = UnsafeApi.getLong(end);
+        long second = UnsafeApi.getInt(end + 2 * GraphShard.TARGET_BYTES);
         return usedBits
-                | addToTarget(address, mask, targets, 0, addend & (-remainder >> 2))
-                | addToTarget(address, mask, targets, 1, addend & ((1 - remainder) >> 2))
-                | addToTarget(address, mask, targets, 2, addend & ((2 - remainder) >> 2));
+                | addToByte(address + (first & mask), addend & (-remainder >> 2))
+                | addToByte(address + ((first >>> TARGET_BITS) & mask), addend & ((1 - remainder) >> 2))
+                | addToByte(address + (second & mask), addend & ((2 - remainder) >> 2));
     }
 
-    private static int addToTarget(long address, long mask, long targets, long index, int addend) {
-        long element = address + (UnsafeApi.getLong(targets + index * GraphShard.TARGET_BYTES) & mask);
+    private static int addToByte(long element, int addend) {
         int sum = Byte.toUnsignedInt(UnsafeApi.getByte(element)) + addend;
         UnsafeApi.putByte(element, (byte) sum);
         return sum;

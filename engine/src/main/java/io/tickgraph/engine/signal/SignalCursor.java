@@ -3,6 +3,7 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.api.Aggregate;
 import io.tickgraph.api.Combiner;
 import io.tickgraph.api.EdgeSignal;
+import io.tickgraph.api.Hashing;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.TickView;
@@ -20,7 +21,12 @@ final class SignalCursor extends ShardEdge implements EdgeSignal {
     /** Per-edge values of the current block. They belong to the thread's workspace. */
     record Buffers(int[] positions, long[] draws, long[] wakeUnits, byte[] acceptFlags, EdgeBatch output) {
         Buffers() {
-            this(new int[MAX_EDGE_COUNT], new long[MAX_EDGE_COUNT], new long[MAX_EDGE_COUNT], new byte[MAX_EDGE_COUNT], new EdgeBatch());
+            this(
+                    new int[MAX_EDGE_COUNT],
+                    new long[MAX_EDGE_COUNT],
+                    new long[MAX_EDGE_COUNT],
+                    new byte[MAX_EDGE_COUNT],
+                    new EdgeBatch());
         }
     }
 
@@ -67,18 +73,24 @@ final class SignalCursor extends ShardEdge implements EdgeSignal {
     void prepareDraws(RandomStream stream, int count) {
         preparedStream = stream;
         long tickKey = stream.computeTickKey(view.getTick(), 0);
+        int[] targets = input.targets;
         long sourceKey = 0;
         int previousRow = -1;
         for (int edge = 0; edge < count; edge++) {
             int position = positions[edge];
-            if (rows[position] != previousRow) {
+            int target = targets[position];
+            if (position > 0 && targets[position - 1] == target) {
+                previousRow = -1;
+                sourceKey = computeSourceKey(stream, position);
+            } else if (rows[position] != previousRow) {
                 previousRow = rows[position];
                 sourceKey = RandomStream.drawWithKey(tickKey, input.getSourceId(graph, previousRow));
             }
-            int target = input.targets[position];
-            draws[edge] = position > 0 && input.targets[position - 1] == target
-                    ? drawForPosition(stream, position)
-                    : RandomStream.drawWithKey(sourceKey, graph.getVertexId(target));
+            draws[edge] = sourceKey + graph.getVertexId(target) * Hashing.GAMMA;
+        }
+        // The compiler vectorizes this loop.
+        for (int edge = 0; edge < count; edge++) {
+            draws[edge] = Hashing.mix64(draws[edge]);
         }
     }
 
@@ -137,10 +149,11 @@ final class SignalCursor extends ShardEdge implements EdgeSignal {
 
     private long drawUnprepared(RandomStream stream) {
         evaluator.recordStream(stream);
-        return drawForPosition(stream, positions[index]);
+        return RandomStream.drawWithKey(computeSourceKey(stream, positions[index]), getTargetId());
     }
 
-    private long drawForPosition(RandomStream stream, int position) {
+    /** Returns the part of {@link RandomStream#drawForEdge} that does not depend on the target. */
+    private long computeSourceKey(RandomStream stream, int position) {
         int[] targets = input.targets;
         // A row is sorted by target, so a binary search finds the first of the parallel edges.
         int low = input.rowStarts[rows[position]];
@@ -151,7 +164,6 @@ final class SignalCursor extends ShardEdge implements EdgeSignal {
                 high = probe;
             }
         }
-        return stream.drawForEdge(
-                input.getSourceId(graph, rows[position]), graph.getVertexId(targets[position]), position - low, view.getTick());
+        return stream.draw(input.getSourceId(graph, rows[position]), view.getTick(), position - low);
     }
 }
