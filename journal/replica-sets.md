@@ -17,15 +17,19 @@ The share of all choices of 4 among 32 machines that cover a set is exact. The t
 | The former rule: distances 2r+1 and 2r+2 in round r | 256 | 31 | 17.4% | 18.13, 19.37, 18.95 |
 | Eight groups of four machines | 32 | 3 | 2.5% | 19.44, 21.09, 21.36 |
 | Shifts of {0, 1, 3} | 32 | 6 | 2.6% | 18.57, 19.70, 19.56 |
-| **Also shifts of {0, 4, 9}** | 64 | 12 | 5.2% | 18.31, 19.43, 18.89 |
-| Shifts of four such triples | 128 | | 10.3% | 18.18, 19.18, 18.90 |
+| Also shifts of {0, 4, 9} | 64 | 12 | 5.2% | 18.31, 19.43, 18.89 |
+| **Shifts of four such triples** | 128 | up to 24 | 10.3% | 18.18, 19.18, 18.90 |
 
 Closed groups cost 10%, because load cannot leave a group without copying graph files. Overlapping sets pass it on.
-With 64 sets the cost is 0.3%, so that is the default. I had expected the former rule to be bad for takeovers, since
+I had expected the former rule to be bad for takeovers, since
 neighbouring machines shared nine shards; it was not.
 
+With 64 sets the modelled cost is 0.3%, and commit f4a331b made them the default. A real trace showed what the model
+omits. Each set held four shards, and when one of its machines was paused already, the third replayed all four on its two
+cores. With 128 sets that is two shards, one per core, so those are the default.
+
 A generated shard's first copy stays where it was generated, so a worker now generates the shards of its own sets first.
-The last few shards go to whoever is idle: 16 real workers ended with 39 sets instead of 32.
+The last few shards go to whoever is idle: with two triples, 16 real workers ended with 39 sets instead of 32.
 Repairs and migrations add sets too, so a surplus replica is
 removed from the member that joined last. How many sets a long real run ends with was not measured.
 

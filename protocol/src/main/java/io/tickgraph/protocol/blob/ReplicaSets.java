@@ -4,13 +4,13 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * The machines that should store each blob of a list. A pool of m machines has only 2m different sets of three, so few
- * simultaneous losses cover one. Each machine still shares blobs with 12 others, over which its takeover spreads; see
+ * The machines that should store each blob of a list. A pool of m machines has only 4m different sets of three, so few
+ * simultaneous losses cover one. Each machine still shares blobs with 24 others, over which its takeover spreads; see
  * journal/replica-sets.md.
  */
 public final class ReplicaSets {
     /** All differences within these sets are distinct. */
-    private static final int[][] DISTANCES = {{0, 1, 3}, {0, 4, 9}};
+    private static final int[][] DISTANCES = {{0, 1, 3}, {0, 4, 12}, {0, 5, 15}, {0, 6, 13}};
 
     private ReplicaSets() {}
 

@@ -268,6 +268,7 @@ public final class RunCoordinator {
 
     private void checkStatus(Report.Status status) {
         hasNewStatus = true;
+        trace.recordReplays(status, window.getCommitted());
         WorkerReports worker = poller.getWorker(status.sender().workerName());
         status.replicas()
                 .forEach(replica -> barrier.checkPosition(worker.getName(), replica.shard(), replica.durable()));

@@ -10,6 +10,7 @@ import io.tickgraph.protocol.run.placement.Placement;
 import io.tickgraph.protocol.run.placement.ShardAssignment;
 import io.tickgraph.protocol.run.placement.WorkerState;
 import io.tickgraph.protocol.run.tick.TickMeasurement;
+import io.tickgraph.protocol.state.Frontier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -56,6 +57,22 @@ final class TickTrace {
                 nowNanos,
                 () -> joinFields(
                         "tick", tick.tick(), (nowNanos - tick.releaseNanos()) / MICROSECOND_NANOS, tick.isRerouted()));
+    }
+
+    void recordReplays(Report.Status status, Frontier committed) {
+        for (Report.ReplicaStatus replica : isEnabled ? status.replicas() : List.<Report.ReplicaStatus>of()) {
+            replica.executor()
+                    .filter(executor -> executor.tick()
+                            < committed.getPosition(replica.shard()).tick())
+                    .ifPresent(executor -> addLine(
+                            environment.getNanos(),
+                            () -> joinFields(
+                                    "replay",
+                                    replica.shard(),
+                                    status.sender().workerName(),
+                                    executor.loadedTick(),
+                                    executor.tick())));
+        }
     }
 
     void recordCommit(int tick) {

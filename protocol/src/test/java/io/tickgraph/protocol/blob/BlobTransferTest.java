@@ -209,7 +209,7 @@ class BlobTransferTest {
                     .flatMap(blob -> large.findHoldingWorkers(blob).stream())
                     .distinct()
                     .count();
-            assertEquals(13, partnerCount);
+            assertTrue(partnerCount > 24, "partnerCount=" + partnerCount);
         }
     }
 

@@ -17,12 +17,12 @@ class ReplicaSetsTest {
                         ReplicaSets.rankMachines(blob, 32).limit(3).boxed().collect(Collectors.toSet()))
                 .toList();
 
-        assertEquals(64, sets.stream().distinct().count());
+        assertEquals(128, sets.stream().distinct().count());
         IntStream.range(0, 32).forEach(machine -> {
             List<Set<Integer>> ownSets =
                     sets.stream().filter(set -> set.contains(machine)).toList();
             assertEquals(24, ownSets.size());
-            assertEquals(13, ownSets.stream().flatMap(Set::stream).distinct().count());
+            assertEquals(25, ownSets.stream().flatMap(Set::stream).distinct().count());
         });
     }
 

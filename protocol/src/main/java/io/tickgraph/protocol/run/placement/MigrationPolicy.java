@@ -20,9 +20,9 @@ public record MigrationPolicy(
         double handoverCostNanos,
         double replayCostFraction) {
     public static final MigrationPolicy DEFAULT = new MigrationPolicy(
-            /* normExponent= */ 10,
+            /* normExponent= */ 6,
             /* horizonNanos= */ 5.0 * SECOND_NANOS,
             /* moveCostNanos= */ 5.0 * MILLISECOND_NANOS,
-            /* handoverCostNanos= */ 40.0 * MILLISECOND_NANOS,
+            /* handoverCostNanos= */ 60.0 * MILLISECOND_NANOS,
             /* replayCostFraction= */ 0.05);
 }

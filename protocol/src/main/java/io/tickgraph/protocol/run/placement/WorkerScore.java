@@ -6,6 +6,7 @@ import io.tickgraph.api.Hashing;
 import io.tickgraph.protocol.state.Submission;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -16,8 +17,8 @@ import java.util.stream.Stream;
  * are nanoseconds, and the lowest wins.
  */
 record WorkerScore(ClusterView view, Occupancy occupancy) {
-    /** The number of ticks for which an uneven takeover lasts before migrations correct it. */
-    private static final int IMBALANCE_TICK_COUNT = 30;
+    /** The weight of the tick time. Migrations soon correct an uneven takeover, but every worker waits for its replay. */
+    private static final int IMBALANCE_TICK_COUNT = 10;
 
     private static final double RESTORE_NANOS_PER_BYTE = 2;
 
@@ -88,13 +89,14 @@ record WorkerScore(ClusterView view, Occupancy occupancy) {
         int[] otherShards = Arrays.stream(occupancy.getFutureShards(worker))
                 .filter(other -> other != shard)
                 .toArray();
-        double queuedNanos = Arrays.stream(otherShards)
+        DoubleSummaryStatistics replays = Arrays.stream(otherShards)
                 .filter(other -> view.isRebuilding(worker, other))
                 .mapToDouble(other -> estimateReplayNanos(worker, other))
-                .sum();
+                .summaryStatistics();
+        int coreCount = worker.resources().coreCount();
         return estimateTransferNanos(worker, shard)
                 + estimateReplayNanos(worker, shard)
-                + queuedNanos / worker.resources().coreCount()
+                + (replays.getCount() < coreCount ? 0 : replays.getSum() / coreCount)
                 + IMBALANCE_TICK_COUNT * view.load().estimateTickNanos(worker, otherShards, shard, -1);
     }
 
