@@ -13,8 +13,8 @@ public class CheckedArray extends NativeArray implements CheckedState {
 
     private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
 
-    /** A scattered cache line costs about as much as three consecutive ones. */
-    private static final int MAX_STREAMED_BYTES_PER_ELEMENT = 3 * NativeMemory.CACHE_LINE_BYTES;
+    /** A scattered cache line costs about as much as one and a half consecutive ones. */
+    private static final int MAX_STREAMED_BYTES_PER_ELEMENT = 3 * NativeMemory.CACHE_LINE_BYTES / 2;
 
     private final int length;
     private final long[] checksums;

@@ -21,9 +21,8 @@ final class InliningDirective {
     /** Large methods, which would use up the compiler's budget. */
     private static final String EXCLUDED_PATTERNS = "\"-*.*AfterMiss\", \"-*.applyBatch\", \"-*Inbox.get*\"";
 
-    /** A loop that is inlined into its caller would lose its own directive. */
-    private static final String CALLER_DIRECTIVE =
-            "{match: [\"*/ShardVertex.*\", \"*/VertexUpdater*.*\", \"*/ColumnarExecutor*.*\"], inline: \"-*.updateVertices\"}";
+    /** After an unrepresentative profile, these would otherwise remain calls in the engine's loops. */
+    private static final String MEMORY_ACCESS_PATTERN = "\"+org/agrona/UnsafeApi.*\"";
 
     /** The prefixes of the names of the inlined classes. Only the newest directive applies, so it lists all of them. */
     private static final Set<String> CLASS_PREFIXES =
@@ -42,8 +41,11 @@ final class InliningDirective {
                 .map(prefix -> "\"+" + prefix.replace('.', '/') + "*.*\"")
                 .collect(Collectors.joining(", "));
         try {
-            installDirective("[{match: \"*UpdateLoopTemplate+*.updateVertices\", c2: {inline: [%s, %s]}}, %s]"
-                    .formatted(EXCLUDED_PATTERNS, patterns, CALLER_DIRECTIVE));
+            // A loop that is inlined into its caller would lose its own directive.
+            installDirective("""
+                    [{match: "*UpdateLoopTemplate+*.updateVertices", c2: {inline: [%1$s, %2$s, %3$s]}},
+                     {match: "io/tickgraph/*.*", inline: ["-*.updateVertices", %3$s]}]
+                    """.formatted(EXCLUDED_PATTERNS, patterns, MEMORY_ACCESS_PATTERN));
         } catch (IOException | JMException | JMRuntimeException exception) {
             System.getLogger(InliningDirective.class.getName())
                     .log(System.Logger.Level.DEBUG, "Cannot add a compiler directive", exception);
