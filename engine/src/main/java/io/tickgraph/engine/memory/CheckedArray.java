@@ -24,12 +24,6 @@ public class CheckedArray extends NativeArray implements CheckedState {
 
     private boolean tracksAccesses;
 
-    /**
-     * How many more pages to verify right after a read, while they are cached. That is cheaper for an array that is
-     * rarely used, so the budget is granted whenever {@link #isIntact} finds no flagged page.
-     */
-    private int eagerPageCount;
-
     public CheckedArray(int length, int elementBytes, NativeArena arena) {
         super(length, elementBytes, arena);
         this.length = length;
@@ -92,7 +86,7 @@ public class CheckedArray extends NativeArray implements CheckedState {
             values[position] = UnsafeApi.getLong(address + ((long) indexes[position] << sizeShift)) & valueMask;
         }
         if ((indexes[count - 1] - indexes[0]) >>> PAGE_SHIFT <= count / 2) {
-            verifyOrMarkPages(indexes[0] >>> PAGE_SHIFT, indexes[count - 1] >>> PAGE_SHIFT);
+            markAccessed(indexes[0], indexes[count - 1] + 1);
             return;
         }
         for (int position = 0; position < count; position++) {
@@ -161,7 +155,6 @@ public class CheckedArray extends NativeArray implements CheckedState {
         if (!tracksAccesses) {
             markAccessed(0, length);
         }
-        eagerPageCount = checksums.length + checksums.length / 2;
         for (int firstPage = 0; firstPage < accessFlags.length; firstPage += Long.BYTES) {
             for (long flags = (long) ByteWriter.LONG_VIEW.get(accessFlags, firstPage); flags != 0; flags &= flags - 1) {
                 int page = firstPage + Long.numberOfTrailingZeros(flags) / Byte.SIZE;
@@ -169,7 +162,6 @@ public class CheckedArray extends NativeArray implements CheckedState {
                     return false;
                 }
                 accessFlags[page] = 0;
-                eagerPageCount = 0;
             }
         }
         return true;
@@ -183,14 +175,6 @@ public class CheckedArray extends NativeArray implements CheckedState {
             ensureAllocated();
             put(index, get(index) ^ (1L << (bitIndex % elementBits)));
         }
-    }
-
-    private void verifyOrMarkPages(int firstPage, int lastPage) {
-        int page = firstPage;
-        for (; page <= lastPage && eagerPageCount > 0 && sumPage(page) == checksums[page]; page++) {
-            eagerPageCount--;
-        }
-        Arrays.fill(accessFlags, page, lastPage + 1, (byte) 1);
     }
 
     private long sumPage(int page) {
