@@ -1,5 +1,6 @@
 package io.tickgraph.engine.signal;
 
+import java.util.Arrays;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RandomWake;
@@ -60,6 +61,11 @@ final class WakeDraws {
                 cache.storeDraws(firstVertex, tick + ahead, draws, groupCount);
             }
         }
+    }
+
+    /** Sets the draws to zero, so that they succeed for every positive count. */
+    void clearDraws(int groupCount) {
+        Arrays.fill(draws, 0, groupCount, 0);
     }
 
     /** Compares the draws with the 8-bit counts at {@code countsAddress}, for {@link #getWord}. */

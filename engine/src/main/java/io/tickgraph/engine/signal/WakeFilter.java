@@ -1,5 +1,6 @@
 package io.tickgraph.engine.signal;
 
+import io.tickgraph.graph.Prefetcher;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.engine.memory.CheckedLong;
@@ -107,6 +108,10 @@ final class WakeFilter {
             int endWord = Math.min(wordCount, word + BLOCK_WORD_COUNT);
             if (drawsInBulk) {
                 drawInBulk(tick, word, endWord, output);
+            } else if (supportsBulkDraws && counts.isDense()) {
+                WakeDraws draws = Workspace.getCurrent().wakeDraws;
+                draws.clearDraws((endWord - word) * Long.BYTES);
+                listCandidates(draws, word, endWord, output);
             } else {
                 listRecipients(word, endWord, output);
             }
@@ -124,6 +129,13 @@ final class WakeFilter {
     }
 
     private void listRecipients(int firstWord, int endWord, IndexList output) {
+        // The end of the output serves as scratch space for a prefetch of the counts.
+        int size = output.getSize();
+        for (int word = firstWord; word < endWord; word = counts.findNextWord(word + 1)) {
+            output.append(word);
+        }
+        Prefetcher.getCurrent().touchElements(counts.getAddress(0), counts.getAddress(Long.SIZE) - counts.getAddress(0), output.getValues(), size, output.getSize());
+        output.resize(size);
         for (int word = firstWord; word < endWord; word = counts.findNextWord(word + 1)) {
             output.appendBits(word << IndexSet.WORD_SHIFT, counts.findPositive(word) & ~nonWaking.getWord(word));
         }
@@ -139,10 +151,17 @@ final class WakeFilter {
         } else {
             draws.drawForAnyIds(graph, stream, tick, firstVertex, groupCount, drawCache);
         }
-        draws.compareWithCounts(counts.getAddress(firstVertex), groupCount, unitsPerCount);
+        listCandidates(draws, firstWord, endWord, output);
+    }
+
+    private void listCandidates(WakeDraws draws, int firstWord, int endWord, IndexList output) {
+        long countsAddress = counts.getAddress(firstWord << IndexSet.WORD_SHIFT);
+        draws.compareWithCounts(countsAddress, (endWord - firstWord) * Long.BYTES, unitsPerCount);
+        long[] carrierWords = counts.getCarriers().getWords();
+        long[] nonWakingWords = nonWaking.getWords();
         for (int word = firstWord; word < endWord; word++) {
-            long bits = draws.getWord(word - firstWord) | counts.getCarriers().getWord(word);
-            output.appendBits(word << IndexSet.WORD_SHIFT, bits & ~nonWaking.getWord(word));
+            long bits = draws.getWord(word - firstWord) | carrierWords[word];
+            output.appendBits(word << IndexSet.WORD_SHIFT, bits & ~nonWakingWords[word]);
         }
     }
 

@@ -21,6 +21,9 @@ public final class ColumnCache {
     /** A column is loaded if it has been accessed once per this many vertices. */
     private static final int MAX_ACCESS_INTERVAL = 16;
 
+    /** Unless most of this many values have changed, the unchanged ones are removed before they are written back. */
+    private static final int CHANGE_SAMPLE_SIZE = 16;
+
     private static final long NO_KEY = Long.MIN_VALUE;
 
     // The sections of the words. A write key is set once the slot's original values have been saved.
@@ -46,6 +49,7 @@ public final class ColumnCache {
     private final int[] vertices = new int[BATCH_SIZE];
     private final long[] values = new long[BATCH_SIZE];
     private final long[] vertexIds = new long[BATCH_SIZE];
+    private final int[] changedVertices = new int[BATCH_SIZE];
     private int vertexCount;
 
     /** A bit for each slot that has had a miss in this batch. */
@@ -132,12 +136,49 @@ public final class ColumnCache {
             int slot = Integer.numberOfTrailingZeros(slots);
             FieldColumn column = modifiedColumns[slot];
             if (column != null) {
-                System.arraycopy(words, getValueOffset(slot), values, 0, vertexCount);
-                System.arraycopy(words, VERTEX_IDS, vertexIds, 0, vertexCount);
-                column.writeValues(vertices, vertexIds, originalValues[slot], values, vertexCount);
+                writeBackSlot(slot, column);
                 modifiedColumns[slot] = null;
             }
         }
+    }
+
+    private void writeBackSlot(int slot, FieldColumn column) {
+        long[] oldValues = originalValues[slot];
+        System.arraycopy(words, getValueOffset(slot), values, 0, vertexCount);
+        int sampleSize = Math.min(vertexCount, CHANGE_SAMPLE_SIZE);
+        if (countChanges(oldValues, values, sampleSize) > sampleSize / 2) {
+            System.arraycopy(words, VERTEX_IDS, vertexIds, 0, vertexCount);
+            column.writeValues(vertices, vertexIds, oldValues, values, vertexCount);
+            return;
+        }
+        int count = 0;
+        for (int position = 0; position < vertexCount; position++) {
+            changedVertices[count] = position;
+            count += (int) testDifferent(oldValues[position], values[position]);
+        }
+        for (int index = 0; index < count; index++) {
+            int position = changedVertices[index];
+            changedVertices[index] = vertices[position];
+            vertexIds[index] = getVertexId(position);
+            oldValues[index] = oldValues[position];
+            values[index] = values[position];
+        }
+        if (count > 0) {
+            column.writeValues(changedVertices, vertexIds, oldValues, values, count);
+        }
+    }
+
+    private static long countChanges(long[] oldValues, long[] newValues, int count) {
+        long changeCount = 0;
+        for (int position = 0; position < count; position++) {
+            changeCount += testDifferent(oldValues[position], newValues[position]);
+        }
+        return changeCount;
+    }
+
+    /** Returns 1 or 0 without a branch. */
+    private static long testDifferent(long left, long right) {
+        return ((left - right) | (right - left)) >>> (Long.SIZE - 1);
     }
 
     private void clearSlots() {
