@@ -22,8 +22,10 @@ final class RemoteRepeats {
     /** The source shards that may have members of {@link #groups}. */
     private final IndexSet repeatingShards;
 
-    // What the sections of the current tick have listed so far, each ascending.
-    private final IndexList continuedShards = new IndexList();
+    /** The source shards that have sent a section for the current tick. */
+    private final IndexSet continuedShards;
+
+    // What the sections have listed since they were last applied, each ascending.
     private final SourceList toggles = new SourceList(0);
     private final SourceList starts;
 
@@ -35,6 +37,7 @@ final class RemoteRepeats {
         groups = broadcasts.sources();
         groupCount = parts.addPart(new CheckedLong());
         repeatingShards = parts.addPart(new IndexSet(graph.getShardCount()));
+        continuedShards = parts.addPart(new IndexSet(graph.getShardCount()));
         starts = new SourceList(format.getWordCount());
     }
 
@@ -48,7 +51,7 @@ final class RemoteRepeats {
 
     /** Reads the rest of a {@link SectionKind#START} or {@link SectionKind#TOGGLE} section, for {@link #applySections}. */
     void readSection(int role, int encoding, ByteReader input, int sourceShard) {
-        continuedShards.append(sourceShard);
+        continuedShards.add(sourceShard);
         if (role == SectionKind.TOGGLE) {
             sections.appendSenders(encoding, input, sourceShard, toggles.getSources());
             return;
@@ -63,9 +66,23 @@ final class RemoteRepeats {
      * in {@code changes}.
      */
     void applySections(BroadcastChanges changes, Workspace workspace) {
-        if (continuedShards.getSize() == 0 && getGroupCount() == 0) {
-            return;
+        if (!continuedShards.isEmpty() || getGroupCount() != 0) {
+            applyPartialSections(changes, workspace);
+            listDiscontinuedGroups(workspace.boundaryEntries, workspace.sources);
+            toggleGroups(workspace.boundaryEntries, changes, workspace);
         }
+    }
+
+    /** Discards the sections of the current tick. {@code changes} must have the effect of those that were applied. */
+    void revertSections(BroadcastChanges changes) {
+        groupCount.add(changes.revertChanges(broadcasts));
+        continuedShards.clear();
+        toggles.clear();
+        starts.clear();
+    }
+
+    /** Like {@link #applySections}, while more sections may arrive. */
+    void applyPartialSections(BroadcastChanges changes, Workspace workspace) {
         groups.prefetchIfDense(toggles.getSize() + starts.getSize());
         toggleGroups(toggles.getSources(), changes, workspace);
         toggles.clear();
@@ -77,8 +94,6 @@ final class RemoteRepeats {
             groupCount.add(workspace.positions.getSize());
             starts.clear();
         }
-        listDiscontinuedGroups(workspace.boundaryEntries, workspace.sources);
-        toggleGroups(workspace.boundaryEntries, changes, workspace);
     }
 
     void writeState(ByteWriter output, IndexList scratch) {
@@ -128,17 +143,12 @@ final class RemoteRepeats {
 
     /** Lists the repeating groups of the shards without a section, and makes the other shards the repeating ones. */
     private void listDiscontinuedGroups(IndexList output, IndexList shards) {
-        long[] continuedBits = new long[repeatingShards.getWordCount()];
-        for (int index = 0; index < continuedShards.getSize(); index++) {
-            int shard = continuedShards.getValues()[index];
-            continuedBits[shard >>> IndexSet.WORD_SHIFT] |= 1L << shard;
-        }
-        continuedShards.resize(0);
         shards.resize(0);
-        for (int word = 0; word < continuedBits.length; word++) {
-            shards.appendBits(word << IndexSet.WORD_SHIFT, repeatingShards.getWord(word) & ~continuedBits[word]);
-            repeatingShards.addWord(word, continuedBits[word]);
+        for (int word = 0; word < continuedShards.getWordCount(); word++) {
+            shards.appendBits(word << IndexSet.WORD_SHIFT, repeatingShards.getWord(word) & ~continuedShards.getWord(word));
+            repeatingShards.addWord(word, continuedShards.getWord(word));
         }
+        continuedShards.clear();
         repeatingShards.toggleAscending(shards.getValues(), shards.getSize());
         output.resize(0);
         for (int index = 0; index < shards.getSize(); index++) {

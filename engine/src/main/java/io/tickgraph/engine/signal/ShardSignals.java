@@ -1,5 +1,6 @@
 package io.tickgraph.engine.signal;
 
+import io.tickgraph.engine.ModelException;
 import io.tickgraph.api.Edge;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
@@ -22,6 +23,7 @@ public final class ShardSignals {
     private final int shardCount;
     private final OutEdgeList outEdges;
     private final SignalChannel[] channels;
+    private final EarlyBatches earlyBatches;
 
     public ShardSignals(SignalProgram program, ShardTopology topology, ShardState state, NativeArena arena) {
         shardCount = topology.getGraph().getShardCount();
@@ -30,6 +32,8 @@ public final class ShardSignals {
         channels = program.getPlans().stream()
                 .map(plan -> new SignalChannel(plan, incomingEdges, outEdges, state, arena))
                 .toArray(SignalChannel[]::new);
+        earlyBatches = new EarlyBatches(shardCount);
+        state.addCheckedState("early batches", earlyBatches);
     }
 
     public Inbox getInbox(SignalType type) {
@@ -64,6 +68,23 @@ public final class ShardSignals {
         }
     }
 
+    /** See {@link io.tickgraph.engine.ShardExecutor#prepareBatches}. */
+    public void prepareBatches(BatchSet arrived) {
+        Workspace workspace = Workspace.getCurrent();
+        try {
+            for (int source = 0; source < shardCount; source++) {
+                if (arrived.getSizeBytes(source) > 0 && earlyBatches.getPrefixBytes(source) == 0) {
+                    earlyBatches.addPrefix(arrived, source, readEarlySections(arrived, source, workspace));
+                }
+            }
+            for (SignalChannel channel : channels) {
+                channel.applyEarlySections(workspace);
+            }
+        } catch (IllegalArgumentException | IndexOutOfBoundsException | ModelException _) {
+            revertEarlyBatches(); // The failure recurs if the tick's inbox has the same batches.
+        }
+    }
+
     /** Lets model code run on this thread. Discards its calls since the last {@link #finishTick}. */
     public void beginTick() {
         Workspace workspace = Workspace.getCurrent();
@@ -85,6 +106,7 @@ public final class ShardSignals {
 
     /** Must precede {@link #receiveSignals} if the shard has slept since its last tick. */
     public void skipTicks() {
+        revertEarlyBatches();
         for (SignalChannel channel : channels) {
             channel.skipTicks(Workspace.getCurrent());
         }
@@ -96,6 +118,9 @@ public final class ShardSignals {
      * @param startsFork whether the wake flags that were set since {@link #beginTick} apply to this delivery
      */
     public long receiveSignals(TickView sendingTick, BatchSet batches, boolean startsFork) {
+        if (startsFork || !earlyBatches.arePrefixesOf(batches)) {
+            revertEarlyBatches();
+        }
         Workspace workspace = Workspace.getCurrent();
         for (SignalChannel channel : channels) {
             channel.resumeTick(workspace);
@@ -105,6 +130,7 @@ public final class ShardSignals {
             channel.startDelivery(sendingTick, workspace);
         }
         deliverBatches(batches, workspace);
+        earlyBatches.clear();
         long appliedCount = 0;
         for (SignalChannel channel : channels) {
             appliedCount += channel.finishDelivery(workspace);
@@ -174,6 +200,7 @@ public final class ShardSignals {
 
     /** Writes the state that is not in columns. */
     public void writeState(ByteWriter output) {
+        revertEarlyBatches();
         output.writeVarint(channels.length);
         for (SignalChannel channel : channels) {
             channel.writeState(output, Workspace.getCurrent());
@@ -188,14 +215,41 @@ public final class ShardSignals {
         }
     }
 
+    /** Reads the sections of a batch up to the first that must wait for its tick, and returns their size. */
+    private int readEarlySections(BatchSet batches, int sourceShard, Workspace workspace) {
+        var input = new ByteReader(batches.data(), batches.offsets()[sourceShard], batches.offsets()[sourceShard + 1]);
+        int remainingBytes = input.getRemainingBytes();
+        for (int previousRank = -1; remainingBytes > 0; ) {
+            int header = input.readCount(channels.length * SectionKind.CODE_COUNT - 1);
+            SignalChannel channel = channels[header / SectionKind.CODE_COUNT];
+            // Only a malformed batch repeats a type and role. Its groups would not be ascending.
+            int rank = header - header % SectionKind.CODE_COUNT % SectionKind.ENCODING_COUNT;
+            if (rank <= previousRank || !channel.acceptsEarlySection(header % SectionKind.CODE_COUNT)) {
+                break;
+            }
+            previousRank = rank;
+            channel.deliverSection(header % SectionKind.CODE_COUNT, input, sourceShard, workspace);
+            remainingBytes = input.getRemainingBytes();
+        }
+        return batches.getSizeBytes(sourceShard) - remainingBytes;
+    }
+
+    private void revertEarlyBatches() {
+        for (SignalChannel channel : channels) {
+            channel.revertEarlySections();
+        }
+        earlyBatches.clear();
+    }
+
     private void deliverBatches(BatchSet batches, Workspace workspace) {
         int[] offsets = batches.offsets();
         SignalChannel lastChannel = null;
         for (int sourceShard = 0; sourceShard < shardCount; sourceShard++) {
-            if (offsets[sourceShard] == offsets[sourceShard + 1]) {
+            int start = offsets[sourceShard] + earlyBatches.getPrefixBytes(sourceShard);
+            if (start == offsets[sourceShard + 1]) {
                 continue;
             }
-            var input = new ByteReader(batches.data(), offsets[sourceShard], offsets[sourceShard + 1]);
+            var input = new ByteReader(batches.data(), start, offsets[sourceShard + 1]);
             do {
                 int header = input.readCount(channels.length * SectionKind.CODE_COUNT - 1);
                 SignalChannel channel = channels[header / SectionKind.CODE_COUNT];

@@ -129,6 +129,30 @@ final class SignalChannel {
         sections.flushSections(workspace);
     }
 
+    /** Returns whether a section can be delivered before its tick. It must change repeating broadcasts only. */
+    boolean acceptsEarlySection(int code) {
+        int role = code / SectionKind.ENCODING_COUNT;
+        return phase.get() == APPLYING_CHANGES && (role == SectionKind.START || role == SectionKind.TOGGLE);
+    }
+
+    void applyEarlySections(Workspace workspace) {
+        if (phase.get() == APPLYING_CHANGES) {
+            parts.markAccessed();
+            repeats.applyPartialSections(remoteChanges, workspace);
+            remoteChanges.applyTo(inbox, workspace);
+        }
+    }
+
+    void revertEarlySections() {
+        if (phase.get() == APPLYING_CHANGES) {
+            parts.markAccessed();
+            repeats.revertSections(remoteChanges);
+            if (remoteChanges.getChangeCount() > 0) {
+                requireRebuild();
+            }
+        }
+    }
+
     /** Ends a delivery and returns the number of signals in the inbox. */
     long finishDelivery(Workspace workspace) {
         if (phase.get() == NOT_STARTED) {
@@ -137,7 +161,6 @@ final class SignalChannel {
         parts.markAccessed();
         boolean rebuilds = phase.get() == REBUILDING;
         phase.set(NOT_STARTED);
-        remoteChanges.startRecording(rebuilds ? BroadcastChanges.NOT_RECORDED : Integer.MAX_VALUE);
         repeats.applySections(remoteChanges, workspace);
         if (!rebuilds) {
             remoteChanges.applyTo(inbox, workspace);
@@ -196,12 +219,14 @@ final class SignalChannel {
     private void requireRebuild() {
         phase.set(NOT_STARTED);
         localChanges.startRecording(BroadcastChanges.NOT_RECORDED);
+        remoteChanges.startRecording(BroadcastChanges.NOT_RECORDED);
     }
 
     private void deliverLocalSignals(Workspace workspace) {
         parts.markAccessed();
         if (localChanges.isComplete() && expiredGroups.isComplete() && !inbox.counts.isStale(inbox.signalCount.get())) {
             phase.set(APPLYING_CHANGES);
+            remoteChanges.startRecording(Integer.MAX_VALUE);
             expiredGroups.applyTo(inbox, workspace);
             localChanges.applyTo(inbox, workspace);
         } else {
