@@ -45,8 +45,8 @@ I did not find the cause.
 
 ## Output
 
-Rows are now buffered as words and encoded once, with a branch-free varint; a shard's tick with the transition list
-allocates 120 KB instead of 550. Looking up a vertex's counter group once per update instead of once per addition
+Rows are now buffered as words and encoded once, with a branch-free varint; a shard's tick of `realistic`
+allocates 145 KB instead of 594. Looking up a vertex's counter group once per update instead of once per addition
 lowered that loop from 3.0% to 1.6% of `realistic`.
 
 ## Ids that are not consecutive

@@ -208,7 +208,8 @@ public final class TimerIndex implements CheckedState {
         int candidateCount = 0;
         for (int block = region << FAN_OUT_SHIFT; block < getEndBlock(region); block++) {
             candidateBlocks[candidateCount] = block;
-            candidateCount += (blockBounds[block] - tick - 1) >>> (Integer.SIZE - 1);
+            // In 64 bits, so that a bound with a flipped sign is selected and replaced too.
+            candidateCount += (int) ((blockBounds[block] - (tick + 1L)) >>> (Long.SIZE - 1));
         }
         int checksum = 0;
         for (int index = 0; index < candidateCount; index++) {

@@ -1,5 +1,7 @@
 package io.tickgraph.engine.shard;
 
+import org.junit.jupiter.api.Timeout;
+import io.tickgraph.api.Timer;
 import static io.tickgraph.engine.testing.ScriptedModel.defineModel;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -72,6 +74,31 @@ final class CorruptionTest {
                     assertThrows(CorruptStateException.class, run::verifyState).toString();
             assertTrue(message.contains("shard=0") && message.contains("field 0 value"), message);
             assertThrows(CorruptStateException.class, run::executeNextTick);
+        }
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void flippedSignOfTimerBoundDoesNotHang() throws IOException {
+        try (TestGraph graph = TestGraph.createStar(directory, 200, 1)) {
+            ModelDefinition model = defineModel(graph.graph(), builder -> {
+                Timer timer = builder.addTimer("due");
+                return vertex -> vertex.setTimer(timer, vertex.getTick() + 1);
+            });
+            int detectedCount = 0;
+            for (long part = 0; part < 20; part++) {
+                try (LocalRun run = graph.startRun(model)) {
+                    run.executeNextTick();
+                    run.getExecutor(0).flipStateBit((part << Integer.SIZE) + Integer.SIZE - 1);
+                    for (int tick = 0; tick < 4; tick++) {
+                        run.executeNextTick();
+                    }
+                    run.verifyState();
+                } catch (CorruptStateException exception) {
+                    detectedCount += exception.toString().contains("index of timer") ? 1 : 0;
+                }
+            }
+            assertTrue(detectedCount > 0);
         }
     }
 
