@@ -19,7 +19,8 @@ import javax.management.ObjectName;
  */
 final class InliningDirective {
     /** Large methods, which would use up the compiler's budget. */
-    private static final String EXCLUDED_PATTERNS = "\"-*.*AfterMiss\", \"-*.applyBatch\", \"-*PullInbox.*\", \"-*Inbox.selectVertex\"";
+    private static final String EXCLUDED_PATTERNS =
+            "\"-*.*AfterMiss\", \"-*.applyBatch\", \"-*PullInbox.*\", \"-*Inbox.selectVertex\"";
 
     /** After an unrepresentative profile, these would otherwise remain calls in the engine's loops. */
     private static final String MEMORY_ACCESS_PATTERN = "\"+org/agrona/UnsafeApi.*\"";

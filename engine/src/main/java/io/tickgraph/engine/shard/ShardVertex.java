@@ -48,6 +48,10 @@ final class ShardVertex implements Vertex {
     private final ShardState state;
     private final FieldColumn[] timers;
     private final Inbox[] inboxes;
+
+    /** Null for a per-edge type. */
+    private final @Nullable BroadcastSender[] broadcastSenders;
+
     private final ShardSchedule schedule;
     private final ShardSignals signals;
     private final OutputCollector output;
@@ -93,6 +97,9 @@ final class ShardVertex implements Vertex {
         DeclaredPlan plan = program.plan();
         timers = model.timers().stream().map(schedule::getTimerColumn).toArray(FieldColumn[]::new);
         inboxes = model.signalTypes().stream().map(signals::getInbox).toArray(Inbox[]::new);
+        broadcastSenders = model.signalTypes().stream()
+                .map(type -> type.perEdge() ? null : signals.getBroadcastSender(type))
+                .toArray(BroadcastSender[]::new);
         randomStreams = model.randomStreams();
         tickKeys = new long[randomStreams.size()];
         view = plan.createView(0, plan.createInitialGlobals());
@@ -264,7 +271,7 @@ final class ShardVertex implements Vertex {
 
     @Override
     public void broadcast(SignalType type) {
-        signals.getBroadcastSender(type).setBroadcast(vertex, false, 0);
+        getBroadcastSender(type).setBroadcast(vertex, false, 0);
     }
 
     @Override
@@ -279,7 +286,7 @@ final class ShardVertex implements Vertex {
 
     @Override
     public void startBroadcast(SignalType type) {
-        signals.getBroadcastSender(type).setBroadcast(vertex, true, 0);
+        getBroadcastSender(type).setBroadcast(vertex, true, 0);
     }
 
     @Override
@@ -294,7 +301,7 @@ final class ShardVertex implements Vertex {
 
     @Override
     public void stopBroadcast(SignalType type) {
-        signals.getBroadcastSender(type).stopBroadcast(vertex);
+        getBroadcastSender(type).stopBroadcast(vertex);
     }
 
     @Override
@@ -405,17 +412,22 @@ final class ShardVertex implements Vertex {
     }
 
     private void setBroadcast(SignalType type, boolean repeating, long payload) {
-        BroadcastSender sender = signals.getBroadcastSender(type);
+        BroadcastSender sender = getBroadcastSender(type);
         sender.setBroadcast(vertex, repeating, 1);
         sender.setPayloadWord(vertex, 0, payload);
     }
 
     private void setBroadcast(SignalType type, boolean repeating, long[] payload) {
-        BroadcastSender sender = signals.getBroadcastSender(type);
+        BroadcastSender sender = getBroadcastSender(type);
         sender.setBroadcast(vertex, repeating, payload.length);
         for (int word = 0; word < payload.length; word++) {
             sender.setPayloadWord(vertex, word, payload[word]);
         }
+    }
+
+    private BroadcastSender getBroadcastSender(SignalType type) {
+        BroadcastSender sender = broadcastSenders[type.index()];
+        return sender != null ? sender : signals.getBroadcastSender(type);
     }
 
     private EdgeSender beginSignal(SignalType type, int edgeIndex, int payloadWordCount) {

@@ -1,11 +1,11 @@
 package io.tickgraph.engine.signal;
 
-import java.util.Objects;
-import java.util.List;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.IndexList;
+import java.util.List;
+import java.util.Objects;
 
 /**
  * The broadcasts to remove from an inbox and to add to it, so that it has those of the next tick. If more change than a
@@ -105,7 +105,9 @@ final class BroadcastChanges {
         }
         list.verifyChecksum();
         appliedCount.set(list.getSize());
-        for (int first = Objects.checkIndex(start, list.getSize()); first < list.getSize(); first += workspace.edges.rowCount) {
+        for (int first = Objects.checkIndex(start, list.getSize());
+                first < list.getSize();
+                first += workspace.edges.rowCount) {
             workspace.edges.selectSources(remote, list, first);
             inbox.deliverRows(sign, workspace);
         }

@@ -61,7 +61,9 @@ final class EarlyBatches implements CheckedState {
     private boolean isPrefixOf(BatchSet inbox, int source) {
         BatchSet early = batchesBySource[source];
         int sizeBytes = prefixSizes[source];
-        if (early == null || sizeBytes < 0 || sizeBytes > Math.min(early.getSizeBytes(source), inbox.getSizeBytes(source))) {
+        if (early == null
+                || sizeBytes < 0
+                || sizeBytes > Math.min(early.getSizeBytes(source), inbox.getSizeBytes(source))) {
             return false;
         }
         int earlyStart = early.offsets()[source];

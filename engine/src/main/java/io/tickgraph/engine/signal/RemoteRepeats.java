@@ -145,7 +145,8 @@ final class RemoteRepeats {
     private void listDiscontinuedGroups(IndexList output, IndexList shards) {
         shards.resize(0);
         for (int word = 0; word < continuedShards.getWordCount(); word++) {
-            shards.appendBits(word << IndexSet.WORD_SHIFT, repeatingShards.getWord(word) & ~continuedShards.getWord(word));
+            shards.appendBits(
+                    word << IndexSet.WORD_SHIFT, repeatingShards.getWord(word) & ~continuedShards.getWord(word));
             repeatingShards.addWord(word, continuedShards.getWord(word));
         }
         continuedShards.clear();

@@ -1,10 +1,10 @@
 package io.tickgraph.engine.signal;
 
-import io.tickgraph.engine.ModelException;
 import io.tickgraph.api.Edge;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
 import io.tickgraph.engine.BatchSet;
+import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.IndexSet;

@@ -1,12 +1,12 @@
 package io.tickgraph.engine.signal;
 
-import java.util.Arrays;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.GraphShard;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.agrona.UnsafeApi;

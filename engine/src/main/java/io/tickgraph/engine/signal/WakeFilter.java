@@ -1,6 +1,5 @@
 package io.tickgraph.engine.signal;
 
-import io.tickgraph.graph.Prefetcher;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.engine.memory.CheckedLong;
@@ -8,6 +7,7 @@ import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.graph.GraphShard;
+import io.tickgraph.graph.Prefetcher;
 import java.util.Objects;
 
 /** Finds the vertices whose wake flag is on and whose draw of a {@link RandomWake} is below their sum of units. */
@@ -134,7 +134,13 @@ final class WakeFilter {
         for (int word = firstWord; word < endWord; word = counts.findNextWord(word + 1)) {
             output.append(word);
         }
-        Prefetcher.getCurrent().touchElements(counts.getAddress(0), counts.getAddress(Long.SIZE) - counts.getAddress(0), output.getValues(), size, output.getSize());
+        Prefetcher.getCurrent()
+                .touchElements(
+                        counts.getAddress(0),
+                        counts.getAddress(Long.SIZE) - counts.getAddress(0),
+                        output.getValues(),
+                        size,
+                        output.getSize());
         output.resize(size);
         for (int word = firstWord; word < endWord; word = counts.findNextWord(word + 1)) {
             output.appendBits(word << IndexSet.WORD_SHIFT, counts.findPositive(word) & ~nonWaking.getWord(word));

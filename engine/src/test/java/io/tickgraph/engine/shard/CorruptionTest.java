@@ -1,7 +1,5 @@
 package io.tickgraph.engine.shard;
 
-import org.junit.jupiter.api.Timeout;
-import io.tickgraph.api.Timer;
 import static io.tickgraph.engine.testing.ScriptedModel.defineModel;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -11,6 +9,7 @@ import io.tickgraph.api.Counter;
 import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
 import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.Timer;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.local.LocalRun;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
