@@ -123,6 +123,7 @@ final class RunSlot {
 
     private void finishClosing() {
         services.memory().releaseRun(runId);
+        services.heap().releaseRun(runId);
         if (state instanceof Deleted) {
             deleteFiles();
         } else {

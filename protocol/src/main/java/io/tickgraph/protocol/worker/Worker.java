@@ -18,6 +18,7 @@ import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.transfer.TransferScheduler;
 import io.tickgraph.protocol.worker.execution.MemoryBudget;
+import io.tickgraph.protocol.worker.heap.HeapBudget;
 import io.tickgraph.storage.Disk;
 import io.tickgraph.storage.ResidentBlobs;
 import io.tickgraph.storage.RunFiles;
@@ -65,6 +66,7 @@ public final class Worker implements Node {
                 blobs,
                 new ResidentBlobs(disk),
                 memory,
+                new HeapBudget(settings.heapBytes()),
                 transfers);
         blobs.setTransferScheduler(transfers);
         witness = new SequenceWitness(environment, disk);

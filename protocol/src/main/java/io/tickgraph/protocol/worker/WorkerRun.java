@@ -20,6 +20,8 @@ import io.tickgraph.protocol.worker.execution.ShardRunner;
 import io.tickgraph.protocol.worker.execution.TickTasks;
 import io.tickgraph.protocol.worker.execution.Topologies;
 import io.tickgraph.protocol.worker.execution.VerificationQueue;
+import io.tickgraph.protocol.worker.heap.SignalHeap;
+import io.tickgraph.protocol.worker.heap.SpillableBytes;
 import io.tickgraph.protocol.worker.replica.Replica;
 import io.tickgraph.protocol.worker.replica.ReplicaRecovery;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
@@ -32,6 +34,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the components that serve one generation of one run on a worker, and dispatches its messages to them. */
@@ -42,6 +45,7 @@ final class WorkerRun implements ReplicaStore.Listener {
     private final boolean allowsFaultInjection;
     private final ReplicaStore store;
     private final RunInputs inputs;
+    private final SignalHeap heap;
     private final ShardLoader loader;
     private final PeerMonitor peers;
     private final DeferredSends deferredSends;
@@ -74,8 +78,20 @@ final class WorkerRun implements ReplicaStore.Listener {
                 services.residentBlobs(),
                 services.memory(),
                 generation.resources());
+        heap = new SignalHeap(
+                scope,
+                services.heap(),
+                run.getId(),
+                store.getDirectory(),
+                new SignalHolders(scope, session, store, this::findLoaded, this::visitExchangeBuffers));
         loader = new ShardLoader(
-                run, topologies, store.getDirectory(), services.memory(), generation.resources(), inputs::getProgram);
+                run,
+                topologies,
+                store.getDirectory(),
+                services.memory(),
+                heap,
+                generation.resources(),
+                inputs::getProgram);
         tickTasks = new TickTasks(scope, settings.coreCount());
         peers = new PeerMonitor(scope);
         deferredSends = new DeferredSends(scope);
@@ -84,8 +100,9 @@ final class WorkerRun implements ReplicaStore.Listener {
                 run,
                 session,
                 peers,
+                heap,
                 settings.minRelayWorkerCount(),
-                shard -> getRunner(shard).findLoaded(),
+                this::findLoaded,
                 this::advanceRunner,
                 this::startBackgroundWork);
         logSender = new LogSender(scope, run, session, store, transfers, deferredSends);
@@ -135,7 +152,7 @@ final class WorkerRun implements ReplicaStore.Listener {
             case PeerMessage.FetchBatches fetch -> exchange.handleFetch(address, fetch);
             case PeerMessage.Subscribe subscribe -> logSender.handleSubscribe(address, subscribe);
             case PeerMessage.Acknowledgement _ -> peers.handleAcknowledgement(address);
-            case PeerMessage.Records records -> logFollower.handleRecords(records);
+            case PeerMessage.Records records -> receiveRecords(records);
             case PeerMessage.RejectCursor rejection -> logFollower.handleRejection(address, rejection);
             case PeerMessage.CheckpointOffer offer -> checkpointDownloader.handleOffer(address, offer);
             case PeerMessage.ChunkRequest request -> checkpointServer.handleRequest(address, request);
@@ -215,6 +232,37 @@ final class WorkerRun implements ReplicaStore.Listener {
                 computeLogHeadroomBytes()));
         session.getPlacement().memberShards.forEach(this::advanceRunner);
         checkpointWriter.advanceCheckpoints();
+        if (heap.hasSpillFiles()) {
+            discardUnreadableBatches();
+        }
+    }
+
+    /** A follower subscribes again to the records that it has dropped. */
+    private void receiveRecords(PeerMessage.Records message) {
+        if (!heap.isOverflowing()) {
+            logFollower.handleRecords(message);
+            heap.recordAllocation(message.records().stream()
+                    .mapToLong(record -> record.bytes().length)
+                    .sum());
+        }
+    }
+
+    private void discardUnreadableBatches() {
+        exchange.dropUnreadableInboxes();
+        for (int shard : session.getPlacement().memberShards) {
+            LoadedShard loaded = findLoaded(shard);
+            if (loaded != null && loaded.hasUnreadableOutbox()) {
+                getRunner(shard).discardExecutor();
+            }
+        }
+    }
+
+    private void visitExchangeBuffers(Consumer<SpillableBytes> visitor) {
+        exchange.visitBuffers(visitor);
+    }
+
+    private @Nullable LoadedShard findLoaded(int shard) {
+        return getRunner(shard).findLoaded();
     }
 
     /** Unlimited unless a checkpoint is on its way. The margin is for released ticks and other workers on the disk. */

@@ -5,6 +5,7 @@ import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.blob.LocalBlobs;
 import io.tickgraph.protocol.transfer.TransferScheduler;
 import io.tickgraph.protocol.worker.execution.MemoryBudget;
+import io.tickgraph.protocol.worker.heap.HeapBudget;
 import io.tickgraph.storage.Disk;
 import io.tickgraph.storage.ResidentBlobs;
 import java.util.function.LongSupplier;
@@ -19,4 +20,5 @@ record WorkerServices(
         LocalBlobs blobs,
         ResidentBlobs residentBlobs,
         MemoryBudget memory,
+        HeapBudget heap,
         TransferScheduler transfers) {}

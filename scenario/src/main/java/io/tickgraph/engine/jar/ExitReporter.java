@@ -1,6 +1,7 @@
 package io.tickgraph.engine.jar;
 
 import java.util.Arrays;
+import java.util.Map;
 
 /** A shutdown hook that prints where a jar called {@link System#exit}, and keeps a command from reporting success. */
 public final class ExitReporter {
@@ -18,13 +19,14 @@ public final class ExitReporter {
     }
 
     private static void reportExit() {
-        for (StackTraceElement[] stack : Thread.getAllStackTraces().values()) {
-            String frames = JarStackTraces.formatFrames(Arrays.stream(stack)
+        for (Map.Entry<Thread, StackTraceElement[]> stack :
+                Thread.getAllStackTraces().entrySet()) {
+            String frames = JarStackTraces.formatFrames(Arrays.stream(stack.getValue())
                     .dropWhile(frame -> !(frame.getClassName().equals(Runtime.class.getName())
                             && frame.getMethodName().equals("exit")))
                     .toArray(StackTraceElement[]::new));
             if (!frames.isEmpty()) {
-                System.err.println("The model ended the process" + frames);
+                System.err.println("The model ended the process in " + stack.getKey() + frames);
                 if (!keepsExitStatus) {
                     Runtime.getRuntime().halt(1);
                 }

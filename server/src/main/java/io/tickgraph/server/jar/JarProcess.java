@@ -1,5 +1,6 @@
 package io.tickgraph.server.jar;
 
+import io.tickgraph.protocol.worker.heap.HeapBudget;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -18,6 +19,9 @@ import org.slf4j.LoggerFactory;
 /** A worker's handle of one child JVM. Thread-safe. */
 final class JarProcess {
     private static final Logger LOGGER = LoggerFactory.getLogger(JarProcess.class);
+
+    private static final long MAX_REPLY_BYTES =
+            HeapBudget.computeMaxShardBytes(Runtime.getRuntime().maxMemory());
 
     /** 128 plus SIGHUP, SIGINT, SIGKILL or SIGTERM. */
     private static final Set<Integer> EXTERNAL_SIGNAL_STATUSES = Set.of(129, 130, 137, 143);
@@ -59,7 +63,7 @@ final class JarProcess {
         try {
             connection.channel.sendMessage(request);
             while (true) {
-                switch (connection.channel.receiveMessage()) {
+                switch (connection.channel.receiveMessage(MAX_REPLY_BYTES)) {
                     case Reply.InputNeeded() ->
                         connection.channel.sendMessage(new Request.Input(input.readNBytes(MessageChannel.CHUNK_BYTES)));
                     case Reply.Output(byte[] content) -> target.write(content);

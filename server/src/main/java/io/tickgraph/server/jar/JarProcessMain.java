@@ -40,15 +40,16 @@ public final class JarProcessMain {
                         SocketChannel.open(UnixDomainSocketAddress.of(commands.readUTF())), Reply.CODEC, Request.CODEC);
                 long token = commands.readLong();
                 var scheduling = new ThreadScheduling(commands.readInt(), commands.readInt());
-                Thread.ofPlatform().name("model").start(() -> {
-                    scheduling.applyToCurrentThread();
-                    try (channel) {
-                        channel.sendMessage(new Reply.Connected(token, ThreadScheduling.getKernelThreadId()));
-                        handler.serveChannel(channel);
-                    } catch (MessageChannel.DisconnectedException _) {
-                        // The worker no longer needs this thread.
-                    }
-                });
+                new ModelThread(() -> {
+                            scheduling.applyToCurrentThread();
+                            try (channel) {
+                                channel.sendMessage(new Reply.Connected(token, ThreadScheduling.getKernelThreadId()));
+                                handler.serveChannel(channel);
+                            } catch (MessageChannel.DisconnectedException _) {
+                                // The worker no longer needs this thread.
+                            }
+                        })
+                        .start();
             }
         } catch (IOException _) {
             Runtime.getRuntime().halt(FAILURE_EXIT_STATUS);
@@ -59,7 +60,8 @@ public final class JarProcessMain {
         heapReserve = null;
         try {
             System.err.println(JarStackTraces.appendFrames(
-                    failure.toString(), Objects.requireNonNullElse(ScopedProgram.getLastMemoryError(), failure)));
+                    failure + " in " + Thread.currentThread(),
+                    Objects.requireNonNullElse(ScopedProgram.getLastMemoryError(), failure)));
         } finally {
             Runtime.getRuntime()
                     .halt(failure instanceof OutOfMemoryError ? OUT_OF_MEMORY_EXIT_STATUS : FAILURE_EXIT_STATUS);

@@ -51,7 +51,16 @@ final class MessageChannel<S, R> implements AutoCloseable {
     }
 
     R receiveMessage() {
+        return receiveMessage(Long.MAX_VALUE);
+    }
+
+    /** Throws {@link OutOfMemoryError} before it allocates a message above {@code maxReceivedBytes}. */
+    R receiveMessage(long maxReceivedBytes) {
         long remainingBytes = readBytes(Long.BYTES).getLong();
+        if (remainingBytes > maxReceivedBytes) {
+            throw new OutOfMemoryError("A result of the model's process has sizeBytes=" + remainingBytes
+                    + ", above this worker's limitBytes=" + maxReceivedBytes);
+        }
         var segments = new ArrayList<ByteBuffer>();
         for (; remainingBytes > BUFFER_BYTES; remainingBytes -= BUFFER_BYTES) {
             segments.add(ByteBuffer.allocate(BUFFER_BYTES)

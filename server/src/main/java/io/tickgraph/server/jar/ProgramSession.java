@@ -60,7 +60,10 @@ final class ProgramSession {
             if (!isStopped) {
                 LOGGER.warn("{}", crash.description().lines().findFirst().orElseThrow());
             }
-            recorded = new ExecutorLostException(crash.description(), !isStopped && crashes.recordCrash(crash));
+            recorded = new ExecutorLostException(
+                    crash.description(),
+                    !isStopped && crashes.recordCrash(crash),
+                    ModelThread.parseOrigin(crash.description()));
             loss = recorded;
         }
         return recorded;

@@ -86,7 +86,8 @@ final class RequestHandler {
             while (!graph.isComplete()) {
                 graph.appendChunk(receiveChunk(channel));
             }
-            return new HostedExecutor(getProgram().createExecutor(request.shard(), graph.getSegment()), graph);
+            return new HostedExecutor(
+                    getProgram().createExecutor(request.shard(), graph.getSegment()), graph, request.shard());
         } catch (RuntimeException exception) {
             graph.close();
             throw exception;
@@ -136,21 +137,26 @@ final class RequestHandler {
     private static final class HostedExecutor {
         private final ShardExecutor executor;
         private final GraphCopy graph;
+        private final int shard;
         private final Object captureLock = new Object();
         private @Nullable StateCapture capture;
+        private int lastTick = -1;
 
-        HostedExecutor(ShardExecutor executor, GraphCopy graph) {
+        HostedExecutor(ShardExecutor executor, GraphCopy graph, int shard) {
+            this.shard = shard;
             this.executor = executor;
             this.graph = graph;
         }
 
         synchronized Reply handleCall(Request.ExecutorCall call, MessageChannel<Reply, Request> channel)
                 throws IOException {
+            ModelThread.setCurrentCall(shard, call instanceof Request.ExecuteTick tick ? tick.tick() : lastTick + 1);
             switch (call) {
                 case Request.ComputeSetup(long[] globals) -> {
                     return new Reply.Numbers(executor.computeSetup(globals));
                 }
                 case Request.ExecuteTick tick -> {
+                    lastTick = tick.tick();
                     return new Reply.Tick(executor.executeTick(tick.tick(), tick.globals(), tick.inbox()));
                 }
                 case Request.ComputeFullDigest() -> {

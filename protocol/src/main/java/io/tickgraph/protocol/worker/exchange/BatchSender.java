@@ -1,11 +1,12 @@
 package io.tickgraph.protocol.worker.exchange;
 
-import io.tickgraph.engine.BatchSet;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.execution.LoadedShard;
+import io.tickgraph.protocol.worker.heap.Outbox;
+import io.tickgraph.protocol.worker.heap.SpillableBytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,7 @@ final class BatchSender {
     private final CoordinatorView coordinator;
     private final IntFunction<@Nullable LoadedShard> primaries;
     private final LocalReceiver localReceiver;
+    private final SpilledOutboxSender spilledSender;
     private final Map<String, Long> frameCounts = new HashMap<>();
 
     /** The requests of new primaries that arrived before the placement that promotes them, by address. */
@@ -50,10 +53,21 @@ final class BatchSender {
         this.coordinator = coordinator;
         this.primaries = primaries;
         this.localReceiver = localReceiver;
+        spilledSender = new SpilledOutboxSender(environment, this::sendFrame);
     }
 
-    static boolean isLarge(@Nullable BatchSet outbox) {
-        return outbox != null && outbox.data().length > MAX_COMBINED_OUTBOX_BYTES;
+    void visitBuffers(Consumer<SpillableBytes> visitor) {
+        spilledSender.visitBuffers(visitor);
+    }
+
+    void dropObsoleteTransfers() {
+        spilledSender.dropObsoleteTransfers(
+                coordinator.getCommittedTick(),
+                coordinator.getPlacement().shardsByPrimary.keySet());
+    }
+
+    static boolean isLarge(@Nullable Outbox outbox) {
+        return outbox != null && outbox.data().getSizeBytes() > MAX_COMBINED_OUTBOX_BYTES;
     }
 
     /** Sends the outboxes that {@code sources} have for {@code tick} to all primaries, in one frame per peer. */
@@ -72,9 +86,10 @@ final class BatchSender {
         for (List<BatchFrames.Source> outboxes :
                 collectOutboxes(tick, tick, sources).values()) {
             coordinator.getPlacement().shardsByPrimary.forEach((address, destinations) -> {
-                if (!deliverWithoutFrame(address, tick, outboxes, destinations)) {
+                List<BatchFrames.Source> selected = selectFrameSources(address, tick, outboxes, destinations);
+                if (!selected.isEmpty()) {
                     frames.add(new PeerMessage.RoutedFrame(
-                            address, BatchFrames.encode(run.generation(), 0, tick, outboxes, destinations)));
+                            address, BatchFrames.encode(run.generation(), 0, tick, selected, destinations)));
                 }
             });
         }
@@ -122,20 +137,29 @@ final class BatchSender {
         });
     }
 
-    /** Returns false if {@code address} is another worker's and a batch must be sent to it. */
-    private boolean deliverWithoutFrame(
+    /** Returns the outboxes that need a frame now. Local batches are delivered without one, and spilled ones later. */
+    private List<BatchFrames.Source> selectFrameSources(
             String address, int tick, List<BatchFrames.Source> outboxes, int[] destinations) {
         if (address.equals(coordinator.getPlacement().ownAddress)) {
             localReceiver.receiveOutboxes(tick, outboxes, destinations);
-            return true;
+            return List.of();
         }
-        return BatchFrames.countBatchBytes(outboxes, destinations) == 0;
+        var resident = new ArrayList<BatchFrames.Source>(outboxes.size());
+        for (BatchFrames.Source source : outboxes) {
+            if (!source.outbox().isSpilled()) {
+                resident.add(source);
+            } else if (BatchFrames.countBatchBytes(List.of(source), destinations) > 0) {
+                spilledSender.addTransfer(address, tick, source, destinations);
+            }
+        }
+        return BatchFrames.countBatchBytes(resident, destinations) == 0 ? List.of() : resident;
     }
 
     private void sendFrame(String address, int tick, List<BatchFrames.Source> outboxes, int[] destinations) {
-        if (!deliverWithoutFrame(address, tick, outboxes, destinations)) {
+        List<BatchFrames.Source> sources = selectFrameSources(address, tick, outboxes, destinations);
+        if (!sources.isEmpty()) {
             long frameNumber = frameCounts.merge(address, 1L, Long::sum);
-            environment.send(address, BatchFrames.encode(run.generation(), frameNumber, tick, outboxes, destinations));
+            environment.send(address, BatchFrames.encode(run.generation(), frameNumber, tick, sources, destinations));
         }
     }
 

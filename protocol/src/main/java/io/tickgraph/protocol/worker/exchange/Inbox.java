@@ -2,33 +2,44 @@ package io.tickgraph.protocol.worker.exchange;
 
 import io.tickgraph.engine.BatchSet;
 import io.tickgraph.protocol.worker.execution.BatchLimitException;
+import io.tickgraph.protocol.worker.heap.SignalHeap;
+import io.tickgraph.protocol.worker.heap.SpillableBytes;
 import io.tickgraph.storage.LogRecord;
 import java.util.BitSet;
+import java.util.function.Consumer;
 
 /** The batches that one shard has received from one tick. The first copy of each batch is kept. */
 final class Inbox {
     private final BitSet sources;
-    private final byte[][] arrays;
+    private final SpillableBytes[] buffers;
     private final int[] offsets;
     private final int[] sizes;
     private int batchCount;
 
     Inbox(int shardCount) {
         sources = new BitSet(shardCount);
-        arrays = new byte[shardCount][];
+        buffers = new SpillableBytes[shardCount];
         offsets = new int[shardCount];
         sizes = new int[shardCount];
     }
 
-    /** Adds a range of {@code array}, which is a received frame or a local outbox, without copying it. */
-    void addBatch(int source, byte[] array, int offset, int sizeBytes) {
+    /** Adds a range of {@code buffer}, which is a received frame or a local outbox, without copying it. */
+    void addBatch(int source, SpillableBytes buffer, int offset, int sizeBytes) {
         if (sizes[source] == 0) {
             sources.set(source);
-            arrays[source] = array;
+            buffers[source] = buffer;
             offsets[source] = offset;
             sizes[source] = sizeBytes;
             batchCount++;
         }
+    }
+
+    void visitBuffers(Consumer<SpillableBytes> visitor) {
+        sources.stream().forEach(source -> visitor.accept(buffers[source]));
+    }
+
+    boolean hasUnreadableBatch() {
+        return sources.stream().anyMatch(source -> buffers[source].isUnreadable());
     }
 
     boolean containsAll(BitSet manifest) {
@@ -43,7 +54,7 @@ final class Inbox {
     }
 
     /** Copies the batches in {@code manifest}, which are all present and never change, into a record. May run in a task. */
-    LogRecord.Inputs assembleInputs(long[] globals, BitSet manifest) {
+    LogRecord.Inputs assembleInputs(long[] globals, BitSet manifest, SignalHeap heap) {
         var includedSizes = new int[sizes.length];
         long totalBytes = 0;
         for (int source = manifest.nextSetBit(0); source >= 0; source = manifest.nextSetBit(source + 1)) {
@@ -51,12 +62,12 @@ final class Inbox {
             totalBytes += sizes[source];
         }
         BatchLimitException.checkSize("receives", totalBytes);
+        heap.checkShardBytes(totalBytes);
         LogRecord.Inputs inputs = LogRecord.allocateInputs(globals, includedSizes);
         BatchSet target = inputs.getInbox();
         for (int source = 0; source < includedSizes.length; source++) {
             if (includedSizes[source] > 0) {
-                System.arraycopy(
-                        arrays[source], offsets[source], target.data(), target.offsets()[source], sizes[source]);
+                buffers[source].copyRange(offsets[source], target.data(), target.offsets()[source], sizes[source]);
             }
         }
         return inputs;

@@ -10,12 +10,15 @@ import io.tickgraph.protocol.worker.common.PeerMonitor;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.execution.LoadedShard;
 import io.tickgraph.protocol.worker.execution.TickSource;
+import io.tickgraph.protocol.worker.heap.SignalHeap;
+import io.tickgraph.protocol.worker.heap.SpillableBytes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,7 @@ public final class TickExchange implements TickSource {
     /** Runs when no peer waits for this worker any more in the current tick. */
     private final Runnable onFramesSent;
 
+    private final SignalHeap heap;
     private final int shardCount;
     private final BatchSender sender;
     private final FrameRelay relay;
@@ -53,12 +57,14 @@ public final class TickExchange implements TickSource {
             RunDescription run,
             CoordinatorView coordinator,
             PeerMonitor peers,
+            SignalHeap heap,
             int minRelayWorkerCount,
             IntFunction<@Nullable LoadedShard> executors,
             IntConsumer onTickReady,
             Runnable onFramesSent) {
         this.environment = environment;
         this.coordinator = coordinator;
+        this.heap = heap;
         this.executors = executors;
         this.onTickReady = onTickReady;
         this.onFramesSent = onFramesSent;
@@ -126,6 +132,17 @@ public final class TickExchange implements TickSource {
         committed.clear();
         inboxesByTick.headMap(coordinator.getCommittedTick()).clear();
         relay.dropCommittedTicks();
+        sender.dropObsoleteTransfers();
+    }
+
+    /** The batches of a dropped inbox are fetched again. */
+    public void dropUnreadableInboxes() {
+        inboxesByTick.values().forEach(inboxes -> inboxes.values().removeIf(Inbox::hasUnreadableBatch));
+    }
+
+    public void visitBuffers(Consumer<SpillableBytes> visitor) {
+        inboxesByTick.values().forEach(inboxes -> inboxes.values().forEach(inbox -> inbox.visitBuffers(visitor)));
+        sender.visitBuffers(visitor);
     }
 
     @Override
@@ -137,7 +154,7 @@ public final class TickExchange implements TickSource {
         Inbox inbox = getInboxes(released.tick - 1).apply(shard);
         BitSet sources = released.getSources(shard);
         return inbox.containsAll(sources)
-                ? new ReadyTick(released.tick, () -> inbox.assembleInputs(released.globals, sources))
+                ? new ReadyTick(released.tick, () -> inbox.assembleInputs(released.globals, sources, heap))
                 : null;
     }
 
@@ -206,8 +223,8 @@ public final class TickExchange implements TickSource {
     }
 
     private void receiveFrame(PeerMessage.Batches batches) {
-        if (batches.sources().length > 0 && batches.tick() >= coordinator.getCommittedTick()) {
-            BatchFrames.decode(batches, getInboxes(batches.tick()));
+        if (batches.sources().length > 0 && batches.tick() >= coordinator.getCommittedTick() && !heap.isOverflowing()) {
+            heap.recordAllocation(BatchFrames.decode(batches, getInboxes(batches.tick())));
             notifyCompleteInboxes(batches.tick(), batches.destinations());
         }
     }

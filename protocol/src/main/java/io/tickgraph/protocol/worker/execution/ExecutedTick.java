@@ -69,6 +69,10 @@ record ExecutedTick(Report.ShardReport report, BatchSet outbox, RetainedRows out
         return new ExecutedTick(report, outbox, output, record);
     }
 
+    long getHeapBytes() {
+        return (long) record.bytes().length + outbox.data().length;
+    }
+
     long getBusyNanos() {
         return report.earlyNanos() + report.lateNanos();
     }

@@ -1,9 +1,12 @@
 package io.tickgraph.protocol.worker.execution;
 
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.worker.heap.TaskAdmission;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the executor of one shard and runs one task at a time on it. Nothing is freed while a task or capture uses it. */
@@ -19,6 +22,7 @@ final class ExecutorSlot {
     private int userCount;
 
     private long nextLoadNanos;
+    private boolean isThrottled;
 
     /** The slot passes through these in order, but alternates between {@link #IDLE} and {@link #BUSY}. */
     private enum State {
@@ -62,6 +66,7 @@ final class ExecutorSlot {
     boolean canLoad() {
         return findLoaded() == null
                 && userCount == 0
+                && !isThrottled
                 && environment.getNanos() - nextLoadNanos >= 0
                 && loader.hasInputs(shard);
     }
@@ -74,9 +79,11 @@ final class ExecutorSlot {
             Consumer<Throwable> onFailure) {
         state = loader.tryReserveMemory(shard) ? State.LOADING : State.OUT_OF_MEMORY;
         if (state == State.LOADING) {
-            submitTask(
+            submitAllocatingTask(
                     createLauncher(lane),
                     loader.createLoadTask(shard, hasCheckpoint),
+                    LoadedShard::getLastTickBytes,
+                    () -> state = State.RELEASING,
                     result -> {
                         loaded = result;
                         state = State.BUSY;
@@ -92,20 +99,25 @@ final class ExecutorSlot {
     }
 
     <T> void runTask(Launcher<T> launcher, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-        LoadedShard current = Objects.requireNonNull(loaded);
-        state = State.BUSY;
-        submitTask(
-                launcher,
-                () -> {
-                    try {
-                        return task.call();
-                    } catch (RuntimeException exception) {
-                        current.verifyTopology();
-                        throw exception;
-                    }
-                },
-                onSuccess,
-                onFailure);
+        submitTask(launcher, beginTask(task), onSuccess, onFailure);
+    }
+
+    /**
+     * Like {@link #runTask}, for a task whose result holds signals. If the run has no heap for it, {@code onRefused} runs
+     * instead, and the slot is throttled until it should try again.
+     */
+    <T> void runAllocatingTask(
+            Launcher<Optional<T>> launcher,
+            Callable<T> task,
+            ToLongFunction<T> measureResult,
+            Runnable onRefused,
+            Consumer<T> onSuccess,
+            Consumer<Throwable> onFailure) {
+        submitAllocatingTask(launcher, beginTask(task), measureResult, onRefused, onSuccess, onFailure);
+    }
+
+    boolean isThrottled() {
+        return isThrottled;
     }
 
     void discardExecutor() {
@@ -127,8 +139,48 @@ final class ExecutorSlot {
         onIdle.run();
     }
 
-    private <T> Launcher<T> createLauncher(Environment.Lane lane) {
+    <T> Launcher<T> createLauncher(Environment.Lane lane) {
         return (task, onSuccess, onFailure) -> environment.submit(lane, task, onSuccess, onFailure);
+    }
+
+    /** A damaged graph copy can cause any exception, so the returned task checks it after one. */
+    private <T> Callable<T> beginTask(Callable<T> task) {
+        LoadedShard current = Objects.requireNonNull(loaded);
+        state = State.BUSY;
+        return () -> {
+            try {
+                return task.call();
+            } catch (RuntimeException exception) {
+                current.verifyTopology();
+                throw exception;
+            }
+        };
+    }
+
+    private <T> void submitAllocatingTask(
+            Launcher<Optional<T>> launcher,
+            Callable<T> task,
+            ToLongFunction<T> measureResult,
+            Runnable onRefused,
+            Consumer<T> onSuccess,
+            Consumer<Throwable> onFailure) {
+        TaskAdmission.Attempt<T> attempt = loader.heap
+                .getAdmission()
+                .createAttempt(task, loaded == null ? 0 : loaded.getLastTickBytes(), measureResult);
+        Runnable retry = () -> {
+            isThrottled = false;
+            onIdle.run();
+        };
+        submitTask(
+                launcher,
+                attempt,
+                result -> {
+                    isThrottled = result.isEmpty();
+                    result.ifPresent(value -> loader.heap.recordAllocation(measureResult.applyAsLong(value)));
+                    result.ifPresentOrElse(onSuccess, onRefused);
+                    attempt.finishAttempt(retry);
+                },
+                onFailure.andThen(_ -> attempt.finishAttempt(retry)));
     }
 
     private <T> void submitTask(

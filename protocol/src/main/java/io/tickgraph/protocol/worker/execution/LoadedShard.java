@@ -1,11 +1,12 @@
 package io.tickgraph.protocol.worker.execution;
 
-import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.IsolatedExecutor;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.worker.heap.Outbox;
+import io.tickgraph.protocol.worker.heap.SpillableBytes;
 import io.tickgraph.storage.CheckpointFile;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
@@ -30,7 +31,7 @@ public final class LoadedShard implements AutoCloseable {
     private final int loadedTick;
 
     /** The outboxes from the committed tick on, and always the last one. */
-    private final TreeMap<Integer, BatchSet> outboxes = new TreeMap<>();
+    private final TreeMap<Integer, Outbox> outboxes = new TreeMap<>();
 
     private final TreeMap<Integer, Report.ShardReport> uncommittedReports = new TreeMap<>();
     private final ArrayDeque<RetainedRows> unsealedRows = new ArrayDeque<>();
@@ -47,6 +48,7 @@ public final class LoadedShard implements AutoCloseable {
     private long earlyNanos = -1;
 
     private long lastTickNanos;
+    private long lastTickBytes;
     private long busyNanosSinceCheckpoint;
 
     private volatile @Nullable StateCapture capture;
@@ -61,7 +63,8 @@ public final class LoadedShard implements AutoCloseable {
         verifiedPosition = position;
         loadedTick = position.tick();
         digest = header.digest();
-        outboxes.put(position.tick(), header.outbox());
+        lastTickBytes = header.outbox().data().length;
+        outboxes.put(position.tick(), new Outbox(header.outbox()));
         header.outputs().forEach(chunk -> unsealedRows.add(new RetainedRows(chunk)));
     }
 
@@ -69,7 +72,26 @@ public final class LoadedShard implements AutoCloseable {
         return position;
     }
 
-    public SortedMap<Integer, BatchSet> getOutboxes(int firstTick, int lastTick) {
+    public void visitOutboxes(Consumer<SpillableBytes> visitor) {
+        outboxes.reversed().values().forEach(outbox -> visitor.accept(outbox.data()));
+    }
+
+    public boolean hasUnreadableOutbox() {
+        return outboxes.values().stream().anyMatch(outbox -> outbox.data().isUnreadable());
+    }
+
+    public long countUnverifiedBytes() {
+        return unverifiedRecords.stream()
+                .mapToLong(record -> record.bytes().length)
+                .sum();
+    }
+
+    /** Returns the heap that the signals of the last tick took. */
+    long getLastTickBytes() {
+        return lastTickBytes;
+    }
+
+    public SortedMap<Integer, Outbox> getOutboxes(int firstTick, int lastTick) {
         return outboxes.subMap(firstTick, true, lastTick, true);
     }
 
@@ -133,7 +155,8 @@ public final class LoadedShard implements AutoCloseable {
             unverifiedRecords.add(executed.record());
         }
         digest = report.result().digest();
-        outboxes.put(position.tick(), executed.outbox());
+        outboxes.put(position.tick(), new Outbox(executed.outbox()));
+        lastTickBytes = executed.getHeapBytes();
         uncommittedReports.put(position.tick(), report);
         if (report.outputBytes() > 0) {
             unsealedRows.add(executed.output());
@@ -169,18 +192,21 @@ public final class LoadedShard implements AutoCloseable {
             busyNanosSinceCheckpoint = 0;
         }
         List<RetainedRows> rows = getUnsealedRows();
-        var header = new CheckpointFile.Header(
-                runKey,
-                shard,
-                position,
-                digest,
-                outboxes.lastEntry().getValue(),
-                rows.stream().map(RetainedRows::chunk).toList());
+        LogPosition capturedPosition = position;
+        long capturedDigest = digest;
+        Outbox outbox = outboxes.lastEntry().getValue();
         Runnable verifyInputs = () -> {
             verifyTopology();
             rows.forEach(RetainedRows::verifyChecksum);
         };
         return () -> {
+            var header = new CheckpointFile.Header(
+                    runKey,
+                    shard,
+                    capturedPosition,
+                    capturedDigest,
+                    outbox.readBatches(),
+                    rows.stream().map(RetainedRows::chunk).toList());
             StateCapture opened = executor.captureState(isSnapshot);
             capture = opened;
             return new Capture(header, opened, verifyInputs, release);

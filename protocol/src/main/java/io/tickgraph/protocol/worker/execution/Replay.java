@@ -11,9 +11,13 @@ import java.util.concurrent.Callable;
 
 /** One task that executes consecutive log records again, and compares each result with the recorded position. */
 final class Replay {
+    /** Small records can yield large outboxes. */
+    private static final long MAX_HEAP_BYTES = 32L << 20;
+
     private final RunDescription run;
     private final PinnedRecords records;
     private final List<ExecutedTick> reproducedTicks = new ArrayList<>();
+    private long heapBytes;
 
     Replay(RunDescription run, PinnedRecords records) {
         this.run = run;
@@ -33,8 +37,10 @@ final class Replay {
                 return false;
             }
             reproducedTicks.add(executed);
+            heapBytes += executed.getHeapBytes();
             // Two records per slice let a standby gain on a primary with which it takes turns.
-            if (reproducedTicks.size() >= 2 && clock.getNanos() - startNanos > sliceNanos) {
+            if (heapBytes > MAX_HEAP_BYTES
+                    || (reproducedTicks.size() >= 2 && clock.getNanos() - startNanos > sliceNanos)) {
                 break;
             }
         }
@@ -43,6 +49,10 @@ final class Replay {
 
     List<ExecutedTick> getReproducedTicks() {
         return reproducedTicks;
+    }
+
+    long getHeapBytes() {
+        return heapBytes;
     }
 
     int getFailedTick() {

@@ -5,15 +5,18 @@ import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ExecutorLostException;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.protocol.message.Report;
-import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
+import io.tickgraph.protocol.worker.heap.UnreadableSpillException;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Decides what the failures of one shard's executors mean: another attempt, a damaged replica, or a fault of the run. */
 final class ShardFaults {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardFaults.class);
+
     private final CoordinatorView coordinator;
     private final ReplicaStore store;
     private final Topologies topologies;
@@ -83,10 +86,17 @@ final class ShardFaults {
     void handleFailure(int tick, Throwable failure) {
         String message = String.valueOf(failure.getMessage());
         switch (failure) {
-            case OutOfMemoryError _ -> {}
+            case OutOfMemoryError _ ->
+                LOGGER.warn(
+                        "runId={} shard={}: {}", coordinator.getSender().run().runId(), shard, message);
+            case UnreadableSpillException _ -> {}
             case ExecutorLostException lost when !lost.isRecurrent() -> {}
-            case ExecutorLostException _, BatchLimitException _, InvalidInputException _ ->
-                setFault(tick, message, Report.Fault.Kind.PERMANENT);
+            case ExecutorLostException lost -> {
+                ExecutorLostException.Origin origin =
+                        lost.findOrigin().orElse(new ExecutorLostException.Origin(shard, tick));
+                setFault(new Report.Fault(origin.shard(), origin.tick(), message, Report.Fault.Kind.PERMANENT));
+            }
+            case BatchLimitException _, InvalidInputException _ -> setFault(tick, message, Report.Fault.Kind.PERMANENT);
             case CorruptStateException _
             when lastExecutedTick > coordinator.getCommittedTick() ->
                 setFault(tick, message, Report.Fault.Kind.CORRUPTION);
@@ -98,21 +108,15 @@ final class ShardFaults {
         }
     }
 
-    /** A user's model that exhausts the heap would do so on every worker. A lack of native memory pauses the run. */
-    static Throwable attributeHeapExhaustion(RunSpec spec, Throwable failure) {
-        boolean isHeapExhausted = failure instanceof OutOfMemoryError
-                && String.valueOf(failure.getMessage()).matches("(Java heap space|Requested array size).*");
-        return isHeapExhausted && spec.modelJar().isPresent()
-                ? new ModelException("The tick exhausted the worker's heap: " + failure, failure)
-                : failure;
+    private void setFault(int tick, String cause, Report.Fault.Kind kind) {
+        setFault(new Report.Fault(shard, tick, cause, kind));
     }
 
-    private void setFault(int tick, String cause, Report.Fault.Kind kind) {
+    private void setFault(Report.Fault newFault) {
         mismatch = null;
         if (fault == null) {
-            fault = new Report.Fault(shard, tick, cause, kind);
-            LoggerFactory.getLogger(ShardFaults.class)
-                    .warn("runId={}: {}", coordinator.getSender().run().runId(), fault);
+            fault = newFault;
+            LOGGER.warn("runId={}: {}", coordinator.getSender().run().runId(), fault);
         }
     }
 }

@@ -5,6 +5,7 @@ import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.protocol.worker.common.OpenResources;
 import io.tickgraph.protocol.worker.common.RunDescription;
+import io.tickgraph.protocol.worker.heap.SignalHeap;
 import io.tickgraph.protocol.worker.replica.RunDirectory;
 import io.tickgraph.storage.CheckpointFile;
 import io.tickgraph.storage.LogPosition;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardLoader {
     final RunDescription run;
     final Topologies topologies;
+    final SignalHeap heap;
     private final RunDirectory directory;
     private final MemoryBudget memory;
     private final OpenResources resources;
@@ -32,11 +34,13 @@ public final class ShardLoader {
             Topologies topologies,
             RunDirectory directory,
             MemoryBudget memory,
+            SignalHeap heap,
             OpenResources resources,
             Supplier<@Nullable ShardProgram> program) {
         this.run = run;
         this.topologies = topologies;
         this.directory = directory;
+        this.heap = heap;
         this.memory = memory;
         this.resources = resources;
         this.program = program;

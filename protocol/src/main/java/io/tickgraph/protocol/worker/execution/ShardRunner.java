@@ -7,6 +7,7 @@ import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.protocol.worker.common.RunDescription;
+import io.tickgraph.protocol.worker.heap.SignalHeap;
 import io.tickgraph.protocol.worker.replica.PinnedRecords;
 import io.tickgraph.protocol.worker.replica.Replica;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
@@ -37,6 +38,7 @@ public final class ShardRunner {
     private final RunDescription run;
     private final CoordinatorView coordinator;
     private final ReplicaStore store;
+    private final SignalHeap heap;
     private final TickSource ticks;
     private final TickTasks tickTasks;
     private final VerificationQueue verifications;
@@ -72,6 +74,7 @@ public final class ShardRunner {
         this.verifications = verifications;
         this.shard = shard;
         run = loader.run;
+        heap = loader.heap;
         replica = store.getReplica(shard);
         slot = new ExecutorSlot(environment, loader, shard, this::startNextTask);
         faults = new ShardFaults(coordinator, store, loader.topologies, shard);
@@ -169,7 +172,7 @@ public final class ShardRunner {
         }
     }
 
-    void discardExecutor() {
+    public void discardExecutor() {
         slot.discardExecutor();
     }
 
@@ -203,6 +206,10 @@ public final class ShardRunner {
             verifyState(loaded);
         } else if (isOperationDue) {
             operations.removeFirst().start().accept(loaded);
+        } else if (slot.isThrottled()) {
+            if (loaded.hasUnverifiedRecords()) {
+                verifyState(loaded); // Lets the log free the records.
+            }
         } else if (isBehindLog) {
             replayLog(loaded);
         } else if (canExecute) {
@@ -254,9 +261,11 @@ public final class ShardRunner {
         var replay = new Replay(run, records);
         long sliceNanos =
                 environment.getSettings().worker().replaySliceNanos() * (isPrimary() ? PRIMARY_SLICE_FACTOR : 1);
-        slot.runTask(
-                selectLane(),
+        slot.runAllocatingTask(
+                slot.createLauncher(selectLane()),
                 () -> replay.replayRecords(environment, loaded.executor, sliceNanos),
+                _ -> replay.getHeapBytes(),
+                records.release(),
                 isReproduced -> {
                     records.release().run();
                     if (isReproduced) {
@@ -279,9 +288,15 @@ public final class ShardRunner {
         boolean isFirstExecution = !loaded.hasExecutedLastTick();
         var request = new ExecutedTick.Request(
                 shard, loaded.getPosition(), ready.tick(), ready.inputs(), null, loaded.getEarlyNanos());
-        slot.runTask(
+        slot.runAllocatingTask(
                 createTickLauncher(loaded),
-                () -> ExecutedTick.execute(environment, run, loaded.executor, request),
+                () -> {
+                    ExecutedTick executed = ExecutedTick.execute(environment, run, loaded.executor, request);
+                    heap.checkShardBytes(executed.outbox().data().length);
+                    return executed;
+                },
+                ExecutedTick::getHeapBytes,
+                () -> {},
                 executed -> {
                     boolean isUrgent = isFirstExecution
                             || ready.tick() == run.spec().finalTick()
@@ -291,8 +306,7 @@ public final class ShardRunner {
                     }
                     acceptTick(executed, false);
                 },
-                failure ->
-                        faults.handleFailure(ready.tick(), ShardFaults.attributeHeapExhaustion(run.spec(), failure)));
+                failure -> faults.handleFailure(ready.tick(), failure));
     }
 
     private <T> ExecutorSlot.Launcher<T> createTickLauncher(LoadedShard loaded) {

@@ -108,6 +108,14 @@ public final class Replica {
         logBytes += entry.sizeBytes;
     }
 
+    long countResidentBytes() {
+        long sizeBytes = 0;
+        for (int index = entries.size() - 1; index >= 0 && entries.get(index).record != null; index--) {
+            sizeBytes += entries.get(index).sizeBytes;
+        }
+        return sizeBytes;
+    }
+
     /** Drops the in-memory copies of the durable records up to {@code maxTick}. */
     void evictRecords(int maxTick) {
         for (int index = countDurableEntries(maxTick) - 1; index >= 0 && entries.get(index).record != null; index--) {

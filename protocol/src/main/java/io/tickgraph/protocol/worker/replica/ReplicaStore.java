@@ -8,6 +8,7 @@ import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
 import io.tickgraph.storage.StoredCheckpoint;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 
 /** Changes the replicas of one run, and keeps their indexes consistent with their files. */
@@ -83,6 +84,15 @@ public final class ReplicaStore {
     /** Pins the records after {@code tick}, up to {@code maxCount} or the one that reaches {@code maxBytes}. */
     public PinnedRecords pinRecords(int shard, int tick, int maxCount, long maxBytes) {
         return log.pinRecords(replicas[shard].getEntriesAfter(tick, maxCount, maxBytes));
+    }
+
+    /** Returns the size of the records in memory. */
+    public long countResidentBytes() {
+        return Arrays.stream(replicas).mapToLong(Replica::countResidentBytes).sum();
+    }
+
+    public void evictDurableRecords() {
+        Arrays.stream(replicas).forEach(replica -> replica.evictRecords(Integer.MAX_VALUE));
     }
 
     /** Frees the memory of the durable records that no executor is about to replay. */

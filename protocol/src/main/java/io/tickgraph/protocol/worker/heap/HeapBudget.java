@@ -1,0 +1,42 @@
+package io.tickgraph.protocol.worker.heap;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** Divides the part of a worker's heap that is for signals among its runs. */
+public final class HeapBudget {
+    /** A run may exceed its share by half, and the collector rounds a large array up to as much as twice its size. */
+    private static final int HEAP_BYTES_PER_BUDGET_BYTE = 4;
+
+    private static final long MIN_SHARD_LIMIT_BYTES = 1 << 20;
+
+    private final long heapBytes;
+    private final Map<Long, Long> usedBytesByRun = new HashMap<>();
+    private long usedBytes;
+
+    public HeapBudget(long heapBytes) {
+        this.heapBytes = heapBytes;
+    }
+
+    /** Returns the limit of one shard's inbox or outbox, which cannot be spilled in parts. */
+    public static long computeMaxShardBytes(long heapBytes) {
+        return Math.max(MIN_SHARD_LIMIT_BYTES, heapBytes / 8);
+    }
+
+    public void releaseRun(long runId) {
+        updateUsage(runId, 0);
+        usedBytesByRun.remove(runId);
+    }
+
+    long getHeapBytes() {
+        return heapBytes;
+    }
+
+    /** Returns the run's share: what the other runs leave, and at least an equal part. */
+    long updateUsage(long runId, long runBytes) {
+        Long previousBytes = usedBytesByRun.put(runId, runBytes);
+        usedBytes += runBytes - (previousBytes == null ? 0 : previousBytes);
+        long budgetBytes = heapBytes / HEAP_BYTES_PER_BUDGET_BYTE;
+        return Math.max(budgetBytes / usedBytesByRun.size(), budgetBytes - (usedBytes - runBytes));
+    }
+}

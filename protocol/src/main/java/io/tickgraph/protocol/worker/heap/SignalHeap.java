@@ -1,0 +1,183 @@
+package io.tickgraph.protocol.worker.heap;
+
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.worker.replica.RunDirectory;
+import io.tickgraph.protocol.worker.replica.TemporaryFile;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Keeps the signals of one run within its share of the {@link HeapBudget}. From three quarters of the share, it evicts
+ * durable records and spills batches. Above the share, {@link TaskAdmission} starts no tick. Above one and a half times the
+ * share, arriving frames and records are dropped, and fetched again later. Freeing memory needs only the disk and never a
+ * commit, so the run cannot deadlock.
+ *
+ * <p>Only allocations are reported. As in a tracing collector, a scan of the holders finds what is still in use.
+ */
+public final class SignalHeap {
+    private static final long MAX_SPILL_FILE_BYTES = 32L << 20;
+
+    private final Environment environment;
+    private final HeapBudget budget;
+    private final long runId;
+    private final RunDirectory directory;
+    private final Holders holders;
+    private final TaskAdmission admission = new TaskAdmission();
+    private final List<TemporaryFile> spillFiles = new ArrayList<>();
+    private long scanNumber;
+    private long scannedBytes;
+    private long allocatedBytesSinceScan;
+    private long shareBytes;
+    private boolean isScanScheduled;
+    private boolean isSpilling;
+
+    /** The components of a run that hold signals. */
+    public interface Holders {
+        /** Visits every buffer in use at least once, those that are needed soonest first. */
+        void visitBuffers(Consumer<SpillableBytes> visitor);
+
+        long countRecordBytes();
+
+        void evictDurableRecords();
+
+        /** Returns the size of the send queues to the run's peers. */
+        long countQueuedBytes();
+    }
+
+    public SignalHeap(Environment environment, HeapBudget budget, long runId, RunDirectory directory, Holders holders) {
+        this.environment = environment;
+        this.budget = budget;
+        this.runId = runId;
+        this.directory = directory;
+        this.holders = holders;
+        updateShare();
+        environment.scheduleRepeatedly(
+                environment.getSettings().worker().resendIntervalNanos() / 4, this::refreshUsage);
+    }
+
+    public TaskAdmission getAdmission() {
+        return admission;
+    }
+
+    /** Schedules a scan after every eighth of the share. */
+    public void recordAllocation(long sizeBytes) {
+        allocatedBytesSinceScan += sizeBytes;
+        updateShare();
+        if (!isScanScheduled
+                && (allocatedBytesSinceScan > shareBytes / 8 || (!isSpilling && getUsedBytes() > shareBytes))) {
+            isScanScheduled = true;
+            environment.schedule(0, () -> {
+                isScanScheduled = false;
+                scanHolders();
+            });
+        }
+    }
+
+    /** Throws {@link OutOfMemoryError} for an inbox or outbox so large that its copies in transit could fill the heap. Thread-safe. */
+    public void checkShardBytes(long sizeBytes) {
+        long limitBytes = HeapBudget.computeMaxShardBytes(budget.getHeapBytes());
+        if (sizeBytes > limitBytes) {
+            throw new OutOfMemoryError("A shard's signals of one tick have sizeBytes=" + sizeBytes
+                    + ", above this worker's limitBytes=" + limitBytes);
+        }
+    }
+
+    public boolean isOverflowing() {
+        return getUsedBytes() > shareBytes + shareBytes / 2;
+    }
+
+    public boolean hasSpillFiles() {
+        return !spillFiles.isEmpty();
+    }
+
+    /** Runs periodically, because memory is freed and other runs take their shares without notice. */
+    private void refreshUsage() {
+        updateShare();
+        if (getUsedBytes() > shareBytes / 4 || !spillFiles.isEmpty()) {
+            scanHolders();
+        }
+        admission.resumeTasks();
+    }
+
+    private long getUsedBytes() {
+        return scannedBytes + allocatedBytesSinceScan;
+    }
+
+    private void updateShare() {
+        shareBytes = budget.updateUsage(runId, getUsedBytes());
+        admission.setFreeBytes(shareBytes - getUsedBytes());
+    }
+
+    private void scanHolders() {
+        scanNumber++;
+        var resident = new ArrayList<SpillableBytes>();
+        var usedFiles = new HashSet<TemporaryFile>();
+        holders.visitBuffers(buffer -> {
+            if (buffer.scanNumber != scanNumber) {
+                buffer.scanNumber = scanNumber;
+                SpillableBytes.Location location = buffer.findLocation();
+                if (location != null) {
+                    usedFiles.add(location.owner());
+                } else if (buffer.getSizeBytes() > 0) {
+                    resident.add(buffer);
+                }
+            }
+        });
+        spillFiles.stream().filter(file -> !usedFiles.contains(file)).forEach(TemporaryFile::discardFile);
+        spillFiles.retainAll(usedFiles);
+
+        long bufferBytes =
+                resident.stream().mapToLong(SpillableBytes::getSizeBytes).sum();
+        // A queued frame shares the array of its outbox, so it adds memory only once that has been spilled.
+        long batchBytes = bufferBytes + (spillFiles.isEmpty() ? 0 : holders.countQueuedBytes());
+        long spillThresholdBytes = shareBytes - shareBytes / 4;
+        scannedBytes = batchBytes + holders.countRecordBytes();
+        if (scannedBytes > spillThresholdBytes) {
+            holders.evictDurableRecords();
+            scannedBytes = batchBytes + holders.countRecordBytes();
+        }
+        // If records fill the share, the disk is behind, and spilling the last batches would only delay it further.
+        if (scannedBytes > spillThresholdBytes && bufferBytes > shareBytes / 4 && !isSpilling) {
+            spillBuffers(resident.reversed(), Math.min(MAX_SPILL_FILE_BYTES, bufferBytes - shareBytes / 8));
+        }
+        allocatedBytesSinceScan = 0;
+        updateShare();
+        admission.resumeTasks();
+    }
+
+    private void spillBuffers(List<SpillableBytes> candidates, long targetBytes) {
+        var buffers = new ArrayList<SpillableBytes>();
+        for (long sizeBytes = 0;
+                sizeBytes < targetBytes;
+                sizeBytes += buffers.getLast().getSizeBytes()) {
+            buffers.add(candidates.get(buffers.size()));
+        }
+        TemporaryFile file = directory.createTemporaryFile();
+        isSpilling = true;
+        environment.submit(
+                Environment.Lane.DISK,
+                () -> {
+                    var locations = new ArrayList<SpillableBytes.Location>();
+                    for (SpillableBytes buffer : buffers) {
+                        locations.add(buffer.appendToFile(file));
+                    }
+                    return locations;
+                },
+                locations -> {
+                    for (int index = 0; index < buffers.size(); index++) {
+                        buffers.get(index).releaseArray(locations.get(index));
+                    }
+                    spillFiles.add(file);
+                    isSpilling = false;
+                    scanHolders();
+                },
+                failure -> {
+                    file.discardFile();
+                    directory.recordWriteError(failure);
+                    environment.schedule(
+                            environment.getSettings().worker().failureBackoffNanos(), () -> isSpilling = false);
+                });
+    }
+}
