@@ -40,4 +40,5 @@ surplus members never lowers that count. A run's pool takes the racks in turn. T
 demanding two racks would pause a cluster of two racks whenever one is lost.
 
 Blob placement ignores racks, so the first run on a graph copies the files that its replicas lack. `RackTest` cuts off
-a quarter of 16 simulated machines, and the run continues without a pause.
+a quarter of 16 simulated machines, and the run continues without a pause. So did a run on 8 real workers in 4 racks, of
+which two were killed, with the digest of 0.1.0.

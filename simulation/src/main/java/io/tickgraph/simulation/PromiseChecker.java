@@ -65,7 +65,7 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
                     run.getCommittedTick() >= previous.getCommittedTick(),
                     () -> "P4: the committed tick went backward");
             world.checkInvariant(
-                    run.lifecycle().phase() != RunState.FAILED,
+                    run.lifecycle().phase() != RunState.FAILED || isRefutedRecomputation(run),
                     () -> "Run " + run.id() + " failed: " + run.lifecycle().failure());
             if (run.ownership().epoch() > Math.max(1, previous.ownership().epoch())) {
                 world.recordPath("recovery: new run epoch", run.id() + " " + run.ownership());
@@ -89,6 +89,16 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
                         () -> "P1: the snapshot of a wrong recomputation was accepted");
             }
         }
+    }
+
+    /** An audit may find the miscalculation first. The recomputation then fails, and its target starts another. */
+    private boolean isRefutedRecomputation(RunRecord run) {
+        return hasMiscalculation
+                && run.lifecycle().firstSuspectTick().isPresent()
+                && run.submission()
+                        .recomputation()
+                        .filter(purpose -> !purpose.isRetry())
+                        .isPresent();
     }
 
     private void checkStoredSegments(RunRecord previous, RunRecord run) {
