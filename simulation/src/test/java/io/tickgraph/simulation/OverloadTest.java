@@ -44,13 +44,29 @@ class OverloadTest {
     }
 
     @Test
-    void pausesWhileSignalsExceedTheHeapsAndResumesWhenAWorkerJoins() {
+    void completesTakeoverWhileSignalsExceedTheHeapBudgets() {
         try (var script = new ScriptedRun(1, DENSE_VARIANT, 3)) {
-            for (Host worker : script.cluster.workers) {
-                worker.heapBytes = 3400;
-                worker.kill();
-                worker.start();
-            }
+            restartWithHeap(script, 3400);
+            script.runUntilTick(5);
+            script.cluster.workers.getLast().kill();
+            script.runUntilTick(10);
+            script.cluster.workers.getLast().start();
+            script.finishRuns();
+        }
+    }
+
+    private static void restartWithHeap(ScriptedRun script, long heapBytes) {
+        for (Host worker : script.cluster.workers) {
+            worker.heapBytes = heapBytes;
+            worker.kill();
+            worker.start();
+        }
+    }
+
+    @Test
+    void pausesWhileSignalsOfOneShardExceedTheHeapsAndResumesWhenAWorkerJoins() {
+        try (var script = new ScriptedRun(1, DENSE_VARIANT, 3)) {
+            restartWithHeap(script, 1000);
             script.runUntil(
                     "a pause", () -> script.getRun(1).lifecycle().getReason().contains("of heap for signals"));
             int pausedTick = script.getRun(1).getCommittedTick();

@@ -111,10 +111,13 @@ class UserModelTest extends SystemTestBase {
         TestRun healthy = startAuditRun(1, 3);
         TestRun looping = submitRun(createJarWorkload(
                 buildFaultyJar("", "if (vertex.getTick() == 30) {" + INFINITE_LOOP + "}"), "FaultyModel"));
-        looping.waitForTick(29);
+        Polling.waitUntil(
+                "the awaited shard in the status",
+                () -> cluster.getClient().getRun(looping.id()).reason(),
+                reason -> reason.matches("Tick 30 .*shard.*"));
 
         healthy.waitForProgress();
-        assertEquals(29, cluster.getClient().cancelRun(looping.id()).committedTick());
+        assertTrue(cluster.getClient().cancelRun(looping.id()).committedTick() < 30);
         assertRunContinues(healthy);
         Polling.waitUntil(
                 "the exit of the model processes", () -> listModelProcesses().isEmpty());

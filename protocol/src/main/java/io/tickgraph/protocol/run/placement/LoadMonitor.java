@@ -21,7 +21,7 @@ import java.util.stream.DoubleStream;
  * times compare the shards of one worker.
  */
 public final class LoadMonitor {
-    /** A heap holds several ticks of outboxes, inboxes and followers' records; see journal/dense-traffic.md. */
+    /** A worker spills signals only as whole outboxes, and holds a few in transit; see journal/signal-memory.md. */
     private static final int HEAP_BYTES_PER_TRAFFIC_BYTE = 12;
 
     /** The durations of the first ticks measure the JIT compiler and page faults. */
@@ -76,11 +76,12 @@ public final class LoadMonitor {
         lastUpdateNanos = nowNanos;
     }
 
-    /** Returns the heap that the shards of {@code report} need together. */
+    /** Returns the heap that the largest shard of {@code report} needs. */
     public static long estimateHeapBytes(Report.TickReport report) {
         return report.shards().stream()
                 .mapToLong(LoadMonitor::estimateShardHeapBytes)
-                .sum();
+                .max()
+                .orElse(0);
     }
 
     public LoadEstimate getEstimate() {

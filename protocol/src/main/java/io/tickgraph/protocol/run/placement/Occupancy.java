@@ -42,10 +42,14 @@ public final class Occupancy {
         return hasMemory(worker, shard, role -> role.hasExecutor() && !role.isOptionalExecutor());
     }
 
-    /** Returns whether the signals of the worker's primaries have outgrown its heap. */
+    /** Returns whether the signals of one of the worker's primaries have outgrown its heap. */
     boolean exceedsHeap(WorkerState worker) {
-        return sumBytes(worker, -1, ReplicaRole.PRIMARY::equals, view.load()::getHeapBytes)
-                > worker.resources().heapBytes();
+        return getUsage(worker.name()).roles().entrySet().stream()
+                .anyMatch(entry -> entry.getValue() == ReplicaRole.PRIMARY && !fitsHeap(worker, entry.getKey()));
+    }
+
+    boolean fitsHeap(WorkerState worker, int shard) {
+        return view.load().getHeapBytes(shard) <= worker.resources().heapBytes();
     }
 
     /** Returns whether {@code worker} is a member of {@code shard}, or has the disk to become one. */
@@ -129,8 +133,7 @@ public final class Occupancy {
         WorkerState.Resources resources = worker.resources();
         return neededBytes + sumBytes(worker, shard, isCounted, memoryBytes) <= resources.memoryBytes()
                 && neededBytes + machineBytes <= resources.machineMemoryBytes()
-                && view.load().getHeapBytes(shard) + sumBytes(worker, shard, isCounted, view.load()::getHeapBytes)
-                        <= resources.heapBytes();
+                && fitsHeap(worker, shard);
     }
 
     private long sumBytes(

@@ -7,9 +7,7 @@ import io.tickgraph.storage.BlobRef;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Gives every shard, sleeping or not, a primary on an available worker that can rebuild its state. This is the takeover. */
@@ -17,16 +15,11 @@ final class PrimaryRule {
     private final ClusterView view;
     private final Occupancy occupancy;
     private final WorkerScore score;
-    private final Set<String> namesWithHeapShortage;
 
     PrimaryRule(ClusterView view, Occupancy occupancy) {
         this.view = view;
         this.occupancy = occupancy;
         score = new WorkerScore(view, occupancy);
-        namesWithHeapShortage = view.getWorkers().stream()
-                .filter(occupancy::exceedsHeap)
-                .map(WorkerState::name)
-                .collect(Collectors.toSet());
     }
 
     Outcome ensurePrimary(ShardAssignment previous) {
@@ -125,7 +118,7 @@ final class PrimaryRule {
 
     private boolean lacksMemory(WorkerState worker, int shard) {
         return (worker.getReplica(shard).lacksMemory() && worker.health().hasImpairment(WorkerHealth.Impairment.MEMORY))
-                || (namesWithHeapShortage.contains(worker.name()) && occupancy.exceedsHeap(worker));
+                || !occupancy.fitsHeap(worker, shard);
     }
 
     /** Returns whether {@code primary} lacks a graph file or model jar that no reachable process has. */
