@@ -5,6 +5,7 @@ import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.WorkerTiming;
 import io.tickgraph.protocol.message.PeerMessage;
+import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.transfer.TransferPriority;
 import io.tickgraph.protocol.transfer.TransferScheduler;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
@@ -109,10 +110,16 @@ public final class LogSender {
             }
         });
         followers.sort(Comparator.comparingInt(follower -> follower.getValue().checkpointTick));
+        LocalPlacement placement = coordinator.getPlacement();
+        boolean hasSubstitute = followers.stream()
+                .anyMatch(follower -> placement.findRole(shard, follower.getKey()) == Role.SUBSTITUTE);
         for (int index = 0; index < followers.size(); index++) {
             Subscription subscription = followers.get(index).getValue();
-            boolean isMostRecent = index > 0 && index == followers.size() - 1;
-            if (!isMostRecent || !canSkipCheckpoint(shard, subscription.checkpointTick, subscription.position)) {
+            // A substitute has no graph file for a takeover, and one of the other followers is then absent.
+            boolean maySkip = hasSubstitute
+                    ? placement.findRole(shard, followers.get(index).getKey()) == Role.SUBSTITUTE
+                    : index > 0 && index == followers.size() - 1;
+            if (!maySkip || !canSkipCheckpoint(shard, subscription.checkpointTick, subscription.position)) {
                 subscription.checkpointTick = tick;
                 offerCheckpoint(followers.get(index).getKey(), shard);
             }
