@@ -11,6 +11,7 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
  * @param logSyncIntervalNanos the least mean time between two writes of the log
  * @param segmentAgeNanos after which the log continues in a new segment
  * @param resendIntervalNanos the unit of the timeouts of requests to peers
+ * @param lateFrameNanos after a release, when a relayed frame that is still missing is requested by another route
  * @param failureBackoffNanos before a failed disk operation or allocation is repeated
  * @param replaySliceNanos after which a replay that no tick waits for yields its thread
  * @param maxBackgroundReplayNanos after which the replay of a light shard stops yielding the CPU to ticks
@@ -23,6 +24,7 @@ public record WorkerTiming(
         long logSyncIntervalNanos,
         long segmentAgeNanos,
         long resendIntervalNanos,
+        long lateFrameNanos,
         long failureBackoffNanos,
         long replaySliceNanos,
         long maxBackgroundReplayNanos,
@@ -34,6 +36,7 @@ public record WorkerTiming(
             70 * MILLISECOND_NANOS,
             2 * SECOND_NANOS,
             100 * MILLISECOND_NANOS,
+            10 * MILLISECOND_NANOS,
             SECOND_NANOS,
             4 * MILLISECOND_NANOS,
             3 * SECOND_NANOS,

@@ -42,6 +42,9 @@ public sealed interface PeerMessage extends Message {
         }
     }
 
+    /** Asks the sender of a relayed frame of {@code tick} to send it again by another route. */
+    record RerouteFrame(RunGeneration run, int tick) implements PeerMessage {}
+
     /** A frame, whose number is unused, and the address of its receiver. */
     record RoutedFrame(String destination, Batches batches) {}
 

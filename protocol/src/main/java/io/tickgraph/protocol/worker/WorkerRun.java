@@ -150,6 +150,7 @@ final class WorkerRun implements ReplicaStore.Listener {
             case PeerMessage.Batches batches -> tickTasks.collectTasks(() -> exchange.handleBatches(address, batches));
             case PeerMessage.Bundle bundle -> tickTasks.collectTasks(() -> exchange.handleBundle(address, bundle));
             case PeerMessage.FetchBatches fetch -> exchange.handleFetch(address, fetch);
+            case PeerMessage.RerouteFrame request -> exchange.handleReroute(address, request);
             case PeerMessage.Subscribe subscribe -> logSender.handleSubscribe(address, subscribe);
             case PeerMessage.Acknowledgement _ -> peers.handleAcknowledgement(address);
             case PeerMessage.Records records -> receiveRecords(records);

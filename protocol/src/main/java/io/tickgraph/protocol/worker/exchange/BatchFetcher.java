@@ -21,6 +21,7 @@ final class BatchFetcher {
     private final RunDescription run;
     private final CoordinatorView coordinator;
     private final PeerMonitor peers;
+    private final Supplier<List<MissingBatches>> findMissing;
     private final WorkerTiming timing;
     private final Map<String, Long> lastFrameNumbers = new HashMap<>();
     private long lastProgressNanos;
@@ -39,6 +40,7 @@ final class BatchFetcher {
         this.run = run;
         this.coordinator = coordinator;
         this.peers = peers;
+        this.findMissing = findMissing;
         timing = environment.getSettings().worker();
         resetBackoff();
         environment.scheduleRepeatedly(timing.resendIntervalNanos() / 2, () -> {
@@ -68,6 +70,18 @@ final class BatchFetcher {
         }
     }
 
+    /**
+     * Asks twice for the relayed frames of {@code tick} that are late. All were sent before the release of the next tick, so a
+     * short timeout suffices; see journal/frame-relay.md.
+     */
+    void rerouteLateFrames(int tick) {
+        environment.schedule(timing.lateFrameNanos(), () -> {
+            if (requestRerouting(tick)) {
+                environment.schedule(2 * timing.lateFrameNanos(), () -> requestRerouting(tick));
+            }
+        });
+    }
+
     /** Requests all batches from {@code firstTick} on, which went to the former primaries of {@code shards}. */
     void fetchForNewPrimaries(int[] shards, int firstTick) {
         var allSources = new BitSet();
@@ -75,6 +89,19 @@ final class BatchFetcher {
         var fetch = new PeerMessage.FetchBatches(
                 run.generation(), firstTick, Integer.MAX_VALUE, allSources, shards, OptionalLong.empty());
         coordinator.getPlacement().shardsByPrimary.keySet().forEach(address -> peers.sendRequest(address, fetch));
+    }
+
+    private boolean requestRerouting(int tick) {
+        var sources = new BitSet();
+        findMissing.get().stream()
+                .filter(batches -> batches.tick() == tick)
+                .forEach(batches -> sources.or(batches.sources()));
+        coordinator.getPlacement().shardsByPrimary.forEach((address, peerShards) -> {
+            if (!sources.isEmpty() && Arrays.stream(peerShards).anyMatch(sources::get)) {
+                environment.send(address, new PeerMessage.RerouteFrame(run.generation(), tick));
+            }
+        });
+        return !sources.isEmpty();
     }
 
     private void fetchBatches(int tick, List<MissingBatches> missing) {

@@ -29,7 +29,11 @@ final class FrameRelay {
     private final Consumer<PeerMessage.Batches> receiver;
     private final Runnable onForwarded;
     private final TreeMap<Integer, PendingTick> pendingTicks = new TreeMap<>();
-    private Map<String, List<PeerMessage.RoutedFrame>> lastFramesByRelay = Map.of();
+
+    /** This worker's frames of its last two ticks, since a receiver may be one tick behind. */
+    private final TreeMap<Integer, List<PeerMessage.RoutedFrame>> sentFrames = new TreeMap<>();
+
+    private int detourIndex;
 
     private List<String> gridAddresses = List.of();
     private int gridVersion;
@@ -61,14 +65,35 @@ final class FrameRelay {
 
     /** Sends one bundle to every relay, even an empty one, because a relay waits for all of its feeders. */
     void sendFrames(int tick, List<PeerMessage.RoutedFrame> frames) {
-        lastFramesByRelay = groupFrames(frames, frame -> grid.getRelay(frame.destination()));
+        sentFrames.headMap(tick - 1).clear();
+        sentFrames.put(tick, frames);
+        Map<String, List<PeerMessage.RoutedFrame>> framesByRelay =
+                groupFrames(frames, frame -> grid.getRelay(frame.destination()));
         for (String relay : grid.getRelays()) {
             var bundle = new PeerMessage.Bundle(
-                    run.generation(), tick, gridVersion, lastFramesByRelay.getOrDefault(relay, List.of()));
+                    run.generation(), tick, gridVersion, framesByRelay.getOrDefault(relay, List.of()));
             if (relay.equals(ownAddress)) {
                 handleBundle(ownAddress, bundle);
             } else {
                 environment.send(relay, bundle);
+            }
+        }
+    }
+
+    /** Repeats a frame through a worker that was not on its route, because one of those links has stalled. */
+    void rerouteFrame(String destination, int tick) {
+        List<PeerMessage.RoutedFrame> frames = sentFrames.getOrDefault(tick, List.of()).stream()
+                .filter(frame -> frame.destination().equals(destination))
+                .toList();
+        for (int attempt = 0; attempt < gridAddresses.size() && !frames.isEmpty(); attempt++) {
+            detourIndex = (detourIndex + 1) % gridAddresses.size();
+            String detour = gridAddresses.get(detourIndex);
+            if (!detour.equals(ownAddress)
+                    && !detour.equals(destination)
+                    && !detour.equals(grid.getRelay(destination))) {
+                environment.send(
+                        detour, new PeerMessage.Bundle(run.generation(), tick, Order.Release.NO_RELAY, frames));
+                return;
             }
         }
     }
@@ -106,16 +131,18 @@ final class FrameRelay {
         }
         gridVersion = placement.relayVersion;
         gridAddresses = addresses;
-        grid = new RelayGrid(addresses, ownAddress);
+
         var frames = new ArrayList<PeerMessage.RoutedFrame>();
         pendingTicks.values().forEach(pending -> frames.addAll(pending.frames()));
         pendingTicks.clear();
-        lastFramesByRelay.forEach((relay, relayedFrames) -> {
-            if (!addresses.contains(relay)) {
-                frames.addAll(relayedFrames);
-            }
-        });
-        lastFramesByRelay = Map.of();
+        if (!sentFrames.isEmpty()) {
+            sentFrames.lastEntry().getValue().stream()
+                    .filter(frame -> !addresses.contains(grid.getRelay(frame.destination())))
+                    .forEach(frames::add);
+        }
+        sentFrames.clear();
+        grid = new RelayGrid(addresses, ownAddress);
+        detourIndex = addresses.indexOf(ownAddress);
         forwardFrames(frames);
     }
 

@@ -90,6 +90,13 @@ public final class TickExchange implements TickSource {
         }
         finishIfExecuted(released);
         release.shards().forEach(manifest -> onTickReady.accept(manifest.shard()));
+        if (relay.isEnabled(release.relayVersion())
+                && release.shards().stream()
+                        .anyMatch(manifest -> !getInboxes(release.tick() - 1)
+                                .apply(manifest.shard())
+                                .containsAll(manifest.sources()))) {
+            fetcher.rerouteLateFrames(release.tick() - 1);
+        }
     }
 
     public void handleBatches(String address, PeerMessage.Batches batches) {
@@ -99,6 +106,10 @@ public final class TickExchange implements TickSource {
 
     public void handleBundle(String address, PeerMessage.Bundle bundle) {
         relay.handleBundle(address, bundle);
+    }
+
+    public void handleReroute(String address, PeerMessage.RerouteFrame request) {
+        relay.rerouteFrame(address, request.tick());
     }
 
     public void handleFetch(String address, PeerMessage.FetchBatches fetch) {
