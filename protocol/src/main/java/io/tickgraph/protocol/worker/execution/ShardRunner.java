@@ -310,7 +310,8 @@ public final class ShardRunner {
     }
 
     private <T> ExecutorSlot.Launcher<T> createTickLauncher(LoadedShard loaded) {
-        return (task, onSuccess, onFailure) -> tickTasks.addTask(loaded.getLastTickNanos(), task, onSuccess, onFailure);
+        return (task, onSuccess, onFailure) -> tickTasks.addTask(
+                loaded.getPosition().tick() + 1, loaded.getLastTickNanos(), task, onSuccess, onFailure);
     }
 
     private void prepareTick(LoadedShard loaded) {

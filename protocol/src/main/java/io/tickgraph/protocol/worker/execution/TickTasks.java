@@ -1,39 +1,48 @@
 package io.tickgraph.protocol.worker.execution;
 
 import io.tickgraph.protocol.Environment;
-import io.tickgraph.protocol.TaskSubmitter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.function.Consumer;
 
 /**
- * Submits the work of primaries to the compute threads. Tasks that become ready together start with the most expensive
- * shard, so that the threads finish together, and short ones share one wake-up. See journal/tick-tasks.md.
+ * Submits the work of primaries to the compute threads. A free thread takes the earliest tick first, so that no report waits
+ * for early work, and then the most expensive shard, so that the threads finish together. Short tasks share one wake-up.
+ * See journal/tick-tasks.md.
  */
 public final class TickTasks {
     /** Long enough to amortize a wake-up, and short enough to leave the threads balanced. */
     private static final long MAX_GROUP_NANOS = 1_000_000;
 
-    private final TaskSubmitter lanes;
+    private final Environment environment;
     private final int threadCount;
     private final List<Task<?>> readyTasks = new ArrayList<>();
+
+    /** Shared with the compute threads. Each submitted task takes whichever group is first when it starts. */
+    private final Queue<List<Task<?>>> groups =
+            new PriorityBlockingQueue<>(16, Comparator.comparing(List::getFirst, TickTasks::compareTasks));
+
     private boolean isCollecting;
 
-    private record Task<T>(long tickNanos, Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    private record Task<T>(
+            int tick, long tickNanos, Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
         /** Returns the callback. */
         Runnable executeWork() {
             try {
                 T result = work.call();
                 return () -> onSuccess.accept(result);
-            } catch (Exception | OutOfMemoryError failure) {
+            } catch (Exception | Error failure) {
                 return () -> onFailure.accept(failure);
             }
         }
     }
 
-    public TickTasks(TaskSubmitter lanes, int threadCount) {
-        this.lanes = lanes;
+    public TickTasks(Environment environment, int threadCount) {
+        this.environment = environment;
         this.threadCount = threadCount;
     }
 
@@ -52,13 +61,13 @@ public final class TickTasks {
         }
     }
 
-    /** {@code tickNanos} is the duration of the shard's last tick. */
-    <T> void addTask(long tickNanos, Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-        collectTasks(() -> readyTasks.add(new Task<>(tickNanos, work, onSuccess, onFailure)));
+    /** Adds work for {@code tick} of a shard whose last tick took {@code tickNanos}. */
+    <T> void addTask(int tick, long tickNanos, Callable<T> work, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+        collectTasks(() -> readyTasks.add(new Task<>(tick, tickNanos, work, onSuccess, onFailure)));
     }
 
     private void submitReadyTasks(int finishedGroupSize) {
-        readyTasks.sort((first, second) -> Long.compare(second.tickNanos(), first.tickNanos()));
+        readyTasks.sort(TickTasks::compareTasks);
         // Two groups per thread keep all threads busy if this tick is much longer than the last.
         int maxGroupSize = Math.max(finishedGroupSize, readyTasks.size() / (2 * threadCount));
         int startIndex = 0;
@@ -67,6 +76,7 @@ public final class TickTasks {
             groupNanos += readyTasks.get(index).tickNanos();
             if (index + 1 == readyTasks.size()
                     || index + 1 - startIndex == maxGroupSize
+                    || readyTasks.get(index + 1).tick() != readyTasks.get(index).tick()
                     || groupNanos + readyTasks.get(index + 1).tickNanos() > MAX_GROUP_NANOS) {
                 submitGroup(List.copyOf(readyTasks.subList(startIndex, index + 1)));
                 startIndex = index + 1;
@@ -77,10 +87,17 @@ public final class TickTasks {
     }
 
     private void submitGroup(List<Task<?>> group) {
-        lanes.submit(
+        groups.add(group);
+        environment.submit(
                 Environment.Lane.COMPUTE,
-                () -> group.stream().map(Task::executeWork).toList(),
-                callbacks -> collectTasks(() -> callbacks.forEach(Runnable::run), group.size()),
-                failure -> group.forEach(task -> task.onFailure().accept(failure)));
+                () -> groups.remove().stream().map(Task::executeWork).toList(),
+                callbacks -> collectTasks(() -> callbacks.forEach(Runnable::run), callbacks.size()),
+                failure -> environment.halt("Cannot start a tick's tasks: " + failure));
+    }
+
+    private static int compareTasks(Task<?> first, Task<?> second) {
+        return first.tick() == second.tick()
+                ? Long.compare(second.tickNanos(), first.tickNanos())
+                : Integer.compare(first.tick(), second.tick());
     }
 }
