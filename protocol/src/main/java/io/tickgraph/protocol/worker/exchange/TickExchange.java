@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.worker.exchange;
 
+import io.tickgraph.engine.BatchSet;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.PeerMessage;
@@ -21,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,13 +33,17 @@ public final class TickExchange implements TickSource {
     private final Environment environment;
     private final CoordinatorView coordinator;
     private final IntFunction<@Nullable LoadedShard> executors;
-    private final IntConsumer onTickReady;
+    private final IntConsumer onInputsArrived;
 
     /** Runs when no peer waits for this worker any more in the current tick. */
     private final Runnable onFramesSent;
 
     private final SignalHeap heap;
     private final int shardCount;
+
+    /** For each shard, the number of batches that its last tick consumed. */
+    private final int[] lastBatchCounts;
+
     private final BatchSender sender;
     private final FrameRelay relay;
     private final BatchFetcher fetcher;
@@ -60,15 +66,16 @@ public final class TickExchange implements TickSource {
             SignalHeap heap,
             int minRelayWorkerCount,
             IntFunction<@Nullable LoadedShard> executors,
-            IntConsumer onTickReady,
+            IntConsumer onInputsArrived,
             Runnable onFramesSent) {
         this.environment = environment;
         this.coordinator = coordinator;
         this.heap = heap;
         this.executors = executors;
-        this.onTickReady = onTickReady;
+        this.onInputsArrived = onInputsArrived;
         this.onFramesSent = onFramesSent;
         shardCount = run.spec().getShardCount();
+        lastBatchCounts = new int[shardCount];
         sender = new BatchSender(environment, run, coordinator, this::findPrimary, this::receiveLocalOutboxes);
         relay = new FrameRelay(environment, run, coordinator, minRelayWorkerCount, this::receiveFrame, onFramesSent);
         fetcher = new BatchFetcher(environment, run, coordinator, peers, this::findMissingBatches);
@@ -89,7 +96,7 @@ public final class TickExchange implements TickSource {
             successors.put(new Step(manifest.shard(), manifest.previousTick()), released);
         }
         finishIfExecuted(released);
-        release.shards().forEach(manifest -> onTickReady.accept(manifest.shard()));
+        release.shards().forEach(manifest -> onInputsArrived.accept(manifest.shard()));
         if (relay.isEnabled(release.relayVersion())
                 && release.shards().stream()
                         .anyMatch(manifest -> !getInboxes(release.tick() - 1)
@@ -170,11 +177,20 @@ public final class TickExchange implements TickSource {
     }
 
     @Override
+    public @Nullable Supplier<BatchSet> findArrivedBatches(int shard, int tick) {
+        Inbox inbox = inboxesByTick.getOrDefault(tick, Map.of()).get(shard);
+        if (inbox == null || !hasMostBatches(shard, inbox)) {
+            return null;
+        }
+        BitSet sources = inbox.copySources();
+        return () -> inbox.assembleInputs(new long[0], sources, heap).getInbox();
+    }
+
+    @Override
     public void handleOutbox(int shard, int tick) {
         Map<Integer, Inbox> consumed = inboxesByTick.get(tick - 1);
-        if (consumed != null) {
-            consumed.remove(shard);
-        }
+        Inbox inbox = consumed == null ? null : consumed.remove(shard);
+        lastBatchCounts[shard] = inbox == null ? 0 : inbox.getBatchCount();
         LoadedShard primary = findPrimary(shard);
         if (tick < coordinator.getCommittedTick() || primary == null) {
             return;
@@ -250,18 +266,23 @@ public final class TickExchange implements TickSource {
     private void notifyCompleteInboxes(int tick, int[] destinations) {
         fetcher.recordProgress();
         ReleasedTick consumer = releases.get(tick + 1);
-        if (consumer == null) {
-            return;
-        }
+
         Map<Integer, Inbox> inboxes = inboxesByTick.getOrDefault(tick, Map.of());
         for (Integer shard : destinations) {
-            Order.ShardRelease manifest = consumer.manifests.get(shard);
+            Order.ShardRelease manifest = consumer == null ? null : consumer.manifests.get(shard);
             Inbox inbox = inboxes.get(shard);
-            if (manifest != null && inbox != null && inbox.containsAll(manifest.sources())) {
+            if (consumer != null && manifest != null && inbox != null && inbox.containsAll(manifest.sources())) {
                 consumer.lastStartNanos = environment.getNanos();
-                onTickReady.accept(shard);
+                onInputsArrived.accept(shard);
+            } else if (inbox != null && hasMostBatches(shard, inbox)) {
+                onInputsArrived.accept(shard);
             }
         }
+    }
+
+    /** Usually only the frames of the slowest worker's row of the relay grid are then missing. */
+    private boolean hasMostBatches(int shard, Inbox inbox) {
+        return lastBatchCounts[shard] > 0 && 4 * inbox.getBatchCount() >= 3 * lastBatchCounts[shard];
     }
 
     private List<BatchFetcher.MissingBatches> findMissingBatches() {

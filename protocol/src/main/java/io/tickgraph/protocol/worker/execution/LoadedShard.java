@@ -47,6 +47,7 @@ public final class LoadedShard implements AutoCloseable {
     /** The duration of the next tick's early work, or -1 before that work. */
     private long earlyNanos = -1;
 
+    private boolean hasPreparedBatches;
     private long lastTickNanos;
     private long lastTickBytes;
     private long busyNanosSinceCheckpoint;
@@ -140,6 +141,15 @@ public final class LoadedShard implements AutoCloseable {
         return Math.max(0, earlyNanos);
     }
 
+    boolean hasPreparedBatches() {
+        return hasPreparedBatches;
+    }
+
+    void recordBatchPreparation(long durationNanos) {
+        hasPreparedBatches = true;
+        earlyNanos += durationNanos;
+    }
+
     void recordPreparation(long durationNanos) {
         earlyNanos = durationNanos;
     }
@@ -162,6 +172,7 @@ public final class LoadedShard implements AutoCloseable {
             unsealedRows.add(executed.output());
         }
         earlyNanos = -1;
+        hasPreparedBatches = false;
         lastTickNanos = executed.getBusyNanos();
         busyNanosSinceCheckpoint += lastTickNanos;
     }

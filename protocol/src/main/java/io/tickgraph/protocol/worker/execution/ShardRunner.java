@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.worker.execution;
 
+import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ExecutorLostException;
 import io.tickgraph.protocol.Environment;
@@ -19,6 +20,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class ShardRunner {
     /** A larger record fills packets of its own, so it gains nothing by waiting for later ones. */
     private static final int MAX_UNVERIFIED_RECORD_BYTES = 256 << 10;
+
+    /** The batches of a shorter tick take less time than a task of their own. */
+    private static final long MIN_EARLY_BATCHES_TICK_NANOS = 700_000;
 
     private static final int PRIMARY_SLICE_FACTOR = 12;
     private static final int MAX_SLICE_RECORDS = 256;
@@ -213,14 +218,23 @@ public final class ShardRunner {
         } else if (isBehindLog) {
             replayLog(loaded);
         } else if (canExecute) {
-            TickSource.ReadyTick ready = store.getLog().isCongested() ? null : ticks.findReadyTick(shard, lastTick);
-            if (ready != null) {
-                executeTick(loaded, ready);
-            } else if (loaded.needsPreparation()) {
-                prepareTick(loaded);
-            } else if (verificationDeadlineTick != NO_DEADLINE) {
-                verifyState(loaded);
-            }
+            advancePrimary(loaded);
+        }
+    }
+
+    private void advancePrimary(LoadedShard loaded) {
+        TickSource.ReadyTick ready = store.getLog().isCongested()
+                ? null
+                : ticks.findReadyTick(shard, loaded.getPosition().tick());
+        Supplier<BatchSet> batches = ready == null ? findEarlyBatches(loaded) : null;
+        if (ready != null) {
+            executeTick(loaded, ready);
+        } else if (loaded.needsPreparation()) {
+            runEarlyWork(loaded, loaded.executor::prepareNextTick, loaded::recordPreparation);
+        } else if (batches != null) {
+            runEarlyWork(loaded, () -> loaded.executor.prepareBatches(batches.get()), loaded::recordBatchPreparation);
+        } else if (verificationDeadlineTick != NO_DEADLINE) {
+            verifyState(loaded);
         }
     }
 
@@ -314,15 +328,23 @@ public final class ShardRunner {
                 loaded.getPosition().tick() + 1, loaded.getLastTickNanos(), task, onSuccess, onFailure);
     }
 
-    private void prepareTick(LoadedShard loaded) {
+    private @Nullable Supplier<BatchSet> findEarlyBatches(LoadedShard loaded) {
+        boolean isWorthTask = loaded.getLastTickNanos() >= MIN_EARLY_BATCHES_TICK_NANOS
+                && replica.getLastRecordBytes() <= MAX_UNVERIFIED_RECORD_BYTES;
+        return isWorthTask && !loaded.hasPreparedBatches()
+                ? ticks.findArrivedBatches(shard, loaded.getPosition().tick())
+                : null;
+    }
+
+    private void runEarlyWork(LoadedShard loaded, Runnable work, Consumer<Long> recordDuration) {
         slot.runTask(
                 createTickLauncher(loaded),
                 () -> {
                     long startNanos = environment.getNanos();
-                    loaded.executor.prepareNextTick();
+                    work.run();
                     return environment.getNanos() - startNanos;
                 },
-                loaded::recordPreparation,
+                recordDuration,
                 failure -> faults.handleFailure(loaded.getPosition().tick() + 1, failure));
     }
 
