@@ -71,9 +71,10 @@ record CaptureWriter(
             if (column.getIndex() < header.fieldCount()) {
                 digest += StateDigest.sumTerms(vertexIds, column.getIndex(), values, salts, rowCount);
             }
-            PagePacker.packPage(values, rowCount, output);
-            remainingChecksums[column.getIndex()] -=
-                    CheckedArray.sumTerms(pages.getSizeShift(column), values, 0, rowCount);
+            if (PagePacker.packPage(values, rowCount, output) > 0) {
+                remainingChecksums[column.getIndex()] -=
+                        CheckedArray.sumTerms(pages.getSizeShift(column), values, 0, rowCount);
+            }
         }
         if (header.hasVertexIds()) {
             long previousId = firstVertex == 0 ? 0 : graph.getVertexId(firstVertex - 1);

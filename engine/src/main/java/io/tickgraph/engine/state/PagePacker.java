@@ -18,7 +18,8 @@ final class PagePacker {
         return 1 + IndexSet.countWords(count * bitWidth) * Long.BYTES;
     }
 
-    static void packPage(long[] values, int count, ByteBuffer output) {
+    /** Returns the bit width. */
+    static int packPage(long[] values, int count, ByteBuffer output) {
         long usedBits = 0;
         for (int row = 0; row < count; row++) {
             usedBits |= values[row];
@@ -39,6 +40,7 @@ final class PagePacker {
         if (filledBits > 0) {
             output.putLong(word);
         }
+        return bitWidth;
     }
 
     /** Returns a value of the page at {@code pageOffset}. At least 8 bytes of {@code input} must follow the page. */

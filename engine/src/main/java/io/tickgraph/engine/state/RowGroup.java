@@ -3,6 +3,7 @@ package io.tickgraph.engine.state;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * A reusable buffer for reading one row group of a capture. It has a packed page per column, then a page with the
@@ -49,13 +50,15 @@ final class RowGroup {
     /** Reads a page into {@code values}, and stores it in an unmodified column from {@code firstVertex}. */
     void unpackPage(int page, long[] values, StateColumn column, int firstVertex) {
         int bitWidth = bitWidths[page];
+        if (bitWidth == 0) {
+            Arrays.fill(values, 0, rowCount, 0);
+            return;
+        }
         int pageOffset = pageOffsets[page];
         for (int row = 0; row < rowCount; row++) {
             values[row] = PagePacker.unpackValue(buffer, pageOffset, bitWidth, row);
         }
-        if (bitWidth > 0) {
-            column.ensureFits(-1L >>> (Long.SIZE - bitWidth));
-            column.initializeRange(firstVertex, values, rowCount);
-        }
+        column.ensureFits(-1L >>> (Long.SIZE - bitWidth));
+        column.initializeRange(firstVertex, values, rowCount);
     }
 }
