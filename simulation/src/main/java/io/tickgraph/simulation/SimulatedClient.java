@@ -108,7 +108,9 @@ final class SimulatedClient {
         if (state.graphs().isEmpty()) {
             uploadGraph(service, 0);
         } else if (run == null) {
-            submitRun(service, RUN_REQUEST, Optional.empty());
+            if (state.catalog().pages().isEmpty()) {
+                submitRun(service, RUN_REQUEST, Optional.empty());
+            }
         } else if (run.lifecycle().isPausedByUser() != pausesRun
                 && !run.lifecycle().phase().isTerminal()) {
             service.proposeCommand(new Command.SetPaused(run.id(), pausesRun), _ -> {});

@@ -35,6 +35,7 @@ final class SimulatedCluster implements AutoCloseable {
     final Set<Integer> selfAuditedShards = new TreeSet<>();
     int minRelayWorkerCount;
 
+    int residentRunCount = CoordinatorSettings.DEFAULT_RESIDENT_RUN_COUNT;
     long checkpointBytesPerSecond = WorkerSettings.DEFAULT_CHECKPOINT_BYTES_PER_SECOND;
 
     private final Map<String, Host> hosts = new TreeMap<>();
@@ -71,7 +72,8 @@ final class SimulatedCluster implements AutoCloseable {
                             host.disk,
                             engine,
                             commitLog.createView(process),
-                            new CoordinatorSettings(process.identity, listCoordinatorAddresses(), 0)));
+                            new CoordinatorSettings(
+                                    process.identity, listCoordinatorAddresses(), 0, residentRunCount)));
         }
     }
 

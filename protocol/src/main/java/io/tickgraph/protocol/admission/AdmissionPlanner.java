@@ -40,6 +40,7 @@ public final class AdmissionPlanner {
     private ClusterState state;
     private Reservations reservations;
     private long firstBlockedRunId;
+    private boolean isBackfillStopped;
 
     /** Returns the workers, one per machine, on which a new run would be fastest. */
     @FunctionalInterface
@@ -105,7 +106,9 @@ public final class AdmissionPlanner {
         if (obstacle.isPresent()) {
             return obstacle.get();
         }
-        if (commandsByRun.size() == MAX_STARTED_RUN_COUNT
+        boolean isNewUserRun = !run.isInternal() && !run.lifecycle().isSuspended();
+        if ((isBackfillStopped && isNewUserRun)
+                || commandsByRun.size() == MAX_STARTED_RUN_COUNT
                 || blockedCountsByOwner.getOrDefault(owner, 0) >= MAX_BLOCKED_RUN_COUNT) {
             return "Waiting for the runs ahead of it in the queue.";
         }
@@ -115,7 +118,10 @@ public final class AdmissionPlanner {
             return STARTING_REASON;
         }
         blockedCountsByOwner.merge(owner, 1, Integer::sum);
-        firstBlockedRunId = firstBlockedRunId == 0 ? run.id() : firstBlockedRunId;
+        if (firstBlockedRunId == 0) {
+            firstBlockedRunId = run.id();
+            isBackfillStopped = shortage.isPresent() && preemption.awaitsUnpreemptibleRuns(state, run);
+        }
         return shortage.orElse("Waiting for another run to load its graph on the same workers.");
     }
 

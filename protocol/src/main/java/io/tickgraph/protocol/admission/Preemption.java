@@ -62,6 +62,23 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) 
         return List.copyOf(suspensions.values());
     }
 
+    /**
+     * Returns whether {@code run} waits only for runs that are storing their final state, or that overtook it and have
+     * become too costly to discard. Further backfilling could replace those without end.
+     */
+    boolean awaitsUnpreemptibleRuns(ClusterState state, RunRecord run) {
+        List<Command> deletions = state.getLiveRuns().stream()
+                .filter(other -> other.lifecycle().stall().isEmpty()
+                        && state.getUserRun(other).id() != state.getUserRun(run).id())
+                .filter(other -> other.lifecycle().phase().isTerminal()
+                        ? other.lifecycle().isActive()
+                        : other.submission().admission().overtakenRunId() == run.id() && !isCheapToRecompute(other))
+                .<Command>map(other -> new Command.DeleteRun(other.id()))
+                .toList();
+        ClusterState laterState = STATE_MACHINE.apply(state, new Command.Batch(deletions));
+        return !deletions.isEmpty() && fitsAfter(laterState, run, findSuspensions(laterState, run));
+    }
+
     Command createSuspension(RunRecord run, Lifecycle.Suspension level, String reason) {
         int tick = run.getCommittedTick();
         RunEvent.Type type = level == Lifecycle.Suspension.NONE ? RunEvent.Type.RESUME : RunEvent.Type.PREEMPTION;

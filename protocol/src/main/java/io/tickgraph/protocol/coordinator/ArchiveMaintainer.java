@@ -74,14 +74,17 @@ final class ArchiveMaintainer {
         }
     }
 
+    boolean needsRepair(RunBlobs run) {
+        return run.snapshots().stream().flatMap(List::stream).anyMatch(this::isLost)
+                || (run.recomputesOutputs() && run.outputParts().stream().anyMatch(this::isLost));
+    }
+
     /** A run is repaired only while it is in the commit log. */
     private void restoreDamagedRuns(ClusterState state, RunCatalog.Page page) {
         Set<Long> runIds = references
                 .streamPageRuns(page)
-                .filter(run -> run.snapshots().stream().flatMap(List::stream).anyMatch(this::isLost)
-                        || (run.recomputesOutputs()
-                                && run.outputParts().stream().anyMatch(this::isLost)))
-                .map(RunBlobs::runId)
+                .filter(this::needsRepair)
+.map(RunBlobs::runId)
                 .collect(Collectors.toSet());
         if (!runIds.isEmpty()) {
             runCatalog.restoreRuns(state.catalog(), page, runIds::contains);

@@ -34,7 +34,7 @@ final class CatalogMaintainer {
         this.maxResidentRunCount = maxResidentRunCount;
     }
 
-    void maintainCatalog(ClusterState state) {
+    void maintainCatalog(ClusterState state, Predicate<RunBlobs> needsRepair) {
         // Format version 1 does not record when a run has changed.
         if (isBusy || state.isVersionOne()) {
             return;
@@ -44,7 +44,7 @@ final class CatalogMaintainer {
                 .toList();
         if (exceedsLimits(candidates)) {
             candidates = candidates.stream()
-                    .filter(state::isSettled)
+                    .filter(run -> state.isSettled(run) && !needsRepair.test(run.listBlobs()))
                     .sorted(Comparator.comparingLong(RunRecord::changeSequence))
                     .toList();
         }

@@ -116,7 +116,7 @@ public final class Coordinator implements Node, ClusterService {
             if (isActingLeader()) {
                 references.loadPages(log.getLocalState().catalog());
                 historyMaintainer.maintainHistories(log.getLocalState());
-                catalogMaintainer.maintainCatalog(log.getLocalState());
+                catalogMaintainer.maintainCatalog(log.getLocalState(), archiveMaintainer::needsRepair);
             }
         });
         environment.scheduleRepeatedly(SECOND_NANOS, () -> {

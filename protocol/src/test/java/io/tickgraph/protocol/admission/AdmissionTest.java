@@ -86,6 +86,19 @@ class AdmissionTest {
     }
 
     @Test
+    void stopsBackfillingWhileOnlyEndedRunsDelayTheFirstRun() {
+        submitRun(30);
+        scheduleRuns();
+        fixture.applyCommand(new Command.CancelRun(1));
+        long largeId = submitRun(70);
+        long smallId = submitRun(30);
+        assertReason(scheduleRuns(), smallId, "runs ahead");
+        fixture.updateRun(1, new RunChange.Retire());
+        scheduleRuns();
+        assertActiveRuns(largeId);
+    }
+
+    @Test
     void highPriorityPreemptsTheFewestAndLowestRuns() {
         long lowId = submitRun("", Priority.LOW, 25, 0);
         submitRun(25);
