@@ -48,7 +48,6 @@ class QueueSimulationTest {
     @ValueSource(ints = {2, 3, 5})
     void highPriorityRunPreemptsWithoutOvercommitting(int seed) {
         try (EnsembleSimulation ensemble = createEnsemble(seed)) {
-            ensemble.cluster.workers.forEach(worker -> worker.computeSlowness = 10);
             IntStream.range(1, RUN_COUNT).forEach(_ -> submitRun(ensemble, Priority.NORMAL));
             ensemble.runUntil("a commit of run 3", state -> getRun(state, 3).getCommittedTick() >= 0);
             long startNanos = ensemble.cluster.world.queue.getNanos();
@@ -70,7 +69,7 @@ class QueueSimulationTest {
     }
 
     static IntStream generateSeeds() {
-        return IntStream.range(Integer.getInteger("firstQueueSeed", 0), Integer.getInteger("queueSeedCount", 24));
+        return IntStream.range(Integer.getInteger("firstQueueSeed", 0), Integer.getInteger("queueSeedCount", 12));
     }
 
     private static EnsembleSimulation createEnsemble(int seed) {

@@ -119,7 +119,7 @@ public final class LocalDisk implements Disk {
 
     @Override
     public long getFreeBytes() throws IOException {
-        return Math.min(fileStore.getUsableSpace(), quota.getFreeBytes());
+        return quota.updateFreeBytes(fileStore.getUsableSpace());
     }
 
     @Override

@@ -50,10 +50,12 @@ public final class OvercommitResolver {
     }
 
     /** The caller must propose the result, because the timers record it. */
-    public Optional<Command> planSuspension() {
+    public Optional<Command> planCommand() {
         return timers.hasSuspensionWithin(STALL_TIMEOUT_NANOS) || capacity.machines.isEmpty()
                 ? Optional.empty()
-                : resolveMemoryStall().or(this::resolveDiskExcess);
+                : resolveMemoryStall()
+                        .or(() -> SnapshotEviction.planEviction(state, capacity, timers))
+                        .or(this::resolveDiskExcess);
     }
 
     private Optional<Command> resolveMemoryStall() {
@@ -111,13 +113,13 @@ public final class OvercommitResolver {
         return Optional.empty();
     }
 
-    /** The reservation grows by half with each suspension, so that a run is suspended only a few times. */
+    /** The reservation grows by a quarter with each suspension, so that a run is suspended only a few times. */
     private Command suspendForDisk(RunRecord run, Lifecycle.Suspension level) {
         timers.delayResumption(run);
         long usedBytes = capacity.measureDiskBytes(run);
         var admission = new Admission(
                 0,
-                Math.max(run.submission().admission().minDiskBytes(), usedBytes * 3 / 2 / capacity.getCopyCount(run)));
+                Math.max(run.submission().admission().minDiskBytes(), usedBytes * 5 / 4 / capacity.getCopyCount(run)));
         String reason = "The run uses " + ClusterCapacity.formatSize(usedBytes + capacity.measureOutputBytes(run))
                 + " of disk, which exceeds its estimate";
         return new Command.Batch(List.of(

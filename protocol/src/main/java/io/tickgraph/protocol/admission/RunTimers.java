@@ -13,7 +13,11 @@ public final class RunTimers {
     /** The time in which a stalled run takes the freed resources, and the heartbeats show that. */
     private static final long RESUME_DELAY_NANOS = 10 * SECOND_NANOS;
 
+    /** The time that a client has to download a snapshot that was recomputed for it. */
+    private static final long DOWNLOAD_NANOS = 600 * SECOND_NANOS;
+
     private final Map<Long, Long> suspensionNanosByRun = new HashMap<>();
+    private final Map<Long, Long> recomputationNanosByRun = new HashMap<>();
     private Map<Long, Long> stallStartNanosByRun = Map.of();
     private long nowNanos;
 
@@ -23,6 +27,15 @@ public final class RunTimers {
                 .filter(run -> run.lifecycle().stall().isPresent())
                 .collect(Collectors.toMap(RunRecord::id, run -> stallStartNanosByRun.getOrDefault(run.id(), nowNanos)));
         suspensionNanosByRun.values().removeIf(nanos -> nowNanos - nanos > RESUME_DELAY_NANOS);
+        state.runs()
+                .forEach(run -> run.submission()
+                        .recomputation()
+                        .ifPresent(purpose -> recomputationNanosByRun.put(purpose.targetRunId(), nowNanos)));
+        recomputationNanosByRun.values().removeIf(nanos -> nowNanos - nanos > DOWNLOAD_NANOS);
+    }
+
+    boolean wasRecomputedRecently(RunRecord run) {
+        return recomputationNanosByRun.containsKey(run.id());
     }
 
     boolean isStalledFor(RunRecord run, long durationNanos) {

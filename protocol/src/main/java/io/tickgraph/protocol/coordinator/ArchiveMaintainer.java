@@ -84,7 +84,7 @@ final class ArchiveMaintainer {
         Set<Long> runIds = references
                 .streamPageRuns(page)
                 .filter(this::needsRepair)
-.map(RunBlobs::runId)
+                .map(RunBlobs::runId)
                 .collect(Collectors.toSet());
         if (!runIds.isEmpty()) {
             runCatalog.restoreRuns(state.catalog(), page, runIds::contains);

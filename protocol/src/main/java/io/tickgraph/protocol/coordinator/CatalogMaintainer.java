@@ -3,6 +3,7 @@ package io.tickgraph.protocol.coordinator;
 import io.tickgraph.protocol.CommitLog;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.RunBlobs;
 import io.tickgraph.protocol.state.RunCatalog;
 import io.tickgraph.protocol.state.RunRecord;
 import java.util.Comparator;

@@ -68,7 +68,7 @@ final class RunScheduler {
         if (environment.getNanos() - lastResolutionNanos > RETRY_INTERVAL_NANOS) {
             lastResolutionNanos = environment.getNanos();
             new OvercommitResolver(state, services.directory().getUsableWorkers(), timers, environment.getEpochMillis())
-                    .planSuspension()
+                    .planCommand()
                     .ifPresent(command -> services.commitLog().propose(command, _ -> {}));
         }
         // The id of a recomputation that is only predicted may go to another run.

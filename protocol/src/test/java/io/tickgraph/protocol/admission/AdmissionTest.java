@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.WorkerCapacity;
 import io.tickgraph.protocol.directory.WorkerView;
+import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.protocol.state.Priority;
@@ -204,6 +205,29 @@ class AdmissionTest {
     }
 
     @Test
+    void dropsFinalSnapshotOfAFinishedRunOnlyUnderDiskPressure() {
+        long finishedId = submitRun("", Priority.NORMAL, 1, 300);
+        scheduleRuns();
+        otherDiskBytes = 300 * MIB;
+        var commit = (RunChange.Commit) StateFixture.createCommit(0, 10);
+        var snapshot = new Archive.Snapshot(commit.frontier(), List.of(new BlobRef("1".repeat(64), otherDiskBytes)));
+        fixture.updateRun(
+                finishedId,
+                commit,
+                new RunChange.Complete(),
+                new RunChange.AddSnapshot(snapshot),
+                new RunChange.Retire());
+        long runId = submitRun(1);
+        scheduleRuns();
+        for (long sizeMib : new long[] {300, 400}) {
+            assertEquals(1, fixture.getRun(finishedId).archive().snapshots().size());
+            diskBytesByRun.put(runId, sizeMib * MIB);
+            resolveOvercommitAfter(1);
+        }
+        assertEquals(List.of(), fixture.getRun(finishedId).archive().snapshots());
+    }
+
+    @Test
     void stopsRunWhoseOutputsFillTheDisk() {
         submitRun(1);
         scheduleRuns();
@@ -233,7 +257,8 @@ class AdmissionTest {
                 false,
                 new long[] {stateMib * MIB},
                 new long[] {memoryMib * MIB},
-                Optional.empty());
+                Optional.empty(),
+                stateMib * MIB / 20);
         fixture.applyCommand(new Command.SubmitRun(
                 "request-" + runId, 0, spec, 1, Optional.empty(), new RunLabels("", owner, priority)));
         return runId;
@@ -261,7 +286,7 @@ class AdmissionTest {
         nowNanos += delaySeconds * SECOND_NANOS;
         timers.advanceTime(fixture.state, nowNanos);
         new OvercommitResolver(fixture.state, listWorkers(), timers, 0)
-                .planSuspension()
+                .planCommand()
                 .ifPresent(fixture::applyCommand);
     }
 
