@@ -1,5 +1,7 @@
 # What finished runs cost the coordinators
 
+The restoration of histories and the size limits below are superseded by [history-offloading.md](history-offloading.md).
+
 ## Problem
 
 Every finished run kept its tick summaries and events in the replicated state. A synthetic state of 200 runs, each with

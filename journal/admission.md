@@ -1,0 +1,43 @@
+# Admission, fair sharing and pre-emption
+
+## Problem
+
+The queue was first in, first out, and gave no reason. A run that could never fit blocked it. Disk was compared with the free space of the
+moment, so three dense runs were admitted together, filled the disks, deadlocked, and paused a run that needed 5 MiB.
+
+## Choices
+
+Only the chosen options were built.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where reservations live | In the commit log; or derived from estimates, placements and heartbeats | Derived. Placements change at every takeover, and any coordinator can explain the queue by running the same planner |
+| What pre-emption frees | Everything, after a snapshot; or only memory | Memory. A snapshot of heavy state takes minutes. Replicas go only if disk is short and the run is cheap to recompute |
+| Starvation by backfilling | Run-time estimates; an age limit; or letting the overtaken run pre-empt | The last. Run times are unknown, and with an age limit a run that waits for a two-day job blocks everyone |
+| Fair shares | Order only; or pre-emption too | Order only, because a run should stop only for a priority |
+| Two runs that lack memory | Each run decides to yield; or the leader suspends one | The leader. It replaced the yielding in the run coordinator |
+
+## The disk estimate
+
+The old estimate had the log limit of 1 MiB per shard and nothing for traffic. Peak use per copy, with 1 million people on three local machines
+(`benchmarks/driver/disk_use.py`, one run each, before the final snapshot):
+
+| Run | Old estimate, MB | Peak, MB | Ratio |
+|---|--:|--:|--:|
+| `dense`, cut fraction 0.9, 6 ticks | 782 | 1,940 | 0.40 |
+| `dense`, 60 ticks | 451 | 1,281 | 0.35 |
+| `endemic`, 1,000 ticks | 446 | 319 | 1.40 |
+| `endemic`, 20 ticks | 446 | 138 | 3.24 |
+
+The new one adds two ticks of the highest possible traffic, and limits the log to what the run's ticks can write. No static estimate can know how
+many vertices send, so a reservation follows the measured use after 64 ticks. docs/sizing.md has the new ratios.
+
+## What went wrong
+
+- A suspended run reports no shortage, and a run without a shortage cancels its recovery. A recovery that pre-empted its own target was therefore
+  cancelled and restarted forever, in 5 of 400 simulation seeds.
+- With one dense run at a time, two of three completed. The third did not fit: each final snapshot holds the last outbox, 204 MB per copy, and stayed.
+  It also paused the small run for 6 s before it was evicted. Hence two more rules: recomputable snapshots are dropped under pressure, and a worker
+  refuses a large run's writes while a sixteenth of its size is still free.
+- Runs that are storing their final state cannot be pre-empted, and a sweep of short runs always has some. By reasoning, that could starve a large
+  run, so backfilling stops while such runs are all that it waits for.
