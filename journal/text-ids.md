@@ -51,3 +51,9 @@ of 20 to 37. The four cases ran alternately, three times.
 | 9 digits | 26.1, 30.9, 30.1 | 4.7 | 190, 0 |
 | `P` and 9 digits | 30.9, 34.4, 32.1 | 7.7 | 305, 80 |
 | 32 hexadecimal digits | 37.6, 37.1, 35.2 | 9.9 | 388, 162 |
+
+With `-Xmx400m`, one run each took 27 s for integers and 52 s for the hexadecimal ids, at a load average of 45.
+
+`reference` with one tick and one state export, at the same load, took 10.8, 9.6 and 7.6 s in 0.1.0, 9.0, 9.8 and 8.2 s
+with integers, and 24.1, 27.4 and 22.5 s with the hexadecimal ids, which are looked up and sorted. `graph export` to CSV
+took 4.8 s and 33.8 s (one run each); it does a binary search for every endpoint. 400 million ids were not run.

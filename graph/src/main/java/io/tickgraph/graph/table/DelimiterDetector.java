@@ -37,7 +37,7 @@ final class DelimiterDetector {
         for (Row row : sample.splitRows(delimiter)) {
             if (row.fields().length > 1 || (delimiter == Delimiter.WHITESPACE && row.mayHaveNumericIds())) {
                 scoreByFieldCount.merge(
-                        row.fields().length, row.mayHaveNumericIds() ? NUMERIC_ROW_SCORE : 1, Long::sum);
+                        row.fields().length, row.mayHaveNumericIds() && !containsTab(row) ? NUMERIC_ROW_SCORE : 1, Long::sum);
             }
         }
         List<String> firstFields =
@@ -47,6 +47,11 @@ final class DelimiterDetector {
                 && hints.isKnownHeader().test(firstFields);
         return scoreByFieldCount.values().stream().max(Long::compare).orElse(0L)
                 + (splitsKnownHeader ? KNOWN_HEADER_SCORE : 0);
+    }
+
+    /** A tab inside a field shows that a comma has split a number such as 31,220 instead of the row. */
+    private static boolean containsTab(Row row) {
+        return Arrays.stream(row.fields()).anyMatch(field -> field.indexOf('\t') >= 0);
     }
 
     /** Rejects a file without a header if another delimiter splits its text ids as consistently as {@code delimiter}. */
@@ -62,6 +67,7 @@ final class DelimiterDetector {
                     && rows.stream()
                             .allMatch(row ->
                                     row.fields().length == rows.getFirst().fields().length)
+                    && !rows.getFirst().getField(0).equals(firstRow.getField(0) + delimiter.getCharacter())
                     && !Arrays.equals(rows.getFirst().fields(), firstRow.fields())) {
                 throw firstRow.createError("the separator could be " + delimiter.getOptionValue() + " or "
                         + other.getOptionValue() + ". " + hints.content().delimiterAdvice);

@@ -1,4 +1,5 @@
 package io.tickgraph.graph.table;
+import java.util.Locale;
 
 import io.tickgraph.api.InvalidInputException;
 import java.util.Arrays;
@@ -44,9 +45,9 @@ final class HeaderDetector {
         var detector = new HeaderDetector(rows, knownIndex, hints.content());
         if (detector.rowsBelow.stream().noneMatch(Row::mayHaveNumericIds)) {
             rows.subList(0, knownIndex).forEach(detector::checkTitle);
-            if (hasHeader == null && detector.hasNamesLikeIds()) {
-                throw detector.createAmbiguityError();
-            }
+        }
+        if (hasHeader == null && detector.hasNamesLikeIds()) {
+            throw detector.createAmbiguityError();
         }
         return knownIndex;
     }
@@ -146,7 +147,7 @@ final class HeaderDetector {
     private static String computePattern(String field) {
         return HEXADECIMAL.matcher(field).matches()
                 ? "f".repeat(field.length())
-                : DIGITS.matcher(field).replaceAll("0");
+                : DIGITS.matcher(field).replaceAll("0").toLowerCase(Locale.ROOT);
     }
 
     /** Returns the columns that conventionally hold the ids. */

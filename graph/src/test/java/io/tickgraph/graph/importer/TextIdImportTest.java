@@ -35,6 +35,7 @@ final class TextIdImportTest extends ImportFixture {
         return Stream.of(
                 Arguments.of("source,target\nP001,P002\nP002,P003\n", "P001>P002|P002>P003"),
                 Arguments.of("P001,P002\nP003,P004\n", "P001>P002|P003>P004"),
+                Arguments.of("p1, p2\nP3, P4\n", "P3>P4|p1>p2"),
                 Arguments.of("alice bob\nbob carol\n", "alice>bob|bob>carol"),
                 Arguments.of("case,contact\nP1,P2\nP3,P4\n", "P1>P2|P3>P4"),
                 Arguments.of("0,1\nP1,P2\n", "P1>P2"),
@@ -96,6 +97,8 @@ final class TextIdImportTest extends ImportFixture {
 
     @Test
     void rejectsOtherAmbiguousLines() throws IOException {
+        assertRejected(createDirectedOptions("node1,node2,0.5,3\nnode2,node7,1,4\n"), "line 1", "--no-header");
+        assertRejected(createDirectedOptions("1,200\t3,400\n5,600\t7,800\n"), "line 1", "tab or comma");
         assertRejected(createDirectedOptions("a,b\nfrom,to\nc,d\n"), "line 1", "title");
         assertRejected(createDirectedOptions("source,target\na,b\nsource,target\n"), "line 3", "repeated header");
         assertRejected(createDirectedOptions("#a,b\nb,c\nc,d\n"), "line 1", "comment or data");
