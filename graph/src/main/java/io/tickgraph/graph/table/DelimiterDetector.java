@@ -37,7 +37,9 @@ final class DelimiterDetector {
         for (Row row : sample.splitRows(delimiter)) {
             if (row.fields().length > 1 || (delimiter == Delimiter.WHITESPACE && row.mayHaveNumericIds())) {
                 scoreByFieldCount.merge(
-                        row.fields().length, row.mayHaveNumericIds() && !containsTab(row) ? NUMERIC_ROW_SCORE : 1, Long::sum);
+                        row.fields().length,
+                        row.mayHaveNumericIds() && !containsTab(row) ? NUMERIC_ROW_SCORE : 1,
+                        Long::sum);
             }
         }
         List<String> firstFields =

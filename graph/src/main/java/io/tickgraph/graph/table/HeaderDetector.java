@@ -1,9 +1,9 @@
 package io.tickgraph.graph.table;
-import java.util.Locale;
 
 import io.tickgraph.api.InvalidInputException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
