@@ -47,15 +47,23 @@ final class BatchFetcher {
             if (environment.getNanos() - lastProgressNanos >= delayNanos) {
                 recordProgress();
                 delayNanos = Math.min(delayNanos + timing.resendIntervalNanos() / 2, timing.getPeerTimeoutNanos());
-                findMissing.get().stream()
-                        .collect(Collectors.groupingBy(MissingBatches::tick))
-                        .forEach(this::fetchBatches);
+                fetchMissingBatches();
             }
         });
     }
 
     void resetBackoff() {
         delayNanos = timing.resendIntervalNanos();
+    }
+
+    /** Frames that were sent under the previous placement may have missed their primary. */
+    void handlePlacement() {
+        resetBackoff();
+        environment.schedule(3 * timing.lateFrameNanos(), () -> {
+            if (environment.getNanos() - lastProgressNanos >= timing.lateFrameNanos()) {
+                fetchMissingBatches();
+            }
+        });
     }
 
     void recordProgress() {
@@ -102,6 +110,12 @@ final class BatchFetcher {
             }
         });
         return !sources.isEmpty();
+    }
+
+    private void fetchMissingBatches() {
+        findMissing.get().stream()
+                .collect(Collectors.groupingBy(MissingBatches::tick))
+                .forEach(this::fetchBatches);
     }
 
     private void fetchBatches(int tick, List<MissingBatches> missing) {

@@ -135,11 +135,10 @@ final class FrameRelay {
         var frames = new ArrayList<PeerMessage.RoutedFrame>();
         pendingTicks.values().forEach(pending -> frames.addAll(pending.frames()));
         pendingTicks.clear();
-        if (!sentFrames.isEmpty()) {
-            sentFrames.lastEntry().getValue().stream()
-                    .filter(frame -> !addresses.contains(grid.getRelay(frame.destination())))
-                    .forEach(frames::add);
-        }
+        sentFrames.values().stream()
+                .flatMap(List::stream)
+                .filter(frame -> !addresses.contains(grid.getRelay(frame.destination())))
+                .forEach(frames::add);
         sentFrames.clear();
         grid = new RelayGrid(addresses, ownAddress);
         detourIndex = addresses.indexOf(ownAddress);

@@ -128,7 +128,7 @@ public final class TickExchange implements TickSource {
         if (promoted.length > 0) {
             fetcher.fetchForNewPrimaries(promoted, Math.max(firstTick, coordinator.getCommittedTick()));
         }
-        fetcher.resetBackoff();
+        fetcher.handlePlacement();
         sender.handlePlacement();
         relay.handlePlacement();
         for (int shard : promoted) {
