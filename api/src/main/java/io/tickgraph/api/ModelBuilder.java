@@ -8,7 +8,9 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The inputs of {@link Model#configure} and the declarations that it makes. Each declaration returns a handle for the
@@ -34,6 +36,9 @@ public final class ModelBuilder {
     private final List<CounterTable> counterTables = new ArrayList<>();
     private final Set<String> correctedRules = new LinkedHashSet<>();
     private final List<ModelDefinition.RequiredVertex> requiredVertices = new ArrayList<>();
+
+    private final Set<String> tableColumnNames = new HashSet<>();
+    private @Nullable TickCalendar calendar;
 
     ModelBuilder(Parameter parameters, GraphSchema graph, long seed) {
         this.parameters = parameters;
@@ -212,11 +217,28 @@ public final class ModelBuilder {
 
     /** Declares grouped counters as an output table; see {@link #addRowTable} for {@code name}. */
     public CounterTable addCounterTable(String name, List<VertexAttribute> groupBy, List<Counter> groupedCounters) {
+        return addCounterTable(
+                name,
+                groupBy.stream().map(GroupColumn::ofAttribute).toList(),
+                groupedCounters,
+                CounterTable.Period.EVERY_TICK);
+    }
+
+    /** Declares counters that are grouped by computed columns, or summed over periods. */
+    public CounterTable addCounterTable(
+            String name, List<GroupColumn> columns, List<Counter> groupedCounters, CounterTable.Period period) {
+        List<VertexAttribute> groupBy =
+                columns.stream().map(GroupColumn::attribute).toList();
+        List<ToLongFunction<VertexState>> functions = groupBy.stream().allMatch(attribute -> attribute.index() >= 0)
+                ? List.of()
+                : columns.stream().map(GroupColumn::function).toList();
         checkTable(
                 name,
                 Stream.concat(
                         groupBy.stream().map(Attribute::name),
-                        groupedCounters.stream().map(Counter::name)));
+                        Stream.concat(
+                                groupedCounters.stream().map(Counter::name),
+                                Stream.of("tick_count").filter(_ -> period.tickCount() > 1))));
         for (VertexAttribute attribute : groupBy) {
             if (attribute.type() == ValueType.REAL) {
                 throw new InvalidInputException(
@@ -227,7 +249,12 @@ public final class ModelBuilder {
                 "table",
                 name,
                 counterTables,
-                index -> new CounterTable(index, name, List.copyOf(groupBy), List.copyOf(groupedCounters)));
+                index -> new CounterTable(index, name, groupBy, List.copyOf(groupedCounters), functions, period));
+    }
+
+    /** Appends the column {@code date} to {@code ticks.csv} and to every output table; null for none. */
+    public void setCalendar(@Nullable TickCalendar dates) {
+        calendar = dates;
     }
 
     SignalType registerSignalType(String name, IntFunction<SignalType> factory) {
@@ -235,6 +262,9 @@ public final class ModelBuilder {
     }
 
     ModelDefinition buildDefinition(VertexProgram program) {
+        if (calendar != null && (tableColumnNames.contains("date") || declaredNames.contains("counter 'date'"))) {
+            throw new InvalidInputException("With a start date, no counter or output column can be named 'date'");
+        }
         return new ModelDefinition(
                 program,
                 List.copyOf(fields),
@@ -249,6 +279,7 @@ public final class ModelBuilder {
                 List.copyOf(randomStreams),
                 List.copyOf(rowTables),
                 List.copyOf(counterTables),
+                calendar,
                 List.copyOf(correctedRules),
                 List.copyOf(requiredVertices));
     }
@@ -272,13 +303,14 @@ public final class ModelBuilder {
         return key;
     }
 
-    private static void checkTable(String name, Stream<String> columnNames) {
+    private void checkTable(String name, Stream<String> columnNames) {
         if (!name.matches("[A-Za-z0-9_][A-Za-z0-9_-]{0,99}") || name.matches("state-[0-9]+")) {
             throw new InvalidInputException("Table name '" + name
                     + "' must have 1..100 letters, digits, '_' or '-' and differ from state-TICK");
         }
         var distinctNames = new HashSet<>(Set.of("tick"));
         columnNames.forEach(columnName -> {
+            tableColumnNames.add(columnName);
             if (!distinctNames.add(columnName)) {
                 throw new InvalidInputException("Table '" + name + "' has two columns named '" + columnName + "'");
             }

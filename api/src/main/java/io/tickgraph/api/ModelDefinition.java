@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** A configured model, as an engine executes it. In each list, an element's {@code index()} is its position. */
 public record ModelDefinition(
@@ -21,6 +22,7 @@ public record ModelDefinition(
         List<RandomStream> randomStreams,
         List<RowTable> rowTables,
         List<CounterTable> counterTables,
+        @Nullable TickCalendar calendar,
         List<String> correctedRules,
         List<RequiredVertex> requiredVertices) {
     /** Configures {@code model}. {@code parameters} is the scenario's {@code [model]} table. */
@@ -45,6 +47,7 @@ public record ModelDefinition(
                 randomStreams,
                 rowTables,
                 counterTables,
+                calendar,
                 correctedRules,
                 requiredVertices);
     }

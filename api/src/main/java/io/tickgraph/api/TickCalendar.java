@@ -67,7 +67,8 @@ public record TickCalendar(LocalDate startDate, int ticksPerDay) {
         return startDate.plusDays(tick / ticksPerDay);
     }
 
-    private static boolean isNumber(String text) {
+    /** Returns whether {@code text} is a tick number and needs no calendar. */
+    public static boolean isNumber(String text) {
         return text.matches("-?[0-9]{1,18}");
     }
 

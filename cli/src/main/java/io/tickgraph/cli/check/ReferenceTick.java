@@ -39,7 +39,7 @@ record ReferenceTick(String digest, List<Long> counters) {
     }
 
     private static ReferenceTick parseRow(String line, int tick, String location) {
-        String[] fields = line.split(",", -1);
+        String[] fields = line.replaceFirst(",[0-9]{4}-[0-9]{2}-[0-9]{2}$", "").split(",", -1);
         String message =
                 location + ": expected tick " + tick + ", a digest of 16 hexadecimal digits and integer counters";
         if (fields.length < 2 || !fields[0].equals(Integer.toString(tick)) || !fields[1].matches("[0-9a-f]{16}")) {

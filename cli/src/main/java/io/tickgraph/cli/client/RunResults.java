@@ -72,6 +72,10 @@ public final class RunResults {
         provenance = Objects.requireNonNull(latest);
     }
 
+    public static Scenario readScenario(ClusterClient client, long runId) throws IOException {
+        return Scenario.parseJson(client.getInputs(runId).segments().getLast().scenarioJson());
+    }
+
     /** Makes {@link #writeResults} write only the output table {@code name}, as CSV; null selects all tables. */
     public RunResults selectTable(@Nullable String name) {
         selectedTable = name;
@@ -121,7 +125,7 @@ public final class RunResults {
         boolean writesIds = model.rowTables().stream()
                 .anyMatch(table -> selectedTable == null || table.name().equals(selectedTable));
         try (var results = ResultDirectory.open(outputDirectory, provenance, fileNames);
-                var ticks = new TicksWriter(outputDirectory, listCounterNames(model));
+                var ticks = new TicksWriter(outputDirectory, model);
                 var downloads = new DownloadDirectory(client, outputDirectory, listener);
                 var ids = new DownloadedIds();
                 var tables = new OutputTables(

@@ -22,8 +22,8 @@ import picocli.CommandLine.Option;
             "A tick without a snapshot is recomputed from the nearest earlier one."
         })
 public final class ExportCommand extends ExistingRunCommand {
-    @Option(names = "--tick", required = true, paramLabel = "T", description = "A committed tick.")
-    private int tick;
+    @Option(names = "--tick", required = true, paramLabel = "T", description = "A committed tick, or its date.")
+    private String tickOrDate;
 
     @Option(names = "--output", required = true, paramLabel = "FILE", description = "A .csv or .parquet file.")
     private Path outputFile;
@@ -33,6 +33,7 @@ public final class ExportCommand extends ExistingRunCommand {
 
     @Override
     int executeCommand(ClusterClient client) throws IOException {
+        int tick = parseTick(client, tickOrDate);
         try (ProgressBar download = ProgressBar.createForBytes("download")) {
             ProgressBar recomputation = ProgressBar.createForTicks("recompute");
             Set<String> shownReasons = new HashSet<>(Set.of(""));

@@ -18,8 +18,12 @@ import picocli.CommandLine.Option;
             "To extend a finished run, fork its last tick with --set ticks=N."
         })
 public final class ForkCommand extends ExistingRunCommand {
-    @Option(names = "--tick", required = true, paramLabel = "T", description = "The last tick shared with the parent.")
-    private int tick;
+    @Option(
+            names = "--tick",
+            required = true,
+            paramLabel = "T",
+            description = "The last tick shared with the parent, or its date.")
+    private String tickOrDate;
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = ScenarioOptions.SET_DESCRIPTION)
     private List<String> overrides = new ArrayList<>();
@@ -29,6 +33,7 @@ public final class ForkCommand extends ExistingRunCommand {
 
     @Override
     int executeCommand(ClusterClient client) throws IOException {
+        int tick = parseTick(client, tickOrDate);
         System.out.println(client.forkRun(UUID.randomUUID().toString(), runId, tick, overrides, labels.parseLabels())
                 .runId());
         return ExitCode.OK;

@@ -8,10 +8,12 @@ import io.tickgraph.graph.Graph;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -31,7 +33,7 @@ public final class ReferenceCommand implements Callable<Integer> {
             names = "--export-tick",
             paramLabel = "T",
             description = "Write the state after tick T to DIR/state-T.csv; repeatable.")
-    private Set<Integer> exportTicks = new TreeSet<>();
+    private List<String> exportTicks = new ArrayList<>();
 
     @Option(names = "--output", required = true, paramLabel = "DIR", description = "The directory for result files.")
     private Path outputDirectory;
@@ -46,7 +48,9 @@ public final class ReferenceCommand implements Callable<Integer> {
             last = ReferenceRun.writeResults(
                     scenario,
                     graph,
-                    exportTicks,
+                    exportTicks.stream()
+                            .map(tick -> scenario.parseTick("--export-tick", tick))
+                            .collect(Collectors.toCollection(TreeSet::new)),
                     outputDirectory,
                     summary -> progress.setProgress(summary.tick(), scenario.getFinalTick()));
         }

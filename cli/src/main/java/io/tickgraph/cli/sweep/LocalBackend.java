@@ -100,7 +100,7 @@ final class LocalBackend implements RunBackend, AutoCloseable {
                         threadsPerRun);
                 var results =
                         ResultDirectory.open(task.directory(), task.createProvenance(graph.getManifest()), Set.of());
-                var ticks = new TicksWriter(task.directory(), SweepModels.listNames(model.counters()));
+                var ticks = new TicksWriter(task.directory(), model);
                 var tables = new OutputTables(
                         results.getStagingDirectory(), model, scenario.getOutputFormats(), graph.getIdDictionary())) {
             tables.addAncestor(initialModel);

@@ -29,17 +29,21 @@ final class TicksReader {
         Path file = runDirectory.resolve(TicksWriter.FILE_NAME);
         String expectedHeader = counters.stream()
                 .map(counter -> "," + CsvWriter.encodeText(counter.name()))
-                .collect(Collectors.joining("", "tick,digest", "\n"));
+                .collect(Collectors.joining("", "tick,digest", ""));
         try (BufferedReader reader = Files.newBufferedReader(file)) {
             char[] header = new char[expectedHeader.length()];
-            if (!expectedHeader.equals(new String(header, 0, IOUtils.read(reader, header)))) {
+            String headerStart = new String(header, 0, IOUtils.read(reader, header));
+            int dateColumnCount = List.of("", ",date").indexOf(String.valueOf(reader.readLine()));
+            if (!expectedHeader.equals(headerStart) || dateColumnCount < 0) {
                 throw createError(file, "the header " + expectedHeader.strip());
             }
             long[] values = new long[counters.size()];
             for (int tick = 0; tick <= lastTick; tick++) {
                 String[] fields =
                         Objects.requireNonNullElse(reader.readLine(), "").split(",", -1);
-                if (!fields[0].equals(Integer.toString(tick)) || !parseValues(fields, values)) {
+                if (!fields[0].equals(Integer.toString(tick))
+                        || fields.length != 2 + values.length + dateColumnCount
+                        || !parseValues(fields, values)) {
                     throw createError(file, "a row for tick " + tick);
                 }
                 handler.handleRow(tick, fields[1], values);
@@ -48,9 +52,7 @@ final class TicksReader {
     }
 
     private static boolean parseValues(String[] fields, long[] values) {
-        if (fields.length != values.length + 2) {
-            return false;
-        }
+
         try {
             for (int index = 0; index < values.length; index++) {
                 values[index] = Long.parseLong(fields[index + 2]);

@@ -2,6 +2,7 @@ package io.tickgraph.engine.output;
 
 import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.Hashing;
+import io.tickgraph.api.VertexState;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.graph.GraphShard;
@@ -17,6 +18,7 @@ final class GroupedCounters {
     private final GraphShard graph;
     private final int keyLength;
     private final int rowLength;
+    private final boolean hasComputedKeys;
 
     /** The position in the table of each of the model's counters, or -1. */
     private final int[] counterPositions;
@@ -45,6 +47,7 @@ final class GroupedCounters {
     GroupedCounters(CounterTable table, int counterCount, GraphShard graph) {
         this.table = table;
         this.graph = graph;
+        hasComputedKeys = !table.groupFunctions().isEmpty();
         keyLength = table.groupBy().size();
         rowLength = keyLength + table.counters().size() + 1;
         batchKeys = new long[BATCH_SIZE * keyLength];
@@ -59,10 +62,12 @@ final class GroupedCounters {
         return batchSize == 0 && groupCount == 0;
     }
 
-    void addDelta(int vertex, int counterIndex, long delta) {
+    void addDelta(VertexState state, int vertex, int counterIndex, long delta) {
         int position = counterPositions[counterIndex];
         if (position >= 0) {
-            if (vertex != lastVertex) {
+            if (hasComputedKeys) {
+                computeKey(state, vertex);
+            } else if (vertex != lastVertex) {
                 lastVertex = vertex;
                 batchVertices[batchVertexCount++] = vertex;
             }
@@ -71,6 +76,20 @@ final class GroupedCounters {
             if (++batchSize == BATCH_SIZE) {
                 applyBatch();
             }
+        }
+    }
+
+    /** The key can change between two additions of one vertex. */
+    private void computeKey(VertexState state, int vertex) {
+        int offset = batchVertexCount * keyLength;
+        boolean isNew = vertex != lastVertex;
+        for (int column = 0; column < keyLength; column++) {
+            batchKeys[offset + column] = table.groupFunctions().get(column).applyAsLong(state);
+            isNew = isNew || batchKeys[offset + column] != batchKeys[offset + column - keyLength];
+        }
+        if (isNew) {
+            lastVertex = vertex;
+            batchVertices[batchVertexCount++] = vertex;
         }
     }
 
@@ -128,7 +147,7 @@ final class GroupedCounters {
         if (groupCount == 0) {
             Arrays.fill(slots, 0);
         }
-        for (int column = 0; column < keyLength; column++) {
+        for (int column = 0; column < keyLength && !hasComputedKeys; column++) {
             var attribute = graph.getVertexAttribute(table.groupBy().get(column).index());
             for (int index = 0; index < batchVertexCount; index++) {
                 batchKeys[index * keyLength + column] = attribute.getLong(batchVertices[index]);

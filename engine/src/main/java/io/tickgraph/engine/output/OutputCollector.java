@@ -2,6 +2,7 @@ package io.tickgraph.engine.output;
 
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.RowTable;
+import io.tickgraph.api.VertexState;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.graph.GraphShard;
@@ -69,9 +70,9 @@ public final class OutputCollector implements CheckedState {
         rowBuffers[table.index()].appendRow(vertexId, values);
     }
 
-    public void addCounterDelta(int vertex, int counterIndex, long delta) {
+    public void addCounterDelta(VertexState state, int vertex, int counterIndex, long delta) {
         for (GroupedCounters counters : groupedCounters) {
-            counters.addDelta(vertex, counterIndex, delta);
+            counters.addDelta(state, vertex, counterIndex, delta);
         }
     }
 

@@ -330,7 +330,7 @@ final class ShardVertex implements Vertex {
     @Override
     public void addToCounter(Counter counter, long delta) {
         contributions[counter.index()] += delta;
-        output.addCounterDelta(vertex, counter.index(), delta);
+        output.addCounterDelta(this, vertex, counter.index(), delta);
     }
 
     @Override

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,7 +57,8 @@ class EpidemicDifferentialTest extends ModelTestBase {
     @MethodSource("generateSeeds")
     void equalsNaiveImplementationWithAndWithoutForks(long seed) throws IOException {
         var random = new SplittableRandom(seed);
-        var generator = new RandomScenario(random, random.nextBoolean() ? "region" : "sex", random.nextInt(3) == 0);
+        var generator = new RandomScenario(
+                random, random.nextBoolean() ? "region" : "sex", random.nextInt(3) == 0, random.nextInt(3) == 0);
         boolean directed = random.nextInt(4) == 0;
         List<TestEdge> edges = generateEdges(random, directed);
         Graph graph = createGraph(
@@ -106,25 +106,10 @@ class EpidemicDifferentialTest extends ModelTestBase {
         for (int tick = 0; tick < expected.size(); tick++) {
             TickOutput expectedOutput = expected.get(tick).selectOutputsOf(models.get(tick));
             assertEquals(
-                    expectedOutput,
-                    removeReporter(reference.ticks.get(tick)),
-                    "reference engine, tick=" + tick + ", " + description);
-            assertEquals(
-                    expectedOutput,
-                    removeReporter(sharded.ticks.get(tick)),
-                    "sharded engine, tick=" + tick + ", " + description);
+                    expectedOutput, reference.ticks.get(tick), "reference engine, tick=" + tick + ", " + description);
+            assertEquals(expectedOutput, sharded.ticks.get(tick), "sharded engine, tick=" + tick + ", " + description);
         }
         assertEquals(reference.digests, sharded.digests, description);
-    }
-
-    /** Removes the id of the emitting vertex, and the missing values, from the activations. */
-    private static TickOutput removeReporter(TickOutput output) {
-        return new TickOutput(
-                output.counts(),
-                output.rows().stream()
-                        .map(row -> row.replaceFirst("^(activations.)[0-9]+, ", "$1")
-                                .replace(", ,", ","))
-                        .collect(Collectors.toSet()));
     }
 
     private static List<Entry> generateEntries(RandomScenario generator, String disease, int[] stageTicks) {
@@ -133,9 +118,18 @@ class EpidemicDifferentialTest extends ModelTestBase {
         if (generator.hasVariants()) {
             entries.add(new Entry("type='vaccination', vaccine='v', compliance=0.2, end=20", "start", 3, false));
         }
+        // No other seed may compete with one that has 'among'.
+        boolean hasAmong = random.nextInt(5) == 0;
+        if (hasAmong) {
+            entries.add(new Entry(
+                    "state='E', count=3, among=['S', 'V'], every=4, where={age={max=60}}",
+                    "tick",
+                    stageTicks[1],
+                    true));
+        }
         for (int stage = 0; stage < 3; stage++) {
             int seedTick = stage == 0 && random.nextBoolean() ? random.nextInt(10) : stageTicks[stage];
-            for (String keys : random.nextBoolean() ? generator.generateSeeds(stage) : List.<String>of()) {
+            for (String keys : !hasAmong && random.nextBoolean() ? generator.generateSeeds(stage) : List.<String>of()) {
                 entries.add(new Entry(keys, "tick", seedTick, stage > 0));
             }
             // More filtered closures than a payload has membership bits.

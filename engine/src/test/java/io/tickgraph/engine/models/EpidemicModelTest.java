@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,6 +145,25 @@ class EpidemicModelTest extends ModelTestBase {
         ModelRun run = ModelRun.runModel(
                 createExposureGraph(1), 5, EXPOSURE, "susceptibility={distribution='gamma', mean=1, shape=0.3}");
         assertBinomial(PERSON_COUNT, 1 - Math.pow(1 - 10 * Math.log(0.8) / 0.3, -0.3), run.getFinalCount("E"));
+    }
+
+    @Test
+    void survivesAccordingToLifeTable() throws IOException {
+        long[] survivors = runWithoutEdges(
+                        3653,
+                        "demography={dead='R', births=false, by='sex', life_table=\"sex,age,qx\\nf,0,0.1\\nm,0,0\\nm,61,1\"}")
+                .listIdsInState("S");
+        assertBinomial(
+                PERSON_COUNT / 2,
+                Math.pow(0.9, 10),
+                Arrays.stream(survivors).filter(id -> id % 2 == 0).count());
+        assertArrayEquals(
+                LongStream.range(0, PERSON_COUNT)
+                        .filter(id -> id % 2 == 1 && id % 100 < 50)
+                        .toArray(),
+                Arrays.stream(survivors)
+                        .filter(id -> id % 2 == 1 && id % 100 != 51)
+                        .toArray());
     }
 
     @Test
@@ -393,6 +413,9 @@ class EpidemicModelTest extends ModelTestBase {
             interventions=[{type='vaccination', vaccine='v'}]         | no element of model.immunity
             interventions=[{type='vaccination', efficacy=1, doses_per_day=5, count=9}] | mutually exclusive
             interventions=[{type='isolation', source='testing', duration=1}]           | no intervention of type 'testing'
+            outputs.derived={x=['I', 'new_I']}                        | nor be added to a count of events
+            demography={dead='S', mortality=0}                        | a dead state cannot be
+            seeds=[{tick=4, state='I', count=1, among='S'}, {every=2, state='J', fraction=0.1}] | seeds[1] may select the same people
             interventions=[{type='curfew'}]                           | found 'curfew'
             interventions=[{type='vaccination', from='S', to='S'}]    | must not be in 'from'
             transitions=[{from='E', to='I', dwell={distribution='fixed', ticks=0}}]                  | found 0

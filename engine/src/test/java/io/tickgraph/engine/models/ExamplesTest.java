@@ -24,6 +24,7 @@ class ExamplesTest extends ModelTestBase {
         "endemic, R",
         "wavefront, R",
         "realistic, R",
+        "covid, R",
         "cross-engine, R",
         "dense, updated",
         "hub, updated",
@@ -34,6 +35,20 @@ class ExamplesTest extends ModelTestBase {
                 generateRegionalGraph(10_000),
                 Scenario.readFile(EXAMPLES.resolve(name + ".toml"), List.of("ticks=41")));
         assertTrue(run.getFinalCount(counterName) > 200, counterName + "=" + run.getFinalCount(counterName));
+    }
+
+    @Test
+    void reducesMeaslesByInfantVaccinationOverDecades() throws IOException {
+        ModelRun run = ModelRun.runScenario(
+                generateRegionalGraph(3000, false),
+                Scenario.readFile(EXAMPLES.resolve("measles.toml"), List.of("model.seeds.1.every=365")));
+        long[] cases = run.getSeries("new_I");
+        assertEquals(20_089, cases.length);
+        assertTrue(Arrays.stream(cases, 0, 7305).sum()
+                > 3 * Arrays.stream(cases, cases.length - 7305, cases.length).sum());
+        assertEquals(
+                Arrays.stream(run.getSeries("new_D")).sum(),
+                Arrays.stream(run.getSeries("new_M")).sum() + run.getFinalCount("D"));
     }
 
     @Test

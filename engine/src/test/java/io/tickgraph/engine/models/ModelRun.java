@@ -65,8 +65,10 @@ final class ModelRun implements OutputSink {
 
     @Override
     public void acceptRow(int tick, RowTable table, long vertexId, long[] values) {
-        transitions.add(new Transition(
-                tick, vertexId, table.columns().getFirst().labels().get((int) values[0]), values[1]));
+        if (table.cases() != null) {
+            transitions.add(new Transition(
+                    tick, vertexId, table.columns().getFirst().labels().get((int) values[0]), values[1]));
+        }
     }
 
     @Override

@@ -103,10 +103,12 @@ final class OutputRecorder implements OutputSink {
 
     @Override
     public void acceptRow(int tick, RowTable table, long vertexId, long[] values) {
-        var fields = new ArrayList<>(List.of(Long.toString(vertexId)));
+        var fields =
+                new ArrayList<String>(table.idColumnName().isEmpty() ? List.of() : List.of(Long.toString(vertexId)));
         for (int index = 0; index < table.columns().size(); index++) {
             fields.add(formatValue(table.columns().get(index).labels(), values[index]));
         }
+        fields.removeIf(String::isEmpty);
         assertTrue(current.rows().add(table.name() + fields), "duplicate row " + fields);
     }
 

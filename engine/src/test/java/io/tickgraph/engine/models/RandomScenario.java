@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Generates the parts of small epidemic scenarios, as TOML. A table is returned without its braces. */
-record RandomScenario(SplittableRandom random, String groupAttribute, boolean hasVariants) {
+record RandomScenario(SplittableRandom random, String groupAttribute, boolean hasVariants, boolean hasDemography) {
     static final int PERSON_COUNT = 150;
     static final int LAST_TICK = 24;
 
@@ -40,6 +40,7 @@ record RandomScenario(SplittableRandom random, String groupAttribute, boolean ha
                                 "from='E', to='A', dwell=" + generateDwell(),
                                 "from='E', to='I', severe=true, dwell=" + generateDwell() + ", probability="
                                         + selectOption("0.7", "{by='age', breaks=[30], values=[0.4, 0.9]}"),
+                                hasDemography ? "from='I', to='D', probability=0.2, dwell=" + generateDwell() : "",
                                 "from='A', to='R', dwell=" + generateDwell(),
                                 "from='I', to='R', dwell=" + generateDwell(),
                                 selectOption("", "from='R', to='S', dwell=" + generateDwell()),
@@ -55,13 +56,26 @@ record RandomScenario(SplittableRandom random, String groupAttribute, boolean ha
                 selectRarely("schedules="
                         + formatList(Stream.generate(this::generateSchedule).limit(2))),
                 hasVariants ? VARIANTS : "",
+                hasDemography
+                        ? "demography={"
+                                + joinKeys(
+                                        "dead='D', mortality={by='age', breaks=[1, 60], values=[0.5, 0.9, 0.9999]}",
+                                        selectRarely("birth_state='V'"),
+                                        selectOption(
+                                                "",
+                                                "births=false",
+                                                "birth_delay={distribution='uniform', min=1, max=5}"))
+                                + "}"
+                        : "",
+                "outputs.derived={infectious=['A', 'I'], onsets=['new_A', 'new_I']}",
                 selectRarely(
                         "isolation={layers='school'}", "isolation={factor=0.3}", "isolation={layers='home', factor=2}"),
                 selectRarely("ticks_per_day=2", "first_weekday='fri'"),
                 selectOption("", "outputs.transitions=true"),
                 selectRarely(
                         "outputs.counts=[{by='sex'}]",
-                        "outputs.counts=[{by=['sex', 'age'], counters=['I', 'new_E']}]"));
+                        "outputs.counts=[{by=['sex', 'age'], counters=['I', 'new_E']}]",
+                        "outputs.counts=[{by=['region', {attribute='age', breaks=[18, 65]}], counters=['S', 'D', 'infectious', 'onsets']}]"));
     }
 
     /** Returns seeds without a {@code tick}. The ids of calls with distinct {@code callIndex} differ. */
@@ -69,7 +83,9 @@ record RandomScenario(SplittableRandom random, String groupAttribute, boolean ha
         var seeds = new ArrayList<String>();
         for (int index = random.nextInt(3); index >= 0; index--) {
             int id = 6 * callIndex + 2 * index;
-            String selector = selectOption("count=4", "count=7", "fraction=0.08", "ids=" + List.of(id, id + 1));
+            String selector = !hasDemography && random.nextBoolean()
+                    ? selectOption("count=4", "count=7")
+                    : selectOption("fraction=0.08", "ids=" + List.of(id, id + 1));
             seeds.add(joinKeys(
                     "state=" + selectOption("'I'", "'I'", "'E'", "'R'"),
                     selector,
@@ -113,7 +129,7 @@ record RandomScenario(SplittableRandom random, String groupAttribute, boolean ha
                 joinKeys(
                         "type='vaccination'",
                         generateDose(),
-                        selectOption("", "count=30"),
+                        hasDemography ? "" : selectOption("", "count=30"),
                         selectOption("", "rollout=6"),
                         selectOption("", "probability=0.2"));
         };
@@ -189,7 +205,7 @@ record RandomScenario(SplittableRandom random, String groupAttribute, boolean ha
                 mayBeRegional ? selectOption("", "by='" + groupAttribute + "'") : "",
                 selectRarely("window=3"),
                 selectRarely("per=100"),
-                "counters=" + selectOption("'I'", "['I', 'A']", "'new_E'"),
+                "counters=" + selectOption("'I'", "['I', 'infectious']", "'new_E'", "'onsets'"),
                 "on=" + random.nextInt(4, 10),
                 selectOption("", "off=4"),
                 selectOption("", "delay=2"),

@@ -36,7 +36,7 @@ record Activations(
         Stage stage = configuration.stage();
         List<VertexAttribute> attributes = stage.listLineage().stream()
                 .flatMap(ancestor -> InterventionEntry.listEntries(ancestor).stream())
-                .flatMap(entry -> Stream.ofNullable(GroupLevel.parseAttribute(entry, builder.getGraph())))
+                .flatMap(entry -> Stream.ofNullable(GroupLevel.parseAttribute(entry)))
                 .distinct()
                 .toList();
         if (!stage.model().get("outputs").get("activations").asBooleanOr(!attributes.isEmpty())) {

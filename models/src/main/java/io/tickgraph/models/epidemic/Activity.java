@@ -37,9 +37,7 @@ record Activity(
         return new Activity(
                 ticks,
                 needsTrigger ? declareTrigger(configuration, entry, wake) : null,
-                GroupLevel.isUsedBy(entry)
-                        ? GroupLevel.declareLevel(configuration.declarations(), entry, builder.getGraph())
-                        : null);
+                GroupLevel.isUsedBy(entry) ? GroupLevel.declareLevel(configuration.declarations(), entry) : null);
     }
 
     static Trigger declareTrigger(Configuration configuration, InterventionEntry entry, TriggerRule.Wake wake) {

@@ -1,7 +1,6 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Attribute;
-import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.api.VertexAttribute;
@@ -21,12 +20,16 @@ final class Attributes {
         return attributes.get(names.indexOf(name));
     }
 
-    static VertexAttribute parseVertexAttribute(Parameter parameter, GraphSchema graph) {
-        return findAttribute(parameter, parameter.asString(), graph.vertexAttributes());
+    static VertexAttribute parseVertexAttribute(Parameter parameter, List<VertexAttribute> attributes) {
+        return findAttribute(parameter, parameter.asString(), attributes);
     }
 
-    static VertexAttribute parseGroupAttribute(Parameter parameter, GraphSchema graph) {
-        VertexAttribute attribute = parseVertexAttribute(parameter, graph);
+    static VertexAttribute parseGroupAttribute(Parameter parameter, List<VertexAttribute> attributes) {
+        VertexAttribute attribute = parseVertexAttribute(parameter, attributes);
+        if (CurrentAge.isCurrentAge(attribute)) {
+            throw parameter.createError(
+                    "expected a constant attribute, but '" + attribute.name() + "' changes with demography");
+        }
         if (attribute.type() == ValueType.REAL) {
             throw parameter.createError(
                     "expected an integer or category attribute, but '" + attribute.name() + "' has real values");

@@ -1,13 +1,17 @@
 package io.tickgraph.models.epidemic;
 
-import io.tickgraph.api.Attribute;
 import io.tickgraph.api.Counter;
+import io.tickgraph.api.CounterTable;
+import io.tickgraph.api.GroupColumn;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.Parameter;
+import io.tickgraph.api.ValueType;
 import io.tickgraph.api.VertexAttribute;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Declares the tables of {@code outputs.counts}. */
 final class CountTables {
@@ -25,16 +29,82 @@ final class CountTables {
 
     private static void declareTable(Configuration configuration, Parameter entry) {
         ModelBuilder builder = configuration.builder();
-        List<VertexAttribute> groupBy = Parameters.getElements(entry.get("by")).stream()
-                .map(name -> Attributes.parseVertexAttribute(name, builder.getGraph()))
+        List<Parameter> elements = entry.get("by").isPresent() ? Parameters.getElements(entry.get("by")) : List.of();
+        List<GroupColumn> columns = elements.stream()
+                .map(element -> parseColumn(element, configuration.stage().attributes()))
                 .toList();
-        String suffix = groupBy.stream().map(Attribute::name).collect(Collectors.joining("_"));
-        String name = entry.get("name").asStringOr("counts_by_" + suffix.replaceAll("[^A-Za-z0-9_-]", "_"));
+        String suffix =
+                columns.stream().map(column -> "_" + column.attribute().name()).collect(Collectors.joining());
+        String defaultName = (isWeekly(entry) ? "weekly_counts" : "counts") + (columns.isEmpty() ? "" : "_by" + suffix);
+        String name = entry.get("name").asStringOr(defaultName.replaceAll("[^A-Za-z0-9_-]", "_"));
+        CounterTable.Period period = parsePeriod(entry, configuration.stage().calendar());
+
         List<Counter> counters = configuration.counting().counters().parseCountersOrAll(entry.get("counters"));
         try {
-            builder.addCounterTable(name, groupBy, counters);
+            builder.addCounterTable(name, columns, counters, period);
         } catch (InvalidInputException exception) {
             throw entry.createError(String.valueOf(exception.getMessage()));
         }
+    }
+
+    private static boolean isWeekly(Parameter entry) {
+        return entry.get("period").getKind() == Parameter.Kind.STRING
+                && Parameters.parseKeyword(entry.get("period"), List.of("day", "week")) == 1;
+    }
+
+    private static CounterTable.Period parsePeriod(Parameter entry, Calendar calendar) {
+        Parameter period = entry.get("period");
+        if (!isWeekly(entry)) {
+            return new CounterTable.Period(
+                    period.getKind() == Parameter.Kind.STRING
+                            ? calendar.ticksPerDay()
+                            : period.asIntIn(1, Integer.MAX_VALUE, 1),
+                    0);
+        }
+        int weekday = entry.get("week_start").isPresent()
+                ? Parameters.parseKeyword(entry.get("week_start"), Calendar.WEEKDAYS)
+                : calendar.firstWeekday();
+        int dayCount = Calendar.WEEKDAYS.size();
+        return new CounterTable.Period(
+                dayCount * calendar.ticksPerDay(),
+                Math.floorMod(weekday - calendar.firstWeekday(), dayCount) * calendar.ticksPerDay());
+    }
+
+    private static GroupColumn parseColumn(Parameter element, List<VertexAttribute> attributes) {
+        if (element.getKind() != Parameter.Kind.TABLE) {
+            VertexAttribute attribute = Attributes.parseVertexAttribute(element, attributes);
+            return CurrentAge.isCurrentAge(attribute)
+                    ? GroupColumn.ofInteger(attribute.name(), person -> person.getLong(CurrentAge.FIELD))
+                    : GroupColumn.ofAttribute(attribute);
+        }
+        VertexAttribute attribute = Attributes.parseVertexAttribute(element.get("attribute"), attributes);
+        Attributes.checkNumeric(element.get("attribute"), attribute);
+        double[] breaks = StratifiedValue.parseBreaks(element.get("breaks"));
+        var bands = new StratifiedValue(
+                attribute,
+                breaks,
+                IntStream.rangeClosed(0, breaks.length).asDoubleStream().toArray());
+        List<String> labels = IntStream.rangeClosed(0, breaks.length)
+                .mapToObj(band -> formatBand(breaks, band, attribute.type() == ValueType.INTEGER))
+                .toList();
+        return GroupColumn.ofCategory(attribute.name(), labels, person -> (long) bands.getValue(person));
+    }
+
+    private static String formatBand(double[] breaks, int band, boolean hasIntegerValues) {
+        if (band == 0) {
+            return "<" + formatNumber(breaks[0]);
+        }
+        String lowerBound = formatNumber(breaks[band - 1]);
+        if (band == breaks.length) {
+            return lowerBound + "+";
+        }
+        return lowerBound
+                + (hasIntegerValues
+                        ? "-" + formatNumber(Math.ceil(breaks[band]) - 1)
+                        : "-<" + formatNumber(breaks[band]));
+    }
+
+    private static String formatNumber(double value) {
+        return BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
     }
 }

@@ -17,13 +17,17 @@ import java.util.stream.Stream;
  * @param occupancy by state, the number of people in it
  * @param entries by state, the number of entries in the tick
  */
-record Counters(Counter[] occupancy, Counter[] entries, Map<String, Counter> byName) {
+record Counters(Counter[] occupancy, Counter[] entries, Map<String, Counter> byName, List<Derived> derived) {
+    /** A column that sums {@code terms}. It is cumulative if it is a gauge and they are not. */
+    record Derived(Counter counter, List<Counter> terms) {}
+
     static Counters declareCounters(ModelBuilder builder, Stage stage) {
         List<String> states = stage.disease().states();
         var counters = new Counters(
                 states.stream().map(builder::addGauge).toArray(Counter[]::new),
                 states.stream().map(state -> builder.addCounter("new_" + state)).toArray(Counter[]::new),
-                new LinkedHashMap<>());
+                new LinkedHashMap<>(),
+                new ArrayList<>());
         Stream.concat(Stream.of(counters.occupancy), Stream.of(counters.entries))
                 .forEach(counter -> counters.byName.put(counter.name(), counter));
         // A fork keeps the columns of its ancestors, since its results include their ticks.
@@ -31,7 +35,48 @@ record Counters(Counter[] occupancy, Counter[] entries, Map<String, Counter> byN
                 .flatMap(ancestor -> listEventNames(ancestor).stream())
                 .distinct()
                 .forEach(name -> counters.byName.put(name, builder.addCounter(name)));
+        Parameter table = stage.model().get("outputs").get("derived");
+        table.getKeys().forEach(name -> counters.derived.add(counters.declareDerived(builder, name, table.get(name))));
+        counters.derived.forEach(derived -> counters.byName.put(derived.counter.name(), derived.counter));
         return counters;
+    }
+
+    private Derived declareDerived(ModelBuilder builder, String name, Parameter definition) {
+        boolean isCumulative = definition.getKind() == Parameter.Kind.TABLE;
+        List<Counter> terms = parseCounters(isCumulative ? definition.get("cumulative") : definition);
+        boolean hasGauge = terms.stream().anyMatch(Counter::gauge);
+        if (hasGauge && (isCumulative || !terms.stream().allMatch(Counter::gauge))) {
+            throw definition.createError(
+                    "the number of people in a state cannot be cumulative, nor be added to a count of events such as new_X");
+        }
+        if (byName.containsKey(name)) {
+            throw definition.createError("the column '" + name + "' already exists");
+        }
+        return new Derived(hasGauge || isCumulative ? builder.addGauge(name) : builder.addCounter(name), terms);
+    }
+
+    /** Returns the derived columns to which {@code counter} contributes. */
+    Counter[] listSums(Counter counter) {
+        return derived.stream()
+                .filter(sum -> sum.terms.contains(counter))
+                .map(Derived::counter)
+                .toArray(Counter[]::new);
+    }
+
+    /** Like {@link #parseCounters}, but replaces each derived column with its terms. */
+    List<Counter> parseTerms(Parameter parameter) {
+        var terms = new ArrayList<>(parseCounters(parameter));
+        for (Derived sum : derived) {
+            if (terms.remove(sum.counter)) {
+                if (sum.counter.gauge() != sum.terms.getFirst().gauge()) {
+                    throw parameter.createError(
+                            "a threshold with 'by', 'window' or 'per' cannot use the cumulative column '"
+                                    + sum.counter.name() + "'");
+                }
+                terms.addAll(sum.terms);
+            }
+        }
+        return terms;
     }
 
     private static List<String> listEventNames(Stage stage) {

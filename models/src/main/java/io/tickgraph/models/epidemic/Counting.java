@@ -12,48 +12,76 @@ import org.jspecify.annotations.Nullable;
 /**
  * Adds to counters, and to the thresholds that measure them by group.
  *
+ * @param sumsByCounter the derived columns of each counter; null if there are none at all
  * @param levelsByCounter the thresholds that sum each counter; null if there are none at all
  */
-record Counting(Counters counters, GroupLevel[] levels, GroupLevel @Nullable [][] levelsByCounter) {
+record Counting(
+        Counters counters,
+        Counter @Nullable [][] sumsByCounter,
+        GroupLevel[] levels,
+        GroupLevel @Nullable [][] levelsByCounter) {
     static Counting declareCounting(ModelBuilder builder, Declarations declarations, Stage stage) {
         var counters = Counters.declareCounters(builder, stage);
         var countersByLevel = new LinkedHashMap<GroupLevel, List<Counter>>();
         for (InterventionEntry entry : InterventionEntry.listEntries(stage)) {
             if (GroupLevel.isUsedBy(entry)) {
                 countersByLevel.put(
-                        GroupLevel.declareLevel(declarations, entry, builder.getGraph()),
-                        counters.parseCounters(entry.table().get("threshold").get("counters")));
+                        GroupLevel.declareLevel(declarations, entry),
+                        counters.parseTerms(entry.table().get("threshold").get("counters")));
             }
         }
         GroupLevel[] levels = countersByLevel.keySet().toArray(GroupLevel[]::new);
         GroupLevel[][] levelsByCounter = counters.byName().values().stream()
                 .map(counter -> Stream.of(levels)
-                        .filter(level ->
-                                countersByLevel.getOrDefault(level, List.of()).contains(counter))
+                        .flatMap(level -> countersByLevel.getOrDefault(level, List.of()).stream()
+                                .filter(counter::equals)
+                                .map(_ -> level))
                         .toArray(GroupLevel[]::new))
                 .toArray(GroupLevel[][]::new);
-        return new Counting(counters, levels, levels.length == 0 ? null : levelsByCounter);
+        Counter[][] sums =
+                counters.byName().values().stream().map(counters::listSums).toArray(Counter[][]::new);
+        return new Counting(
+                counters,
+                counters.derived().isEmpty() ? null : sums,
+                levels,
+                levels.length == 0 ? null : levelsByCounter);
     }
 
     /** Returns null if the scenario does not have the column {@code name}. */
     @Nullable
     Counter findCounter(String name) {
         Counter counter = counters.byName().get(name);
-        return counter != null && counter.index() >= 2 * counters.occupancy().length ? counter : null;
+        return counter != null
+                        && counter.index() >= 2 * counters.occupancy().length
+                        && counter.index()
+                                < counters.byName().size() - counters.derived().size()
+                ? counter
+                : null;
     }
 
     void countInitialState(Vertex person, int state) {
-        person.addToCounter(counters.occupancy()[state], 1);
-        countInNewGroups(person, state);
+        addToOccupancy(person, state, 1);
+        addToPopulation(person, 1);
     }
 
-    /** Adds a person to the thresholds that begin to count in this tick. */
-    void countInNewGroups(Vertex person, int state) {
+    void addToOccupancy(Vertex person, int state, int delta) {
+        addToCounter(person, counters.occupancy()[state], delta);
+    }
+
+    void addToPopulation(Vertex person, int delta) {
+        for (GroupLevel level : levels) {
+            level.addDelta(person, GroupTrigger.Measure.POPULATION, delta);
+        }
+    }
+
+    /** Adds a person to the thresholds that a fork has added. */
+    void countInNewGroups(Vertex person, int state, boolean isAlive) {
         if (levelsByCounter == null) {
             return;
         }
         for (GroupLevel level : levels) {
-            level.addDelta(person, GroupTrigger.Measure.POPULATION, level.firstTick() == person.getTick() ? 1 : 0);
+            level.addDelta(
+                    person, GroupTrigger.Measure.POPULATION, isAlive && level.firstTick() == person.getTick() ? 1 : 0);
         }
         for (GroupLevel level : levelsByCounter[counters.occupancy()[state].index()]) {
             level.addDelta(person, GroupTrigger.Measure.GAUGE, level.firstTick() == person.getTick() ? 1 : 0);
@@ -74,6 +102,11 @@ record Counting(Counters counters, GroupLevel[] levels, GroupLevel @Nullable [][
 
     private void addToCounter(Vertex person, Counter counter, long delta) {
         person.addToCounter(counter, delta);
+        if (sumsByCounter != null) {
+            for (Counter sum : sumsByCounter[counter.index()]) {
+                person.addToCounter(sum, delta);
+            }
+        }
         if (levelsByCounter != null) {
             for (GroupLevel level : levelsByCounter[counter.index()]) {
                 level.addDelta(

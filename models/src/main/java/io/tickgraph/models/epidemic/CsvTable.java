@@ -2,11 +2,18 @@ package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.Parameter;
+import io.tickgraph.api.ValueType;
+import io.tickgraph.api.VertexAttribute;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A comma-separated table with a header, which the scenario has inlined from a key that ends in {@code _file}. */
 record CsvTable(Parameter source, List<String> header, List<Row> rows) {
@@ -72,5 +79,30 @@ record CsvTable(Parameter source, List<String> header, List<Row> rows) {
                     + "', found the columns " + Parameters.formatNames(header));
         }
         return columns[0];
+    }
+
+    /** Returns the rows by the value in the column of {@code attribute}; all are in group 0 if that is null. */
+    SortedMap<Long, List<Row>> groupRows(@Nullable VertexAttribute attribute) {
+        int column = attribute == null ? -1 : findColumn(attribute.name());
+        var groupsByText = new HashMap<String, Long>();
+        return rows.stream()
+                .collect(Collectors.groupingBy(
+                        row -> attribute == null
+                                ? 0
+                                : groupsByText.computeIfAbsent(
+                                        row.fields.get(column), text -> parseGroup(row, text, attribute)),
+                        TreeMap::new,
+                        Collectors.toList()));
+    }
+
+    private static long parseGroup(Row row, String text, VertexAttribute attribute) {
+        if (attribute.type() == ValueType.INTEGER && text.matches("-?[0-9]{1,18}")) {
+            return Long.parseLong(text);
+        }
+        int index = attribute.labels().indexOf(text);
+        if (index < 0) {
+            throw row.createError("'" + text + "' is no value of the attribute '" + attribute.name() + "'");
+        }
+        return index;
     }
 }

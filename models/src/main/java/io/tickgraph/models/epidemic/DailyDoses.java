@@ -39,8 +39,7 @@ record DailyDoses(Activity activity, Dose dose, Selection selection) implements 
         entry.checkNotRegional(CAPACITY_KEY);
         Parameter priority = entry.table().get("priority");
         PersonFilter[] priorities = Parameters.getElements(priority).stream()
-                .map(filter ->
-                        PersonFilter.parseFilter(filter, configuration.builder().getGraph()))
+                .map(filter -> PersonFilter.parseFilter(filter, entry.stage().attributes()))
                 .toArray(PersonFilter[]::new);
         if (priorities.length > Quota.MAX_CLASS_COUNT) {
             throw priority.createError(

@@ -11,6 +11,7 @@ import io.tickgraph.api.Trigger;
 import io.tickgraph.api.TriggerRule;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Declares each name once, so that the stages of a lineage share a declaration. */
@@ -50,5 +51,13 @@ final class Declarations {
 
     Timer declareTimer(String name) {
         return timers.computeIfAbsent(name, builder::addTimer);
+    }
+
+    Stream<Field> listFields() {
+        return fields.values().stream();
+    }
+
+    Stream<Timer> listTimers() {
+        return timers.values().stream();
     }
 }

@@ -1,7 +1,7 @@
 package io.tickgraph.models.epidemic;
 
-import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.Parameter;
+import io.tickgraph.api.VertexAttribute;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -30,7 +30,7 @@ record Disease(List<String> states, int initialState, List<Transmission> transmi
             DwellTime dwell,
             Parameter source) {}
 
-    static Disease parseDisease(Parameter model, GraphSchema graph, Layers layers) {
+    static Disease parseDisease(Parameter model, List<VertexAttribute> attributes, Layers layers) {
         List<String> states = parseStateNames(Parameters.getElements(model.get("states")));
         var transmissions = new ArrayList<Transmission>();
         for (Parameter entry : model.get("transmissions").asList()) {
@@ -48,10 +48,10 @@ record Disease(List<String> states, int initialState, List<Transmission> transmi
                     Parameters.parseName(entry.get("from"), states),
                     Parameters.parseName(entry.get("to"), states),
                     probability.isPresent()
-                            ? StratifiedValue.parseValue(probability, graph, value -> value.asDoubleIn(0, 1))
+                            ? StratifiedValue.parseValue(probability, attributes, value -> value.asDoubleIn(0, 1))
                             : null,
                     entry.get("severe").asBooleanOr(false),
-                    DwellTime.parseDwell(entry.get("dwell"), graph),
+                    DwellTime.parseDwell(entry.get("dwell"), attributes),
                     entry));
         }
         return new Disease(states, 0, transmissions, transitions);

@@ -32,9 +32,8 @@ record Dose(
         List<String> states = entry.stage().disease().states();
         boolean changesState = Parameters.requireExclusiveKey(table, "to", "efficacy", "vaccine")
                 .equals("to");
-        BitSet from = changesState
-                ? Parameters.parseNames(table.get("from"), states)
-                : Parameters.parseNamesOrAll(table.get("from"), states);
+        BitSet from = Demography.parseLivingStates(
+                table.get(changesState ? Parameters.requireExclusiveKey(table, "from") : "from"), entry.stage());
         int to = changesState ? Parameters.parseName(table.get("to"), states) : StateChange.NONE;
         if (changesState && from.get(to)) {
             throw table.get("to").createError("state '" + states.get(to) + "' must not be in 'from'");

@@ -1,10 +1,11 @@
 package io.tickgraph.models.epidemic;
 
-import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.Parameter;
+import io.tickgraph.api.VertexAttribute;
 import io.tickgraph.api.VertexView;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ record DwellTime(DwellDistribution first, @Nullable StratifiedValue indexes, Dwe
         this(distribution, null, new DwellDistribution[0]);
     }
 
-    static DwellTime parseDwell(Parameter dwell, GraphSchema graph) {
+    static DwellTime parseDwell(Parameter dwell, List<VertexAttribute> attributes) {
         if (!dwell.get("by").isPresent()) {
             return new DwellTime(DwellParser.parseDwell(dwell));
         }
@@ -25,7 +26,7 @@ record DwellTime(DwellDistribution first, @Nullable StratifiedValue indexes, Dwe
         var indexesByTable = new HashMap<Parameter, Integer>();
         StratifiedValue indexes = StratifiedValue.parseValue(
                 dwell,
-                graph,
+                attributes,
                 table -> indexesByTable.computeIfAbsent(table, _ -> {
                     distributions.add(DwellParser.parseDwell(table));
                     return distributions.size() - 1;

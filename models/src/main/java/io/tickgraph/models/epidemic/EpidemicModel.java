@@ -20,6 +20,7 @@ public final class EpidemicModel implements Model {
         Disease disease = stage.disease();
         var fields = PersonFields.declareFields(builder, disease.states());
         var declarations = new Declarations(builder);
+        Demography.declareFields(builder, declarations, stage);
         var configuration = new Configuration(
                 builder, declarations, stage, fields, Counting.declareCounting(builder, declarations, stage));
         // A fork keeps the fields of its ancestors, in their order.
@@ -42,6 +43,7 @@ public final class EpidemicModel implements Model {
                 ? builder.addTransitionList(disease.states(), Cases.defineCases(stage))
                 : null;
         CountTables.declareTables(configuration);
+        builder.setCalendar(stage.calendar().dates());
 
         // Stored runs depend on the order of the triggers: tracing, isolation, closures, seeds, vaccinations.
         InterventionEntry.listEntries(stage, "tracing")
@@ -76,6 +78,7 @@ public final class EpidemicModel implements Model {
                 CaseResponse.declareResponse(configuration, testing, isolationRules, tracing, types.tracing()),
                 configuration.counting(),
                 transitions,
-                Activations.declareTable(configuration));
+                Activations.declareTable(configuration),
+                Demography.parseDemography(configuration));
     }
 }

@@ -18,12 +18,16 @@ record EpidemicProgram(
         CaseResponse caseResponse,
         Counting counting,
         @Nullable RowTable transitions,
-        @Nullable Activations activations)
+        @Nullable Activations activations,
+        @Nullable Demography demography)
         implements VertexProgram {
     @Override
     public void initialize(Vertex person) {
         events.seeding().checkFeasibility(person);
         person.setLong(fields.state(), initialState);
+        if (demography != null) {
+            demography.initializePerson(person);
+        }
         infection.checkSusceptibility(person);
         counting.countInitialState(person, initialState);
         if (activations != null) {
@@ -50,8 +54,11 @@ record EpidemicProgram(
             change = events.applyEvents(person, state, change);
         }
         // Infection has read the isolation of the previous tick, so it may be extended only now.
-        if (caseResponse.usesTracing()) {
+        if (caseResponse.usesTracing() && isAlive(state)) {
             caseResponse.receiveTracing(person);
+        }
+        if (demography != null) {
+            change = demography.applyDueEvent(person, state, change);
         }
         if (infection.contagion().detailedTicks().isBoundary(person.getTick())) {
             infection.contagion().resetSignals(person, state);
@@ -60,7 +67,7 @@ record EpidemicProgram(
             applyChange(person, state, change);
         } else {
             caseResponse.respondToCase(person, state, false);
-            if (caseResponse.usesIsolation()) {
+            if (caseResponse.usesIsolation() || demography != null) {
                 infection.contagion().updateSignals(person, state, state);
             }
         }
@@ -77,10 +84,14 @@ record EpidemicProgram(
         infection.checkSusceptibility(person);
         progression.adaptToFork(person, state);
         infection.contagion().resetSignals(person, state);
-        counting.countInNewGroups(person, state);
+        counting.countInNewGroups(person, state, isAlive(state));
         if (activations != null) {
             activations.writeRows(person);
         }
+    }
+
+    private boolean isAlive(int state) {
+        return demography == null || !demography.isDead(state);
     }
 
     private void applyChange(Vertex person, int previousState, long change) {
@@ -96,6 +107,9 @@ record EpidemicProgram(
             person.emitRow(transitions, state, infection.getInfectorId(person, change));
         }
         caseResponse.respondToCase(person, state, true);
+        if (demography != null && demography.isDead(state)) {
+            demography.handleDeath(person);
+        }
         infection.contagion().updateSignals(person, previousState, state);
     }
 }

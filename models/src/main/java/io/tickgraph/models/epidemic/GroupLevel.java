@@ -1,6 +1,5 @@
 package io.tickgraph.models.epidemic;
 
-import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.GroupThreshold;
 import io.tickgraph.api.GroupTrigger;
 import io.tickgraph.api.Parameter;
@@ -22,12 +21,12 @@ record GroupLevel(GroupTrigger trigger, @Nullable VertexAttribute groupBy, int f
                 .anyMatch(key -> entry.table().get("threshold").get(key).isPresent());
     }
 
-    static @Nullable VertexAttribute parseAttribute(InterventionEntry entry, GraphSchema graph) {
+    static @Nullable VertexAttribute parseAttribute(InterventionEntry entry) {
         Parameter by = entry.table().get("threshold").get("by");
-        return by.isPresent() ? Attributes.parseGroupAttribute(by, graph) : null;
+        return by.isPresent() ? Attributes.parseGroupAttribute(by, entry.stage().attributes()) : null;
     }
 
-    static GroupLevel declareLevel(Declarations declarations, InterventionEntry entry, GraphSchema graph) {
+    static GroupLevel declareLevel(Declarations declarations, InterventionEntry entry) {
         Parameter threshold = entry.table().get("threshold");
         double onLevel = threshold.get("on").asDoubleIn(0, Double.MAX_VALUE);
         Parameter duration = threshold.get("duration");
@@ -50,7 +49,7 @@ record GroupLevel(GroupTrigger trigger, @Nullable VertexAttribute groupBy, int f
                         + Parameters.describeKeys(table.get("threshold"), "by", "counters", "window"));
         return new GroupLevel(
                 declarations.declareGroupTrigger("interventions." + entry.index() + "_from_" + firstTick, rule),
-                parseAttribute(entry, graph),
+                parseAttribute(entry),
                 firstTick);
     }
 

@@ -19,7 +19,7 @@ record Members(
         double compliance = entry.table().get("compliance").asDoubleIn(0, 1, 1);
         return new Members(
                 PersonFilter.parseFilter(
-                        entry.table().get("where"), configuration.builder().getGraph()),
+                        entry.table().get("where"), entry.stage().attributes()),
                 compliance,
                 compliance == 1 ? null : entry.declareStream(configuration, "compliance"));
     }

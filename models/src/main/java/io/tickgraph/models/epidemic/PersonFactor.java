@@ -1,6 +1,6 @@
 package io.tickgraph.models.epidemic;
 
-import io.tickgraph.api.GraphSchema;
+import io.tickgraph.api.Field;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.RandomStream;
@@ -9,6 +9,7 @@ import io.tickgraph.api.VertexAttribute;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The {@code infectivity} or {@code susceptibility} of a person. */
 interface PersonFactor {
@@ -18,7 +19,7 @@ interface PersonFactor {
 
     /** {@code name} identifies the random values. */
     static PersonFactor parseFactor(Configuration configuration, Parameter parameter, String name) {
-        GraphSchema graph = configuration.builder().getGraph();
+        List<VertexAttribute> attributes = configuration.stage().attributes();
         if (parameter.getKind() == Parameter.Kind.LIST) {
             List<Parameter> elements = Parameters.getElements(parameter);
             if (elements.size() > Product.MAX_FACTOR_COUNT) {
@@ -34,11 +35,13 @@ interface PersonFactor {
                 ? Parameters.requireExclusiveKey(parameter, "by", "attribute", "distribution")
                 : "";
         return switch (key) {
-            case "attribute" -> FromAttribute.parseFactor(parameter, graph);
+            case "attribute" -> FromAttribute.parseFactor(parameter, attributes);
             case "distribution" ->
                 new Drawn(
-                        parseQuantiles(parameter), configuration.declarations().declareStream(name));
-            default -> new Stratified(StratifiedValue.parseValue(parameter, graph, Parameters::parseMultiplier));
+                        parseQuantiles(parameter),
+                        configuration.declarations().declareStream(name),
+                        configuration.declarations().findField(Demography.BIRTH_TICK_NAME));
+            default -> new Stratified(StratifiedValue.parseValue(parameter, attributes, Parameters::parseMultiplier));
         };
     }
 
@@ -67,12 +70,17 @@ interface PersonFactor {
     }
 
     /** One of {@code quantiles}, drawn once per person. */
-    record Drawn(float[] quantiles, RandomStream stream) implements PersonFactor {
+    record Drawn(
+            float[] quantiles,
+            RandomStream stream,
+            @Nullable Field birthTick) implements PersonFactor {
         private static final int QUANTILE_BITS = 12;
 
         @Override
         public double getValue(Vertex person) {
-            return quantiles[(int) (stream.draw(person.getId(), 0, 0) >>> (Long.SIZE - QUANTILE_BITS))];
+            return quantiles[
+                    (int) (stream.draw(person.getId(), birthTick == null ? 0 : Math.max(0, person.getInt(birthTick)), 0)
+                            >>> (Long.SIZE - QUANTILE_BITS))];
         }
 
         @Override
@@ -82,8 +90,8 @@ interface PersonFactor {
     }
 
     record FromAttribute(VertexAttribute attribute, double max) implements PersonFactor {
-        private static FromAttribute parseFactor(Parameter table, GraphSchema graph) {
-            VertexAttribute attribute = Attributes.parseVertexAttribute(table.get("attribute"), graph);
+        private static FromAttribute parseFactor(Parameter table, List<VertexAttribute> attributes) {
+            VertexAttribute attribute = Attributes.parseVertexAttribute(table.get("attribute"), attributes);
             Attributes.checkNumeric(table.get("attribute"), attribute);
             return new FromAttribute(
                     attribute, table.get("max").asDoubleIn(0, Parameters.MAX_MULTIPLIER, Parameters.MAX_MULTIPLIER));
@@ -91,7 +99,7 @@ interface PersonFactor {
 
         @Override
         public double getValue(Vertex person) {
-            double value = person.getDouble(attribute);
+            double value = CurrentAge.getDouble(person, attribute);
             if (!(value >= 0 && value <= max)) {
                 throw new InvalidInputException("The attribute '" + attribute.name() + "' is " + value
                         + ", expected a factor between 0 and " + max);

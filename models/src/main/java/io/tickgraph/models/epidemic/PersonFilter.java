@@ -1,10 +1,10 @@
 package io.tickgraph.models.epidemic;
 
-import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.VertexAttribute;
 import io.tickgraph.api.VertexView;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,9 @@ record PersonFilter(Condition[] conditions) implements Predicate<VertexView> {
         }
 
         private boolean matchesPerson(VertexView person) {
-            return values == null ? isInRange(person.getDouble(attribute)) : containsInteger(person.getLong(attribute));
+            return values == null
+                    ? isInRange(CurrentAge.getDouble(person, attribute))
+                    : containsInteger(CurrentAge.getLong(person, attribute));
         }
 
         private boolean isInRange(double value) {
@@ -54,7 +56,7 @@ record PersonFilter(Condition[] conditions) implements Predicate<VertexView> {
         }
 
         private boolean excludesCondition(Condition other) {
-            if (attribute.index() != other.attribute.index()) {
+            if (!attribute.name().equals(other.attribute.name())) {
                 return false;
             }
             if (values != null) {
@@ -65,10 +67,10 @@ record PersonFilter(Condition[] conditions) implements Predicate<VertexView> {
     }
 
     /** An absent table matches everyone. */
-    static PersonFilter parseFilter(Parameter where, GraphSchema graph) {
+    static PersonFilter parseFilter(Parameter where, List<VertexAttribute> attributes) {
         return new PersonFilter(where.getKeys().stream()
                 .map(name -> Condition.parseCondition(
-                        where.get(name), Attributes.findAttribute(where.get(name), name, graph.vertexAttributes())))
+                        where.get(name), Attributes.findAttribute(where.get(name), name, attributes)))
                 .toArray(Condition[]::new));
     }
 

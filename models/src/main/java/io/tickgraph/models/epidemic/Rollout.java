@@ -47,6 +47,10 @@ record Rollout(
             configuration.builder().requireCorrectedRule("the 'rollout' of a vaccination that a fork adds");
         }
         Parameter count = table.get("count");
+        if (count.isPresent() && entry.stage().model().get("demography").isPresent()) {
+            throw count.createError(
+                    "'count' chooses its people once, but with demography they age and die; use 'doses_per_day'");
+        }
         return new Rollout(
                 Activity.declareActivity(configuration, entry, TriggerRule.Wake.WHILE_ACTIVE),
                 dose,

@@ -1,6 +1,5 @@
 package io.tickgraph.models.epidemic;
 
-import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.TickCalendar;
 import io.tickgraph.api.VertexAttribute;
@@ -26,7 +25,7 @@ record Schedule(
         @Nullable Series series) {
     private static final int HOURS_PER_DAY = 24;
 
-    static Schedule parseSchedule(Parameter table, Stage stage, GraphSchema graph) {
+    static Schedule parseSchedule(Parameter table, Stage stage) {
         if (Stream.of("season", "weekdays", "hours", "series")
                 .noneMatch(key -> table.get(key).isPresent())) {
             throw table.createError("expected at least one of the keys season, weekdays, hours and series_file");
@@ -37,7 +36,7 @@ record Schedule(
         Parameter peak = season.get("peak");
         Parameter series = table.get("series");
         VertexAttribute groupBy = series.isPresent() && table.get("by").isPresent()
-                ? Attributes.parseGroupAttribute(table.get("by"), graph)
+                ? Attributes.parseGroupAttribute(table.get("by"), stage.attributes())
                 : null;
         return new Schedule(
                 new ActiveTicks(
@@ -46,7 +45,7 @@ record Schedule(
                         Calendar.ALL_WEEKDAYS_MASK,
                         calendar),
                 stage.layers().parseSet(table.get("layers")),
-                PersonFilter.parseFilter(table.get("where"), graph),
+                PersonFilter.parseFilter(table.get("where"), stage.attributes()),
                 season.isPresent() ? season.get("amplitude").asDoubleIn(0, 1) : 0,
                 season.isPresent()
                         ? TickCalendar.parseTick(

@@ -1,6 +1,5 @@
 package io.tickgraph.models.epidemic;
 
-import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.VertexView;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,9 +23,9 @@ record Schedules(List<Schedule> all, TickCache<Factors> forExposure, TickCache<F
     }
 
     /** Returns null without schedules. */
-    static @Nullable Schedules parseSchedules(Stage stage, GraphSchema graph) {
+    static @Nullable Schedules parseSchedules(Stage stage) {
         List<Schedule> all = stage.model().get("schedules").asList().stream()
-                .map(table -> Schedule.parseSchedule(table, stage, graph))
+                .map(table -> Schedule.parseSchedule(table, stage))
                 .toList();
         int layerCount = stage.layers().count();
         return all.isEmpty()

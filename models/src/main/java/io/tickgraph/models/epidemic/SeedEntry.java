@@ -1,6 +1,7 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Parameter;
+import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.Vertex;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,8 +44,10 @@ record SeedEntry(Parameter table, int index, int tick, boolean isNew, BitSet fro
                     index,
                     stage.calendar().parseFirstTick(table.get("tick"), defaultTick),
                     unchanged == null,
-                    Parameters.parseNamesOrAll(
-                            table.get("from"), stage.disease().states()),
+                    Demography.parseLivingStates(
+                            table.get(Parameters.findExclusiveKey(table, "from", "among")
+                                    .orElse("from")),
+                            stage),
                     Parameters.parseName(table.get("state"), stage.disease().states())));
         }
         return entries;
@@ -52,11 +55,29 @@ record SeedEntry(Parameter table, int index, int tick, boolean isNew, BitSet fro
 
     private static String describeSeed(Parameter table) {
         return Parameters.describeKeys(
-                table, "state", "tick", "ids", "count", "fraction", "where", "from", "every", "end", "variant");
+                table,
+                "state",
+                "tick",
+                "ids",
+                "count",
+                "fraction",
+                "where",
+                "from",
+                "every",
+                "end",
+                "variant",
+                "among");
     }
 
     boolean isPeriodic() {
         return table.get("every").isPresent();
+    }
+
+    TriggerRule parseTicks(Calendar calendar) {
+        int periodTicks = table.get("every").asIntIn(1, Integer.MAX_VALUE, 1);
+        return TriggerRule.ALWAYS
+                .withTicks(tick, isPeriodic() ? calendar.parseLastTick(table.get("end"), tick) : tick)
+                .withSchedule(periodTicks, List.of(tick % periodTicks));
     }
 
     /** Returns {@code ids}, {@code count} or {@code fraction}. */
@@ -65,8 +86,13 @@ record SeedEntry(Parameter table, int index, int tick, boolean isNew, BitSet fro
     }
 
     PersonFilter parseFilter(Configuration configuration) {
+        // A sample is drawn before the fields exist, from the initial ages.
+        boolean isSample = table.get("count").isPresent() && !table.get("among").isPresent();
         return PersonFilter.parseFilter(
-                table.get("where"), configuration.builder().getGraph());
+                table.get("where"),
+                isSample
+                        ? configuration.builder().getGraph().vertexAttributes()
+                        : configuration.stage().attributes());
     }
 
     Seeding.Seed createSeed(Stage stage, Predicate<Vertex> selected) {

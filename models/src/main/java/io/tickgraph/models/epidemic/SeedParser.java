@@ -55,9 +55,12 @@ final class SeedParser {
     static Seeding declareSeeding(Configuration configuration) {
         var entriesByTick = new TreeMap<Integer, List<SeedEntry>>();
         var periodicSeeds = new ArrayList<Seeding.Seed>();
-        for (SeedEntry entry : SeedEntry.listEntries(configuration.stage())) {
+        List<SeedEntry> allEntries = SeedEntry.listEntries(configuration.stage());
+        for (SeedEntry entry : allEntries) {
             checkTick(configuration, entry);
-            if (entry.isPeriodic()) {
+            if (entry.table().get("among").isPresent()) {
+                periodicSeeds.add(AmongSeeds.declareSeed(configuration, entry, allEntries));
+            } else if (entry.isPeriodic()) {
                 periodicSeeds.add(declarePeriodic(configuration, entry));
             } else {
                 entriesByTick
@@ -69,7 +72,7 @@ final class SeedParser {
         var checks = new ArrayList<Consumer<Vertex>>();
         entriesByTick.forEach((tick, entries) -> {
             if (tick > 0) {
-                configuration.builder().addTrigger("seeds." + tick, createWakeRule(tick, tick));
+                configuration.builder().addTrigger("seeds." + tick, createWakeRule(configuration, entries.getFirst()));
             }
             var parser = new SeedParser(configuration, "seeds." + tick, entries);
             seedsByTick.add(parser.seeds.toArray(Seeding.Seed[]::new));
@@ -112,19 +115,10 @@ final class SeedParser {
     private static Seeding.Seed declarePeriodic(Configuration configuration, SeedEntry entry) {
         Parameter table = entry.table();
         if (entry.parseSelector().equals("count")) {
-            throw table.get("every")
-                    .createError("'every' requires 'fraction' or 'ids'; for exact counts, add an entry per tick");
+            throw table.get("every").createError("'every' requires 'fraction' or 'ids', or 'count' with 'among'");
         }
         String name = "periodic_seeds." + entry.index();
-        int periodTicks = table.get("every").asIntIn(1, Integer.MAX_VALUE);
-        Trigger trigger = configuration
-                .builder()
-                .addTrigger(
-                        name,
-                        createWakeRule(
-                                        entry.tick(),
-                                        configuration.stage().calendar().parseLastTick(table.get("end"), entry.tick()))
-                                .withSchedule(periodTicks, List.of(entry.tick() % periodTicks)));
+        Trigger trigger = configuration.builder().addTrigger(name, createWakeRule(configuration, entry));
         Predicate<Vertex> selected = new SeedParser(configuration, name, List.of(entry))
                 .seeds
                 .getFirst()
@@ -132,8 +126,8 @@ final class SeedParser {
         return entry.createSeed(configuration.stage(), person -> person.isActive(trigger) && selected.test(person));
     }
 
-    private static TriggerRule createWakeRule(int firstTick, int lastTick) {
-        return TriggerRule.ALWAYS.withTicks(firstTick, lastTick).withWake(TriggerRule.Wake.WHILE_ACTIVE);
+    private static TriggerRule createWakeRule(Configuration configuration, SeedEntry entry) {
+        return entry.parseTicks(configuration.stage().calendar()).withWake(TriggerRule.Wake.WHILE_ACTIVE);
     }
 
     private void parseIds(SeedEntry entry) {
@@ -169,6 +163,11 @@ final class SeedParser {
         long offset = 0;
         for (SeedEntry entry : entries) {
             Parameter count = entry.table().get("count");
+            if (entry.tick() > 0
+                    && configuration.stage().model().get("demography").isPresent()) {
+                throw count.createError(
+                        "with demography, a 'count' after tick 0 requires 'among', the states from which to choose");
+            }
             String name = stream.name() + "." + seeds.size();
             long end = offset + count.asLongIn(0, builder.getGraph().vertexCount() - listedIds.size() - offset);
             Sample selected = builder.addSample(name, end, eligible, order, excluded);

@@ -1,6 +1,5 @@
 package io.tickgraph.models.epidemic;
 
-import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.GroupTrigger;
 import io.tickgraph.api.VertexAttribute;
 import io.tickgraph.api.VertexView;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Encodes as much of a sender's attributes as the filters and groups of closures distinguish, so that a recipient can
  * evaluate any number of closures for both ends of an edge.
  *
- * @param digits by attribute index; null for an attribute that is not encoded
+ * @param digits by attribute index plus one, since that of the current age is -1; null for an attribute that is not encoded
  */
 record SenderProfile(@Nullable Digit[] digits, int bitCount) {
     static final int MAX_BIT_COUNT = 50;
@@ -26,7 +25,7 @@ record SenderProfile(@Nullable Digit[] digits, int bitCount) {
             if (lowerBounds == null) {
                 return (person.getLong(attribute) & mask) << shift;
             }
-            int index = Arrays.binarySearch(lowerBounds, person.getDouble(attribute) + 0.0);
+            int index = Arrays.binarySearch(lowerBounds, CurrentAge.getDouble(person, attribute) + 0.0);
             return (long) (index >= 0 ? index : -index - 2) << shift;
         }
 
@@ -57,23 +56,23 @@ record SenderProfile(@Nullable Digit[] digits, int bitCount) {
 
         @Override
         public double getDouble(VertexAttribute attribute) {
-            return Objects.requireNonNull(format.digits[attribute.index()]).decodeValue(profile);
+            return Objects.requireNonNull(format.digits[attribute.index() + 1]).decodeValue(profile);
         }
     }
 
     static SenderProfile createProfile(Configuration configuration, List<InterventionEntry> closures) {
-        GraphSchema graph = configuration.builder().getGraph();
+        List<VertexAttribute> attributes = configuration.stage().attributes();
         List<PersonFilter.Condition> conditions = closures.stream()
                 .flatMap(entry ->
-                        Stream.of(PersonFilter.parseFilter(entry.table().get("where"), graph)
+                        Stream.of(PersonFilter.parseFilter(entry.table().get("where"), attributes)
                                 .conditions()))
                 .toList();
         List<VertexAttribute> groupAttributes = closures.stream()
-                .flatMap(entry -> Stream.ofNullable(GroupLevel.parseAttribute(entry, graph)))
+                .flatMap(entry -> Stream.ofNullable(GroupLevel.parseAttribute(entry)))
                 .toList();
-        var digits = new Digit[graph.vertexAttributes().size()];
+        var digits = new Digit[attributes.size() + 1];
         int bitCount = 0;
-        for (VertexAttribute attribute : graph.vertexAttributes()) {
+        for (VertexAttribute attribute : attributes) {
             DoubleStream breaks = conditions.stream()
                     .filter(condition -> condition.attribute().index() == attribute.index())
                     .flatMapToDouble(PersonFilter.Condition::listBreaks);
@@ -88,7 +87,7 @@ record SenderProfile(@Nullable Digit[] digits, int bitCount) {
             if (isGroup || lowerBounds.length > 1) {
                 int width =
                         Integer.SIZE - Integer.numberOfLeadingZeros((isGroup ? groupCount : lowerBounds.length) - 1);
-                digits[attribute.index()] =
+                digits[attribute.index() + 1] =
                         new Digit(attribute, isGroup ? null : lowerBounds, bitCount, (1L << width) - 1);
                 bitCount += width;
             }

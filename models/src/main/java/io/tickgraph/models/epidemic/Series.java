@@ -2,10 +2,8 @@ package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.TickCalendar;
-import io.tickgraph.api.ValueType;
 import io.tickgraph.api.VertexAttribute;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -22,24 +20,21 @@ record Series(@Nullable VertexAttribute groupBy, long[] groups, TickCache<double
         CsvTable table = CsvTable.parseTable(source);
         int tickColumn = table.findColumn("tick", "date");
         int factorColumn = table.findColumn("factor");
-        int groupColumn = groupBy == null ? -1 : table.findColumn(groupBy.name());
-        var groupsByText = new HashMap<String, Long>();
+
         var steps = new TreeMap<Long, TreeMap<Long, Double>>();
         double maxFactor = 1;
-        for (CsvTable.Row row : table.rows()) {
-            long group = groupBy == null
-                    ? 0
-                    : groupsByText.computeIfAbsent(
-                            row.fields().get(groupColumn), text -> parseGroup(row, text, groupBy));
-            long tick = TickCalendar.parseTick(row.fields().get(tickColumn), calendar.dates(), row::createError);
-            double factor = row.parseNumber(factorColumn, Parameters.MAX_MULTIPLIER);
-            if (steps.computeIfAbsent(group, _ -> new TreeMap<>(Map.of(Long.MIN_VALUE, 1.0)))
-                            .put(tick, factor)
-                    != null) {
-                throw row.createError("an earlier row has the same tick"
-                        + (groupBy == null ? "; for a series per region, set 'by'" : " and group"));
+        for (var group : table.groupRows(groupBy).entrySet()) {
+            for (CsvTable.Row row : group.getValue()) {
+                long tick = TickCalendar.parseTick(row.fields().get(tickColumn), calendar.dates(), row::createError);
+                double factor = row.parseNumber(factorColumn, Parameters.MAX_MULTIPLIER);
+                if (steps.computeIfAbsent(group.getKey(), _ -> new TreeMap<>(Map.of(Long.MIN_VALUE, 1.0)))
+                                .put(tick, factor)
+                        != null) {
+                    throw row.createError("an earlier row has the same tick"
+                            + (groupBy == null ? "; for a series per region, set 'by'" : " and group"));
+                }
+                maxFactor = Math.max(maxFactor, factor);
             }
-            maxFactor = Math.max(maxFactor, factor);
         }
         return new Series(
                 groupBy,
@@ -49,17 +44,6 @@ record Series(@Nullable VertexAttribute groupBy, long[] groups, TickCache<double
                                 .getValue())
                         .toArray()),
                 maxFactor);
-    }
-
-    private static long parseGroup(CsvTable.Row row, String text, VertexAttribute attribute) {
-        if (attribute.type() == ValueType.INTEGER && text.matches("-?[0-9]{1,18}")) {
-            return Long.parseLong(text);
-        }
-        int index = attribute.labels().indexOf(text);
-        if (index < 0) {
-            throw row.createError("'" + text + "' is no value of the attribute '" + attribute.name() + "'");
-        }
-        return index;
     }
 
     double getFactor(int tick, long group) {

@@ -4,6 +4,7 @@ import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.ScenarioHistory;
+import io.tickgraph.api.VertexAttribute;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -15,7 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param firstTick the first tick that runs under {@code model}
  */
 record Stage(
-        @Nullable Stage parent, int firstTick, Parameter model, Layers layers, Disease disease, Calendar calendar) {
+        @Nullable Stage parent,
+        int firstTick,
+        Parameter model,
+        List<VertexAttribute> attributes,
+        Layers layers,
+        Disease disease,
+        Calendar calendar) {
     /** Returns the stage of the scenario itself. */
     static Stage parseLineage(ModelBuilder builder) {
         Stage parent = null;
@@ -29,17 +36,18 @@ record Stage(
     }
 
     private static Stage parseStage(@Nullable Stage parent, int firstTick, Parameter model, GraphSchema graph) {
+        List<VertexAttribute> attributes = CurrentAge.replaceAge(model, graph);
         Layers layers = Layers.parseLayers(model, graph);
         Disease disease =
                 Parameters.requireExclusiveKey(model, "states", "epihiper").equals("epihiper")
                         ? EpiHiperParser.parseDisease(model.get("epihiper"), layers)
-                        : Disease.parseDisease(model, graph, layers);
+                        : Disease.parseDisease(model, attributes, layers);
         var calendar = Calendar.parseCalendar(model);
         if (parent != null && parent.calendar.dates() != null && !parent.calendar.equals(calendar)) {
             throw model.get("start_date")
                     .createError("a fork must keep the start_date and ticks_per_day of its parent");
         }
-        return new Stage(parent, firstTick, model, layers, disease, calendar);
+        return new Stage(parent, firstTick, model, attributes, layers, disease, calendar);
     }
 
     /** Returns the ancestors, earliest first, and this stage. */

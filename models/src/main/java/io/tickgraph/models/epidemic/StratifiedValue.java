@@ -1,6 +1,5 @@
 package io.tickgraph.models.epidemic;
 
-import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.api.VertexAttribute;
@@ -25,23 +24,16 @@ record StratifiedValue(@Nullable VertexAttribute attribute, double[] breaks, dou
     }
 
     static StratifiedValue parseValue(
-            Parameter parameter, GraphSchema graph, ToDoubleFunction<Parameter> numberParser) {
+            Parameter parameter, List<VertexAttribute> attributes, ToDoubleFunction<Parameter> numberParser) {
         if (parameter.getKind() != Parameter.Kind.TABLE) {
             return createConstant(numberParser.applyAsDouble(parameter));
         }
-        VertexAttribute attribute = Attributes.parseVertexAttribute(parameter.get("by"), graph);
+        VertexAttribute attribute = Attributes.parseVertexAttribute(parameter.get("by"), attributes);
         if (attribute.type() == ValueType.CATEGORY) {
             return new StratifiedValue(
                     attribute, new double[0], parseLabelValues(parameter, attribute.labels(), numberParser));
         }
-        double[] breaks = Parameters.getElements(parameter.get("breaks")).stream()
-                .mapToDouble(Parameter::asDouble)
-                .toArray();
-        if (IntStream.range(1, breaks.length).anyMatch(index -> breaks[index] <= breaks[index - 1])) {
-            throw parameter
-                    .get("breaks")
-                    .createError("expected strictly ascending numbers, found " + Arrays.toString(breaks));
-        }
+        double[] breaks = parseBreaks(parameter.get("breaks"));
         double[] values = parameter.get("values").asList().stream()
                 .mapToDouble(numberParser)
                 .toArray();
@@ -52,6 +44,16 @@ record StratifiedValue(@Nullable VertexAttribute attribute, double[] breaks, dou
                             + values.length);
         }
         return new StratifiedValue(attribute, breaks, values);
+    }
+
+    static double[] parseBreaks(Parameter parameter) {
+        double[] breaks = Parameters.getElements(parameter).stream()
+                .mapToDouble(Parameter::asDouble)
+                .toArray();
+        if (IntStream.range(1, breaks.length).anyMatch(index -> breaks[index] <= breaks[index - 1])) {
+            throw parameter.createError("expected strictly ascending numbers, found " + Arrays.toString(breaks));
+        }
+        return breaks;
     }
 
     private static double[] parseLabelValues(
@@ -71,7 +73,7 @@ record StratifiedValue(@Nullable VertexAttribute attribute, double[] breaks, dou
     }
 
     double getValue(VertexView person) {
-        return attribute == null ? values[0] : getValueAt(person.getDouble(attribute));
+        return attribute == null ? values[0] : getValueAt(CurrentAge.getDouble(person, attribute));
     }
 
     double getValueAt(double attributeValue) {

@@ -81,6 +81,7 @@ record Testing(
         List<String> states = entry.stage().disease().states();
         Parameter weightTable = table.get("weights");
         double[] weights = Parameters.parseByName(weightTable, states, Parameters::parseMultiplier, 0);
+        Demography.parseDeadStates(entry.stage()).stream().forEach(state -> weights[state] = 0);
         List<Double> classWeights = Arrays.stream(weights)
                 .filter(weight -> weight > 0)
                 .boxed()

@@ -7,7 +7,7 @@ import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.api.ValueType;
-import io.tickgraph.api.VertexView;
+import io.tickgraph.api.VertexState;
 import io.tickgraph.engine.results.OutputSink;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
@@ -45,12 +45,17 @@ final class TickEffects {
         return digestDelta;
     }
 
-    void addToCounter(VertexView vertex, Counter counter, long delta) {
+    void addToCounter(VertexState vertex, Counter counter, long delta) {
         counterDeltas[counter.index()] += delta;
         for (CounterTable table : counterTables) {
+            if (!table.counters().contains(counter)) {
+                continue;
+            }
             long[] values = new long[table.groupBy().size()];
             for (int index = 0; index < values.length; index++) {
-                values[index] = vertex.getLong(table.groupBy().get(index));
+                values[index] = table.groupFunctions().isEmpty()
+                        ? vertex.getLong(table.groupBy().get(index))
+                        : table.groupFunctions().get(index).applyAsLong(vertex);
             }
             var group = new Group(table.index(), LongBuffer.wrap(values));
             groupDeltas.computeIfAbsent(group, _ -> new long[counterDeltas.length])[counter.index()] += delta;

@@ -1,6 +1,5 @@
 package io.tickgraph.engine.reference;
 
-import io.tickgraph.api.Counter;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.results.OutputTables;
@@ -14,7 +13,6 @@ import io.tickgraph.graph.Graph;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -42,13 +40,13 @@ public final class ReferenceRun {
             }
         }
         ModelDefinition model = ModelLoader.loadModel(scenario, graph.getManifest(), scenario.getModelJar());
-        List<String> counterNames = model.counters().stream().map(Counter::name).toList();
+
         var fileNames = new HashSet<>(OutputTables.listFileNames(model, scenario.getOutputFormats()));
         exportTicks.forEach(tick -> fileNames.add(getStateFileName(tick)));
         try (var engine = new ReferenceEngine(graph, model);
                 var results = ResultDirectory.open(
                         outputDirectory, new Provenance(graph.getManifest(), scenario), fileNames);
-                var ticks = new TicksWriter(outputDirectory, counterNames);
+                var ticks = new TicksWriter(outputDirectory, model);
                 var tables = new OutputTables(
                         results.getStagingDirectory(), model, scenario.getOutputFormats(), graph.getIdDictionary())) {
             TickSummary summary;

@@ -54,17 +54,21 @@ final class CounterResultTable implements ResultTable {
         var columns = new ArrayList<>(List.of(TableColumn.TICK));
         table.groupBy().forEach(attribute -> columns.add(TableColumn.of(attribute.name(), attribute.type())));
         table.counters().forEach(counter -> columns.add(TableColumn.ofLong(counter.name())));
+        if (table.period().tickCount() > 1) {
+            columns.add(TableColumn.ofLong("tick_count"));
+        }
         return columns;
     }
 
     @Override
-    public void writeCsv(Path file, int lastTick) throws IOException, SQLException {
+    public void writeCsv(Path file, int lastTick, DateColumn dates) throws IOException, SQLException {
         appender.flush();
         var groups = new TreeMap<long[], long[]>(Arrays::compare);
-        try (var csv = new CsvWriter(file, TableColumn.listNames(listColumns()));
+        try (var csv = new CsvWriter(file, TableColumn.listNames(dates.appendColumn(listColumns())));
                 Statement statement = database.createStatement();
                 ResultSet deltas = statement.executeQuery("SELECT * FROM " + sqlName + " ORDER BY c0")) {
             boolean hasRow = deltas.next();
+            int lastWrittenTick = -1;
             for (int tick = 0; tick <= lastTick; tick++) {
                 var newGroups = new TreeMap<long[], long[]>(Arrays::compare);
                 for (; hasRow && deltas.getLong(1) == tick; hasRow = deltas.next()) {
@@ -73,10 +77,19 @@ final class CounterResultTable implements ResultTable {
                 // Whether deltas that cancel are reported at all depends on the sharding.
                 newGroups.values().removeIf(counters -> Arrays.stream(counters).allMatch(value -> value == 0));
                 groups.putAll(newGroups);
+                if (tick < lastTick && !table.period().endsIn(tick)) {
+                    continue;
+                }
                 for (var group : groups.entrySet()) {
-                    writeRow(csv, tick, group.getKey(), group.getValue());
+                    writeCounters(csv, tick, group.getKey(), group.getValue());
+                    if (table.period().tickCount() > 1) {
+                        csv.writeLong(tick - lastWrittenTick);
+                    }
+                    dates.writeDate(csv, tick);
+                    csv.endRow();
                     resetCounters(group.getValue());
                 }
+                lastWrittenTick = tick;
             }
         }
     }
@@ -98,7 +111,7 @@ final class CounterResultTable implements ResultTable {
         }
     }
 
-    private void writeRow(CsvWriter csv, int tick, long[] groupValues, long[] counters) throws IOException {
+    private void writeCounters(CsvWriter csv, int tick, long[] groupValues, long[] counters) throws IOException {
         csv.writeLong(tick);
         for (int index = 0; index < groupValues.length; index++) {
             List<String> labels = encodedLabels.get(index);
@@ -109,7 +122,6 @@ final class CounterResultTable implements ResultTable {
             }
         }
         Arrays.stream(counters).forEach(csv::writeLong);
-        csv.endRow();
     }
 
     private void resetCounters(long[] counters) {

@@ -32,11 +32,13 @@ public final class OutputTables implements OutputSink, AutoCloseable {
     private final Map<String, RowResultTable> rowTables = new HashMap<>();
     private final Map<String, CounterResultTable> counterTables = new HashMap<>();
     private @Nullable ScratchDatabase database;
+    private DateColumn dates = DateColumn.NONE;
     private boolean hasCompleteTransitions = true;
 
     public OutputTables(Path outputDirectory, ModelDefinition model, List<OutputFormat> formats, IdDictionary ids)
             throws IOException {
         this(outputDirectory, model.rowTables(), model.counterTables(), formats, ids);
+        dates = new DateColumn(model.calendar());
     }
 
     OutputTables(
@@ -144,7 +146,7 @@ public final class OutputTables implements OutputSink, AutoCloseable {
                 writeTable(entry.getKey(), entry.getValue(), lastTick);
                 formats.forEach(format -> columnsByFileName.put(
                         entry.getKey() + "." + format.getExtension(),
-                        entry.getValue().listColumns()));
+                        dates.appendColumn(entry.getValue().listColumns())));
             }
             return columnsByFileName;
         } catch (SQLException exception) {
@@ -172,10 +174,12 @@ public final class OutputTables implements OutputSink, AutoCloseable {
 
     private void writeTable(String name, ResultTable table, int lastTick) throws IOException, SQLException {
         try (var csvFile = new PendingFile(outputDirectory.resolve(name + ".csv"))) {
-            table.writeCsv(csvFile.getPartialPath(), lastTick);
+            table.writeCsv(csvFile.getPartialPath(), lastTick, dates);
             if (formats.contains(OutputFormat.PARQUET)) {
                 Path parquetFile = outputDirectory.resolve(name + ".parquet");
-                getDatabase().convertToParquet(csvFile.getPartialPath(), table.listColumns(), parquetFile);
+                getDatabase()
+                        .convertToParquet(
+                                csvFile.getPartialPath(), dates.appendColumn(table.listColumns()), parquetFile);
             }
             if (formats.contains(OutputFormat.CSV)) {
                 csvFile.commitFile();

@@ -48,10 +48,10 @@ record ReproductionTable(ScratchDatabase database, RowResultTable transitions) i
     }
 
     @Override
-    public void writeCsv(Path file, int lastTick) throws IOException, SQLException {
+    public void writeCsv(Path file, int lastTick, DateColumn dates) throws IOException, SQLException {
         database.executeSql("CREATE VIEW transitions AS FROM " + transitions.flushRows() + " WHERE c0 <= " + lastTick);
         declareCases(Objects.requireNonNull(transitions.getDeclaration().cases()));
-        try (var csv = new CsvWriter(file, TableColumn.listNames(listColumns()));
+        try (var csv = new CsvWriter(file, TableColumn.listNames(dates.appendColumn(listColumns())));
                 Statement statement = database.createStatement();
                 ResultSet rows = statement.executeQuery(QUERY)) {
             while (rows.next()) {
@@ -61,6 +61,7 @@ record ReproductionTable(ScratchDatabase database, RowResultTable transitions) i
                 csv.writeLong(caseCount);
                 csv.writeLong(secondaryCaseCount);
                 csv.writeEncoded(Double.toString((double) secondaryCaseCount / caseCount));
+                dates.writeDate(csv, rows.getInt(1));
                 csv.endRow();
             }
         }

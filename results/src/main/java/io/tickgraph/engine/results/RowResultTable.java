@@ -117,7 +117,7 @@ final class RowResultTable implements ResultTable {
     }
 
     @Override
-    public void writeCsv(Path file, int lastTick) throws SQLException {
+    public void writeCsv(Path file, int lastTick, DateColumn dates) throws SQLException {
         List<String> names = TableColumn.listNames(listAllColumns());
         String values = IntStream.range(0, names.size())
                 .filter(index -> !names.get(index).isEmpty())
@@ -129,7 +129,7 @@ final class RowResultTable implements ResultTable {
         database.executeSql(
                 "COPY (SELECT %s FROM %s t WHERE t.c0 <= %s ORDER BY t.c0, %s, t.c%s) TO %s (FORMAT csv, HEADER)"
                         .formatted(
-                                values,
+                                values + dates.formatSql("t.c0"),
                                 flushRows(),
                                 lastTick,
                                 getSqlColumn(ID_COLUMN),

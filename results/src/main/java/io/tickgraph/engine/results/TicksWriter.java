@@ -1,5 +1,7 @@
 package io.tickgraph.engine.results;
 
+import io.tickgraph.api.Counter;
+import io.tickgraph.api.ModelDefinition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -14,15 +16,25 @@ public final class TicksWriter implements AutoCloseable {
     private final List<TableColumn> columns;
     private final CsvWriter csv;
     private final int counterCount;
+    private final DateColumn dates;
     private int nextTick;
     private long lastDigest;
 
     public TicksWriter(Path outputDirectory, List<String> counterNames) throws IOException {
+        this(outputDirectory, counterNames, DateColumn.NONE);
+    }
+
+    public TicksWriter(Path outputDirectory, ModelDefinition model) throws IOException {
+        this(outputDirectory, model.counters().stream().map(Counter::name).toList(), new DateColumn(model.calendar()));
+    }
+
+    private TicksWriter(Path outputDirectory, List<String> counterNames, DateColumn dates) throws IOException {
+        this.dates = dates;
         file = new PendingFile(outputDirectory.resolve(FILE_NAME));
-        columns = Stream.concat(
+        columns = dates.appendColumn(Stream.concat(
                         Stream.of(TableColumn.TICK, TableColumn.DIGEST),
                         counterNames.stream().map(TableColumn::ofLong))
-                .toList();
+                .toList());
         csv = new CsvWriter(file.getPartialPath(), TableColumn.listNames(columns));
         counterCount = counterNames.size();
     }
@@ -40,6 +52,7 @@ public final class TicksWriter implements AutoCloseable {
         for (long counter : counters) {
             csv.writeLong(counter);
         }
+        dates.writeDate(csv, tick);
         csv.endRow();
     }
 

@@ -155,6 +155,15 @@ public final class Scenario {
         return TickCalendar.parseTickIn(parameter, calendar, true, 0, maxTick);
     }
 
+    /** Converts the value of a command-line {@code option}: a tick, or a date, which stands for its last tick. */
+    public int parseTick(String option, String value) {
+        TickCalendar calendar =
+                TickCalendar.isNumber(value) ? null : TickCalendar.parseCalendar(createModelParameters());
+        long tick =
+                TickCalendar.parseLastTick(value, calendar, cause -> new InvalidInputException(option + ": " + cause));
+        return Math.clamp(tick, Integer.MIN_VALUE, Integer.MAX_VALUE);
+    }
+
     /** Returns the last tick; tick 0 is the initial state. */
     public int getFinalTick() {
         return tickCount;

@@ -54,7 +54,7 @@ public final class SweepFile {
         checkLimit(root.get("replicates"), (long) replicateCount * variantCount, MAX_RUN_COUNT, "runs");
         var sweep = new Sweep(
                 replicateCount,
-                parseForkRule(root.get("fork"), base.getFinalTick()),
+                parseForkRule(root.get("fork"), base),
                 groups,
                 listNames(root.get("report_counters")),
                 gridKinds);
@@ -169,7 +169,7 @@ public final class SweepFile {
         }
     }
 
-    private static Optional<Sweep.ForkRule> parseForkRule(Parameter fork, int lastTick) {
+    private static Optional<Sweep.ForkRule> parseForkRule(Parameter fork, Scenario base) {
         if (!fork.isPresent()) {
             return Optional.empty();
         }
@@ -181,7 +181,7 @@ public final class SweepFile {
         }
         return Optional.of(
                 tick.isPresent()
-                        ? new Sweep.ForkAtTick(tick.asIntIn(0, lastTick))
+                        ? new Sweep.ForkAtTick(base.parseTick(tick, base.getFinalTick()))
                         : new Sweep.ForkAtThreshold(counters, threshold.asLong()));
     }
 

@@ -6,12 +6,16 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
-/** The random values of a seed, by purpose, as docs/epidemic-model.md lists them. */
+/** The random values of a seed, by purpose. */
 record Draws(long seed) {
     private static final long GAMMA = 0x9E3779B97F4A7C15L;
 
     double drawUniform(String purpose, Person person, int tick) {
-        return toUniform(mixKey(mixKey(deriveKey("stream:" + purpose), Integer.toUnsignedLong(tick)), person.id));
+        return drawUniform(purpose, person, tick, 0);
+    }
+
+    double drawUniform(String purpose, Person person, int tick, long drawIndex) {
+        return toUniform(mixKey(mixKey(deriveKey("stream:" + purpose), (drawIndex << 32) + tick), person.id));
     }
 
     double drawForEdge(String purpose, Contact contact, int tick) {

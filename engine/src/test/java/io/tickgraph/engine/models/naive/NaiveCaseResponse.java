@@ -25,14 +25,17 @@ final class NaiveCaseResponse {
         this.transmission = transmission;
     }
 
-    void respondToCases(List<Person> people, int tick) {
+    void deliverNotices(int tick) {
         for (Notice notice : notices) {
-            if (notice.rule.includesPerson(notice.recipient)) {
+            if (!notice.recipient.isDead() && notice.rule.includesPerson(notice.recipient)) {
                 addEventOnce(notice.recipient, "traced");
                 isolatePerson(notice.recipient, notice.rule, tick);
             }
         }
         notices.clear();
+    }
+
+    void respondToCases(List<Person> people, int tick) {
         for (Person person : people) {
             testPerson(person, tick);
             interventions.stream()

@@ -21,6 +21,7 @@ public final class NaiveEpidemic {
     private final NaiveProgression progression;
     private final NaiveTransmission transmission;
     private final NaiveCaseResponse caseResponse;
+    private final NaiveDemography demography;
     private int nextTick;
 
     /** {@code contacts} ascend by sender. */
@@ -35,6 +36,8 @@ public final class NaiveEpidemic {
         progression = new NaiveProgression(model, draws);
         transmission = new NaiveTransmission(model, draws, interventions);
         caseResponse = new NaiveCaseResponse(draws, interventions, contacts, transmission);
+        demography = new NaiveDemography(model, draws, interventions);
+        people.forEach(demography::initializePerson);
         people.forEach(person ->
                 progression.enterState(person, model.get("states").get(0).asText(), 0));
     }
@@ -48,6 +51,7 @@ public final class NaiveEpidemic {
         int weekday = new NaiveSchedules(model).getWeekday(tick);
         interventions.forEach(intervention -> intervention.beginTick(tick, weekday, rows));
         people.forEach(person -> person.events.clear());
+        caseResponse.deliverNotices(tick);
         for (Person person : people) {
             Optional<NaiveTransmission.Infection> infection = transmission.drawInfection(person, tick);
             String state = null;
@@ -69,6 +73,12 @@ public final class NaiveEpidemic {
                 state = person.nextState;
             }
             state = vaccinatePerson(person, state, tick);
+            Optional<String> lifeEvent = demography.advanceLife(person, tick);
+            if (lifeEvent.isPresent()) {
+                state = lifeEvent.get();
+                infectorId = -1;
+                variant = "";
+            }
             if (state != null) {
                 new NaiveVariants(model).enterState(person, state, variant, tick);
                 progression.enterState(person, state, tick);
@@ -77,6 +87,9 @@ public final class NaiveEpidemic {
             }
         }
         caseResponse.respondToCases(people, tick);
+        people.stream()
+                .filter(person -> person.events.contains("new_D"))
+                .forEach(person -> demography.handleDeath(person, tick));
         transmission.sendSignals(contacts, tick);
         return new TickOutput(new NaiveOutputs(model.path("outputs"), people).countPeople(), rows);
     }

@@ -71,7 +71,10 @@ final class NaiveIntervention {
         if (keys.has("tests_per_day")) {
             return selection.selectByWeight(
                     people.stream()
-                            .filter(person -> includesPerson(person) && !person.isDiagnosed && person.resultTick < tick)
+                            .filter(person -> !person.isDead()
+                                    && includesPerson(person)
+                                    && !person.isDiagnosed
+                                    && person.resultTick < tick)
                             .toList(),
                     person -> keys.has("weights")
                             ? keys.get("weights").path(person.state).asDouble()
@@ -80,7 +83,8 @@ final class NaiveIntervention {
         List<Person> candidates = keys.has("cases_per_day")
                 ? List.copyOf(reachedPeople)
                 : people.stream()
-                        .filter(person -> includesPerson(person)
+                        .filter(person -> !person.isDead()
+                                && includesPerson(person)
                                 && Keys.allowsName(keys.path("from"), person.state)
                                 && (keys.path("repeat").asBoolean() || !reachedPeople.contains(person)))
                         .toList();
@@ -116,7 +120,9 @@ final class NaiveIntervention {
         }
         double delayTicks = Math.floor(draws.drawUniform(name + ".rollout", person, 0)
                 * keys.path("rollout").asInt(1));
-        return includesPerson(person)
+        return !person.isDead()
+                && !"D".equals(enteredState)
+                && includesPerson(person)
                 && (keys.has("to")
                         ? enteredState == null
                         : keys.has("vaccine")

@@ -11,6 +11,12 @@ record NaiveOutputs(JsonNode outputs, List<Person> people) {
         var counts = new TreeMap<String, Long>();
         for (Person person : people) {
             person.events.add(person.state);
+            for (var derived : outputs.path("derived").properties()) {
+                person.events.addAll(person.events.stream()
+                        .filter(counter -> Keys.allowsName(derived.getValue(), counter))
+                        .map(_ -> derived.getKey())
+                        .toList());
+            }
             for (String counter : person.events) {
                 counts.merge(counter, 1L, Long::sum);
                 for (JsonNode table : outputs.path("counts")) {
@@ -20,7 +26,7 @@ record NaiveOutputs(JsonNode outputs, List<Person> people) {
                         counts.merge(
                                 counter
                                         + Keys.listElements(table.get("by")).stream()
-                                                .map(by -> person.getLabel(by.asText()))
+                                                .map(by -> formatGroup(person, by))
                                                 .toList(),
                                 1L,
                                 Long::sum);
@@ -29,5 +35,16 @@ record NaiveOutputs(JsonNode outputs, List<Person> people) {
             }
         }
         return counts;
+    }
+
+    /** Supports bands with two breaks. */
+    private static String formatGroup(Person person, JsonNode by) {
+        if (by.isTextual()) {
+            return person.getLabel(by.asText());
+        }
+        double value = person.getNumber(by.get("attribute").asText());
+        int low = by.at("/breaks/0").asInt();
+        int high = by.at("/breaks/1").asInt();
+        return value < low ? "<" + low : value >= high ? high + "+" : low + "-" + (high - 1);
     }
 }

@@ -27,7 +27,9 @@ final class NaiveSeeds {
     static Map<Person, JsonNode> selectPeople(List<JsonNode> seeds, Draws draws, List<Person> people, int tick) {
         var selection = new NaiveSeeds(draws, people, tick);
         List<JsonNode> due = seeds.stream()
-                .filter(seed -> !seed.has("every") && seed.path("tick").asInt() == tick)
+                .filter(seed -> !seed.has("every")
+                        && !seed.has("among")
+                        && seed.path("tick").asInt() == tick)
                 .toList();
         var taken = new HashSet<Person>();
         due.stream().filter(seed -> seed.has("ids")).forEach(seed -> taken.addAll(selection.applyIds(seed)));
@@ -45,7 +47,20 @@ final class NaiveSeeds {
                     && elapsedTicks >= 0
                     && elapsedTicks % seed.get("every").asInt() == 0
                     && tick <= seed.path("end").asInt(tick)) {
-                if (seed.has("ids")) {
+                if (seed.has("among")) {
+                    NaiveSelection.createForTick(
+                                    draws,
+                                    "among_seeds." + index,
+                                    seed.get("count").asInt(),
+                                    1,
+                                    tick)
+                            .selectByPriority(
+                                    people.stream()
+                                            .filter(person -> Keys.allowsName(seed.get("among"), person.state))
+                                            .toList(),
+                                    List.of(seed.path("where")))
+                            .forEach(person -> selection.applySeed(seed, person));
+                } else if (seed.has("ids")) {
                     selection.applyIds(seed);
                 } else {
                     selection.applyFractions(List.of(seed), "periodic_seeds." + index);
@@ -100,7 +115,9 @@ final class NaiveSeeds {
     }
 
     private static boolean isEligible(JsonNode seed, Person person) {
-        return person.matchesFilter(seed.path("where")) && Keys.allowsName(seed.path("from"), person.state);
+        return !person.isDead()
+                && person.matchesFilter(seed.path("where"))
+                && Keys.allowsName(seed.path("from"), person.state);
     }
 
     private static String formatFilter(JsonNode node) {

@@ -31,7 +31,15 @@ final class NaiveThreshold {
                 .limit(keys.path("window").asInt(1))
                 .mapToLong(Long::longValue)
                 .sum();
-        return compareLevel(tick, keys.has("per") ? level * keys.get("per").asDouble() / members.size() : level);
+        return compareLevel(
+                tick,
+                keys.has("per")
+                        ? level
+                                * keys.get("per").asDouble()
+                                / (double) members.stream()
+                                        .filter(person -> !person.isDead())
+                                        .count()
+                        : level);
     }
 
     private boolean compareLevel(int tick, double level) {

@@ -116,7 +116,10 @@ final class NaiveTransmission {
         }
         if (factor.has("distribution")) {
             return -factor.get("mean").asDouble()
-                    * Math.log(1 - (Math.floor(draws.drawUniform(purpose, person, 0) * 4096) + 0.5) / 4096);
+                    * Math.log(1
+                            - (Math.floor(draws.drawUniform(purpose, person, Math.max(0, person.birthTick)) * 4096)
+                                            + 0.5)
+                                    / 4096);
         }
         return factor.has("attribute")
                 ? person.getNumber(factor.get("attribute").asText())

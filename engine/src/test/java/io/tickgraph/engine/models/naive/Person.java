@@ -17,6 +17,8 @@ public final class Person {
     double efficacy;
     int resultTick = -1;
     boolean isDiagnosed;
+    int birthTick;
+    int deathTick;
     String variant = "";
     final Map<String, Integer> immunityTicks = new HashMap<>();
 
@@ -27,6 +29,10 @@ public final class Person {
     public Person(long id, Map<String, Object> attributes) {
         this.id = id;
         this.attributes = new HashMap<>(attributes);
+    }
+
+    boolean isDead() {
+        return state.equals("D");
     }
 
     String getLabel(String attribute) {

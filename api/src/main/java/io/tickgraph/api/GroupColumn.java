@@ -1,0 +1,36 @@
+package io.tickgraph.api;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+
+/**
+ * A column by which a {@link CounterTable} groups.
+ *
+ * @param attribute the name, type and labels; its index is -1 if the column is no attribute of the graph
+ * @param function the value for a vertex, at the moment of {@link Vertex#addToCounter}. Before a change that moves a
+ *     vertex to another group, subtract it from its gauges, and add it again afterwards.
+ */
+public record GroupColumn(VertexAttribute attribute, ToLongFunction<VertexState> function) {
+    public static GroupColumn ofAttribute(VertexAttribute attribute) {
+        return new GroupColumn(attribute, vertex -> vertex.getLong(attribute));
+    }
+
+    public static GroupColumn ofInteger(String name, ToLongFunction<VertexState> function) {
+        return new GroupColumn(new VertexAttribute(-1, name, ValueType.INTEGER, List.of()), function);
+    }
+
+    /** {@code function} returns the index of a label. */
+    public static GroupColumn ofCategory(String name, List<String> labels, ToLongFunction<VertexState> function) {
+        int labelCount = labels.size();
+        return new GroupColumn(
+                new VertexAttribute(-1, name, ValueType.CATEGORY, List.copyOf(labels)),
+                vertex -> Objects.checkIndex(function.applyAsLong(vertex), labelCount));
+    }
+
+    /** Excludes the components whose hash codes differ between processes. */
+    @Override
+    public int hashCode() {
+        return attribute.name().hashCode();
+    }
+}

@@ -1,0 +1,56 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.Field;
+import io.tickgraph.api.ModelBuilder;
+import io.tickgraph.api.Quota;
+import io.tickgraph.api.Selection;
+import io.tickgraph.api.TriggerRule;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Seeds that choose their {@code count} among the people who are in certain states after the previous tick. */
+final class AmongSeeds {
+    private AmongSeeds() {}
+
+    static Seeding.Seed declareSeed(Configuration configuration, SeedEntry entry, List<SeedEntry> allEntries) {
+        if (!entry.parseSelector().equals("count") || entry.tick() == 0) {
+            throw entry.table().get("among").createError("'among' requires 'count', and a 'tick' after 0");
+        }
+        PersonFilter filter = entry.parseFilter(configuration);
+        Calendar calendar = configuration.stage().calendar();
+        TriggerRule ticks = entry.parseTicks(calendar);
+        for (SeedEntry other : allEntries) {
+            if (other.index() != entry.index()
+                    && mayCoincide(ticks, other.parseTicks(calendar))
+                    && other.from().intersects(entry.from())
+                    && filter.mayOverlap(other.parseFilter(configuration))) {
+                throw entry.table()
+                        .createError(
+                                "seeds[" + other.index()
+                                        + "] may select the same people in the same tick, so 'count' would not be exact. Use other ticks, states or filters");
+            }
+        }
+        ModelBuilder builder = configuration.builder();
+        String name = "among_seeds." + entry.index();
+        Field state = configuration.fields().state();
+        Selection selection = builder.addSelection(
+                name,
+                builder.addTrigger(name, ticks),
+                Quota.ofPriorities(entry.table().get("count").asLongIn(0, Quota.MAX_COUNT), 1, 1),
+                person ->
+                        entry.from().get((int) person.getLong(state)) && filter.test(person) ? 0 : Selection.NO_CLASS);
+        return entry.createSeed(configuration.stage(), person -> person.isSelected(selection));
+    }
+
+    private static boolean mayCoincide(TriggerRule first, TriggerRule second) {
+        int divisor = BigInteger.valueOf(first.periodTicks())
+                .gcd(BigInteger.valueOf(second.periodTicks()))
+                .intValue();
+        int firstTick = Math.max(first.firstTick(), second.firstTick());
+        int lastTick = Math.min(first.lastTick(), second.lastTick());
+        return firstTick == lastTick
+                ? Stream.of(first, second).allMatch(rule -> rule.phases().contains(firstTick % rule.periodTicks()))
+                : firstTick < lastTick && (first.firstTick() - second.firstTick()) % divisor == 0;
+    }
+}
