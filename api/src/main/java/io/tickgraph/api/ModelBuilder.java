@@ -253,8 +253,8 @@ public final class ModelBuilder {
     }
 
     /** Appends the column {@code date} to {@code ticks.csv} and to every output table; null for none. */
-    public void setCalendar(@Nullable TickCalendar dates) {
-        calendar = dates;
+    public void setCalendar(@Nullable TickCalendar newCalendar) {
+        calendar = newCalendar;
     }
 
     SignalType registerSignalType(String name, IntFunction<SignalType> factory) {
