@@ -39,5 +39,7 @@ many vertices send, so a reservation follows the measured use after 64 ticks. do
 - With one dense run at a time, two of three completed. The third did not fit: each final snapshot holds the last outbox, 204 MB per copy, and stayed.
   It also paused the small run for 6 s before it was evicted. Hence two more rules: recomputable snapshots are dropped under pressure, and a worker
   refuses a large run's writes while a sixteenth of its size is still free.
+- The first version dropped a snapshot within a second of its creation. The collector had not seen its reference, took the files for an upload in
+  progress, and kept them.
 - Runs that are storing their final state cannot be pre-empted, and a sweep of short runs always has some. By reasoning, that could starve a large
   run, so backfilling stops while such runs are all that it waits for.

@@ -18,6 +18,9 @@ final class DiskQuota {
 
     private static final long MAX_MARGIN_BYTES = 4L << 30;
 
+    /** The limit for the directory of blobs, to which small runs write too. */
+    private static final long MAX_SHARED_MARGIN_BYTES = 16L << 20;
+
     private final long quotaBytes;
     private final Map<Path, Long> bytesByDirectory = new HashMap<>();
     private final Map<Path, FileUsage> usageByPath = new HashMap<>();
@@ -103,7 +106,9 @@ final class DiskQuota {
                     + " of quotaBytes=" + quotaBytes);
         }
         long directoryBytes = bytesByDirectory.getOrDefault(usage.directory, 0L) + sizeBytes;
-        long marginBytes = Math.min(MAX_MARGIN_BYTES, directoryBytes / MARGIN_DIVISOR);
+        boolean isRunDirectory = usage.directory.resolveSibling("").endsWith(RunFiles.RUNS_DIRECTORY);
+        long marginBytes =
+                Math.min(isRunDirectory ? MAX_MARGIN_BYTES : MAX_SHARED_MARGIN_BYTES, directoryBytes / MARGIN_DIVISOR);
         if (directoryBytes >= MIN_LIMITED_DIRECTORY_BYTES && capacityBytes - usedBytes - sizeBytes < marginBytes) {
             throw new IOException("No space left: a directory of directoryBytes=" + directoryBytes
                     + " must leave marginBytes=" + marginBytes + " free for other runs");

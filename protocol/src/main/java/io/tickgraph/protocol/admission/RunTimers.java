@@ -16,8 +16,11 @@ public final class RunTimers {
     /** The time that a client has to download a snapshot that was recomputed for it. */
     private static final long DOWNLOAD_NANOS = 600 * SECOND_NANOS;
 
+    /** A blob that loses its reference before the collector has seen that reference is kept for an hour. */
+    private static final long REFERENCE_SCAN_NANOS = 5 * SECOND_NANOS;
+
     private final Map<Long, Long> suspensionNanosByRun = new HashMap<>();
-    private final Map<Long, Long> recomputationNanosByRun = new HashMap<>();
+    private final Map<Long, Long> snapshotDeadlinesByRun = new HashMap<>();
     private Map<Long, Long> stallStartNanosByRun = Map.of();
     private long nowNanos;
 
@@ -27,15 +30,19 @@ public final class RunTimers {
                 .filter(run -> run.lifecycle().stall().isPresent())
                 .collect(Collectors.toMap(RunRecord::id, run -> stallStartNanosByRun.getOrDefault(run.id(), nowNanos)));
         suspensionNanosByRun.values().removeIf(nanos -> nowNanos - nanos > RESUME_DELAY_NANOS);
-        state.runs()
-                .forEach(run -> run.submission()
-                        .recomputation()
-                        .ifPresent(purpose -> recomputationNanosByRun.put(purpose.targetRunId(), nowNanos)));
-        recomputationNanosByRun.values().removeIf(nanos -> nowNanos - nanos > DOWNLOAD_NANOS);
+        for (RunRecord run : state.runs()) {
+            if (run.lifecycle().isLive()) {
+                snapshotDeadlinesByRun.merge(run.id(), nowNanos + REFERENCE_SCAN_NANOS, Math::max);
+            }
+            run.submission()
+                    .recomputation()
+                    .ifPresent(purpose -> snapshotDeadlinesByRun.put(purpose.targetRunId(), nowNanos + DOWNLOAD_NANOS));
+        }
+        snapshotDeadlinesByRun.values().removeIf(deadlineNanos -> nowNanos - deadlineNanos > 0);
     }
 
-    boolean wasRecomputedRecently(RunRecord run) {
-        return recomputationNanosByRun.containsKey(run.id());
+    boolean retainsSnapshots(RunRecord run) {
+        return snapshotDeadlinesByRun.containsKey(run.id());
     }
 
     boolean isStalledFor(RunRecord run, long durationNanos) {

@@ -32,9 +32,7 @@ final class SnapshotEviction {
         var drops = new ArrayList<Command>();
         long droppedBytes = 0;
         for (RunRecord run : state.runs()) {
-            if (freeBytes + droppedBytes < requiredBytes
-                    && isEvictable(state, run)
-                    && !timers.wasRecomputedRecently(run)) {
+            if (freeBytes + droppedBytes < requiredBytes && isEvictable(state, run) && !timers.retainsSnapshots(run)) {
                 for (Archive.Snapshot snapshot : run.archive().snapshots()) {
                     long sizeBytes = snapshot.shards().stream()
                             .mapToLong(BlobRef::sizeBytes)
