@@ -1,5 +1,6 @@
 package io.tickgraph.graph;
 
+import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.UnsafeApi;
 
@@ -102,6 +103,10 @@ public class RowBatch {
 
     /** Loads the targets of the incoming cut edges of the sources, which are groups. */
     public final void loadIncomingEdges(GraphShard shard) {
+        if (hasConsecutiveSources()) {
+            loadConsecutiveGroups(shard);
+            return;
+        }
         locateElements(shard.groupEdgeStarts, Integer.BYTES, Long.BYTES);
         Prefetcher.getCurrent().touchWords(rowAddresses, countScatteredRows());
         long position = 0;
@@ -193,6 +198,44 @@ public class RowBatch {
     /** Returns {@code left < right}, in a form that keeps the compiler from splitting and unrolling a short loop. */
     public static boolean isBefore(long left, long right) {
         return left - right < 0;
+    }
+
+    /** Sets {@link #targetRows} from {@link #rowStarts}. Two passes without a branch are faster than a loop per row. */
+    protected final void computeTargetRows() {
+        Arrays.fill(targetRows, 0, targetCount, 0);
+        for (int row = 0; row < rowCount; row++) {
+            targetRows[rowStarts[row]] = row;
+        }
+        for (int position = 0, row = 0; position < targetCount; position++) {
+            row = Math.max(row, targetRows[position]);
+            targetRows[position] = row;
+        }
+    }
+
+    private boolean hasConsecutiveSources() {
+        int row = 1;
+        while (row < rowCount && sources[row] == sources[0] + row) {
+            row++;
+        }
+        return row == rowCount;
+    }
+
+    /** Loads groups whose targets are one range. */
+    private void loadConsecutiveGroups(GraphShard shard) {
+        int firstEdge = shard.getIncomingEdgeStart(sources[0]);
+        long count = Integer.toUnsignedLong(shard.getIncomingEdgeStart(sources[0] + rowCount) - firstEdge);
+        setTargetCount(shard.incomingTargets, count);
+        reserveTargets(targetCount);
+        setRow(0, shard.incomingTargets, shard.getIncomingTargetOffset(firstEdge), count * GraphShard.TARGET_BYTES, 0);
+        copyLongRow(rowAddresses[0], targets, getElementOffset(0), getElementOffset(targetCount));
+        long starts = shard.groupEdgeStarts.getAddress((long) sources[0] * Integer.BYTES);
+        int localEdgeCount = shard.getLocalEdgeCount();
+        for (int row = 0; row < rowCount; row++) {
+            firstEdges[row] = localEdgeCount + UnsafeApi.getInt(starts + (long) row * Integer.BYTES);
+            rowStarts[row] = firstEdges[row] - firstEdge;
+        }
+        rowStarts[rowCount] = targetCount;
+        computeTargetRows();
     }
 
     /** Returns the row count, or 0 if the sources are so dense that the hardware prefetcher suffices. */

@@ -15,10 +15,16 @@ final class BroadcastCalls {
     private static final int NEW_PAYLOAD = 4;
     private static final int FLAG_BITS = 3;
 
+    private static final int BLOCK_LENGTH = 256;
+
     private final IndexList calls = new IndexList();
 
     /** The payload words of the calls whose mode is not {@link #NONE}. */
     private final LongArrayList payloadWords = new LongArrayList(Long.SIZE);
+
+    private final int[] blockVertices = new int[BLOCK_LENGTH];
+    private final long[] oldWords = new long[BLOCK_LENGTH];
+    private final long[] newWords = new long[BLOCK_LENGTH];
 
     void clear() {
         calls.resize(0);
@@ -33,7 +39,7 @@ final class BroadcastCalls {
         calls.append((vertex << FLAG_BITS) | mode);
     }
 
-    /** Appends a word of the payload of the next call. */
+    /** Appends a word of the payload of the last call. */
     void appendPayloadWord(long value) {
         payloadWords.add(value);
     }
@@ -91,26 +97,37 @@ final class BroadcastCalls {
     void storePayloads(StateColumn[] payloads) {
         int[] values = calls.getValues();
         long[] words = payloadWords.elements();
-        for (int word = 0; word < payloads.length; word++) {
-            StateColumn column = payloads[word];
-            for (int index = 0, position = word; index < getSize(); index++) {
-                if (getSendBit(values[index]) != 0) {
-                    column.setBits(values[index] >>> FLAG_BITS, words[position]);
-                    position += payloads.length;
-                }
+        for (int index = 0, position = 0; index < getSize() && position < payloadWords.size(); ) {
+            int count = 0;
+            int end = Math.min(getSize(), index + BLOCK_LENGTH);
+            for (int previous = -1; index < end && values[index] >>> FLAG_BITS > previous; index++) {
+                previous = values[index] >>> FLAG_BITS;
+                blockVertices[count] = previous;
+                count += getSendBit(values[index]);
             }
+            for (int word = 0; word < payloads.length; word++) {
+                for (int offset = 0; offset < count; offset++) {
+                    newWords[offset] = words[position + offset * payloads.length + word];
+                }
+                payloads[word].setAllBits(blockVertices, oldWords, newWords, count);
+            }
+            position += count * payloads.length;
         }
     }
 
-    /** Sorts the calls by vertex and retains the last one of each. Returns the union of their modes. */
-    int retainLastCalls() {
-        retainLastEntries(calls, FLAG_BITS);
+    /** Returns the number of calls with {@code mode}, which is not {@link #NONE}. */
+    int countCalls(int mode) {
         int[] values = calls.getValues();
-        int usedBits = 0;
-        for (int index = 0; index < getSize(); index++) {
-            usedBits |= values[index];
+        int sum = 0;
+        for (int index = 0, size = getSize(); index < size; index++) {
+            sum += values[index] & mode;
         }
-        return usedBits & (ONCE | REPEATING);
+        return sum / mode;
+    }
+
+    /** Sorts the calls by vertex and retains the last one of each. */
+    void retainLastCalls() {
+        retainLastEntries(calls, FLAG_BITS);
     }
 
     /** Lists the members of {@code senders} that stop with an unchanged payload. */

@@ -45,6 +45,13 @@ final class BroadcastChanges {
         capacity.set(maxChangeCount + 1);
     }
 
+    /** Makes the record incomplete unless it can take {@code changeCount} more changes. */
+    void requireCapacity(int changeCount) {
+        if (changeCount >= capacity.get()) {
+            capacity.set(0);
+        }
+    }
+
     boolean isComplete() {
         return capacity.get() > 0;
     }

@@ -160,13 +160,7 @@ public final class BroadcastSender implements Sender {
             removeOnceSenders(workspace.sources);
         }
         if (hasCalls()) {
-            senders.prefetchIfDense(calls.getSize());
-            calls.flagNewPayloads(payloads, workspace.sources);
-            if (payloads.length > 0 && changes.isComplete()) {
-                calls.selectNewPayloads(senders, workspace.sources);
-                changes.recordRemovals(workspace.sources, payloads);
-            }
-            calls.storePayloads(payloads);
+            storePayloads(workspace.sources);
             applyCalls(workspace);
         }
         return getSignalCount();
@@ -227,8 +221,21 @@ public final class BroadcastSender implements Sender {
         hasLocalOnceSignal.set(0);
     }
 
+    private void storePayloads(IndexList scratch) {
+        senders.prefetchIfDense(calls.getSize());
+        changes.requireCapacity(calls.countCalls(BroadcastCalls.ONCE));
+        if (changes.isComplete() || calls.countCalls(BroadcastCalls.REPEATING) > 0) {
+            calls.flagNewPayloads(payloads, scratch);
+        }
+        if (payloads.length > 0 && changes.isComplete()) {
+            calls.selectNewPayloads(senders, scratch);
+            changes.recordRemovals(scratch, payloads);
+        }
+        calls.storePayloads(payloads);
+    }
+
     private void applyCalls(Workspace workspace) {
-        int usedModes = calls.retainLastCalls();
+        calls.retainLastCalls();
         IndexList vertices = workspace.sources;
         if (changes.isComplete()) {
             calls.selectStops(senders, vertices);
@@ -237,7 +244,7 @@ public final class BroadcastSender implements Sender {
             changes.recordAdditions(vertices, payloads);
         }
         int[] weights = workspace.senderWeights.resize(calls.getSize());
-        boolean hasRepeatingCall = (usedModes & BroadcastCalls.REPEATING) != 0;
+        boolean hasRepeatingCall = calls.countCalls(BroadcastCalls.REPEATING) > 0;
         if (payloads.length > 0 && hasRepeatingCall) {
             calls.selectStarts(senders, vertices, weights);
             countRepeats(SectionKind.START, vertices, weights, workspace);
@@ -248,7 +255,7 @@ public final class BroadcastSender implements Sender {
             countRepeats(SectionKind.TOGGLE, vertices, weights, workspace);
             senders.toggleAscending(vertices.getValues(), vertices.getSize());
         }
-        if ((usedModes & BroadcastCalls.ONCE) != 0) {
+        if (calls.countCalls(BroadcastCalls.ONCE) > 0) {
             vertices = calls.reduceToOnceSenders();
             Arrays.fill(weights, 0, vertices.getSize(), 1);
             onceSenderCount.set(vertices.getSize());

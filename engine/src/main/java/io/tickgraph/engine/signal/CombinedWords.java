@@ -10,6 +10,7 @@ import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.GraphShard;
 import io.tickgraph.graph.Prefetcher;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.BitUtil;
@@ -34,6 +35,7 @@ final class CombinedWords implements CheckedState {
     /** For a minimum or maximum, a value just beyond the valid words. A word is stored as its distance from it. */
     private final long[] origins;
 
+    private final boolean hasWideSumsOnly;
     private final int sizeShift;
     private final long strideBytes;
 
@@ -51,6 +53,7 @@ final class CombinedWords implements CheckedState {
         reductions = combiners.stream().map(Combiner::reduction).toArray(Reduction[]::new);
         boolean narrow = combiners.stream().allMatch(combiner -> isNarrow(combiner, maxDegree));
         sizeShift = narrow ? 2 : NativeMemory.LONG_SHIFT;
+        hasWideSumsOnly = !narrow && Arrays.stream(reductions).allMatch(reduction -> reduction == Reduction.SUM);
         strideBytes = (long) reductions.length << sizeShift;
         origins = combiners.stream()
                 .mapToLong(combiner -> !narrow
@@ -120,6 +123,11 @@ final class CombinedWords implements CheckedState {
             }
             checksum += sum;
         }
+    }
+
+    /** Returns the address of the words if all are 64-bit sums and any has been written; otherwise 0. */
+    long findWideSums() {
+        return hasWideSumsOnly ? address : 0;
     }
 
     void prefetchTargets(int[] targets, int start, int end) {

@@ -6,7 +6,6 @@ import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.graph.GraphShard;
 import io.tickgraph.graph.RowBatch;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
 
 /** Signals on their way to an inbox, as rows: consecutive edges of one source that carry the same words. */
 final class EdgeBatch extends RowBatch {
@@ -97,15 +96,7 @@ final class EdgeBatch extends RowBatch {
     int[] findTargetRows() {
         if (!hasShortRows() && !hasTargetRows) {
             hasTargetRows = true;
-            // Two passes without a branch are faster than a loop per row.
-            Arrays.fill(targetRows, 0, targetCount, 0);
-            for (int row = 0; row < rowCount; row++) {
-                targetRows[rowStarts[row]] = row;
-            }
-            for (int position = 0, row = 0; position < targetCount; position++) {
-                row = Math.max(row, targetRows[position]);
-                targetRows[position] = row;
-            }
+            computeTargetRows();
         }
         return targetRows;
     }

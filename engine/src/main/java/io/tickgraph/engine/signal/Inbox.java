@@ -9,6 +9,7 @@ import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.graph.GraphShard;
 import java.util.Objects;
+import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,11 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
     /** Whether there are signals that model code may read. */
     private boolean open;
 
+    // While they are not 0, these fields replace a dozen dependent loads in each read; see enableDirectReads.
+    private long directCountsAddress;
+    private long directSumsAddress;
+    private int directSumCount;
+
     /** With a {@link RandomWake}, a vertex's wake probability is at most its count times {@code unitsPerCount}. */
     Inbox(SignalProgram.Plan plan, int unitsPerCount, ShardTopology topology, NativeArena arena, CheckedParts parts) {
         type = plan.type();
@@ -55,10 +61,16 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
     }
 
     public final int getSignalCount(int vertex) {
+        if (directCountsAddress != 0) {
+            return Byte.toUnsignedInt(UnsafeApi.getByte(directCountsAddress + vertex));
+        }
         return isVisible(vertex) ? countSignals(vertex) : 0;
     }
 
     public final long getCombined(int vertex, int wordIndex) {
+        if (wordIndex >= 0 && wordIndex < directSumCount) {
+            return UnsafeApi.getLong(directSumsAddress + ((long) vertex * directSumCount + wordIndex) * Long.BYTES);
+        }
         checkCombined(true);
         return words.getCombined(getSignalCount(vertex) > 0 ? getSlot(vertex) : NO_SLOT, wordIndex);
     }
@@ -167,9 +179,25 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
 
     /** Ends the visibility of the signals and applies the tick's changes of wake flags. */
     void finishTick() {
-        open = false;
+        closeInbox();
         lists.clear();
         flags.applyChanges();
+    }
+
+    /** Lets model code read counts and 64-bit sums without checks, if every vertex is its own, visible slot. */
+    final void enableDirectReads() {
+        if (counts.isDense() && !type.wakingOnly()) {
+            directCountsAddress = counts.getCarriers().isEmpty() ? counts.getAddress(0) : 0;
+            directSumsAddress = words.findWideSums();
+            directSumCount = directSumsAddress == 0 ? 0 : type.wordCount();
+        }
+    }
+
+    /** Makes the signals invisible. Each tick starts with this, so that none of these fields is kept state. */
+    final void closeInbox() {
+        open = false;
+        directCountsAddress = 0;
+        directSumCount = 0;
     }
 
     /** Returns whether {@code vertex} may read the signals that were sent to it. */

@@ -112,6 +112,7 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
 
     @Override
     void addWokenVertices(int tick, IndexSet activeVertices, Workspace workspace) {
+        enableDirectReads();
         words.markRead();
         unitSums.markRead();
         if (wakeFilter == null) {
@@ -136,8 +137,9 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
 
     @Override
     void prefetchVertices(int[] vertices, int start, int end) {
-        // In the other case, the wake draws have just loaded all that a vertex can read.
-        if (signalCount.get() > 0 && (wakeFilter == null || !type.wakingOnly() || type.wordCount() > 0)) {
+        boolean isScattered = start < end && vertices[end - 1] - vertices[start] > 2 * (end - start);
+        // If only waking vertices can read, and only their counts, the wake draws have just loaded those.
+        if (isScattered && signalCount.get() > 0 && (wakeFilter == null || !type.wakingOnly() || type.wordCount() > 0)) {
             Prefetcher.getCurrent().touchElements(counts.getAddress(0), 1, vertices, start, end);
             words.prefetchTargets(vertices, start, end);
         }

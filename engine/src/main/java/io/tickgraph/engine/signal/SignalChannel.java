@@ -76,6 +76,7 @@ final class SignalChannel {
     /** Lets model code send signals and set wake flags. */
     void beginTick(Workspace workspace) {
         Workspace.TypeBuffers buffers = workspace.getTypeBuffers(type);
+        inbox.closeInbox();
         sender.beginTick(buffers.sender());
         inbox.flags.beginTick(buffers.flagChanges());
         suspended.set(0);

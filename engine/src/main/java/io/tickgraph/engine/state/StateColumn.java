@@ -28,6 +28,19 @@ public class StateColumn extends CheckedArray {
         return set(vertex, bits);
     }
 
+    /** Like {@link #setBits} for {@code count} ascending vertices. {@code oldBits} gets the previous values. */
+    public final void setAllBits(int[] vertices, long[] oldBits, long[] newBits, int count) {
+        long usedBits = 0;
+        for (int position = 0; position < count; position++) {
+            usedBits |= newBits[position];
+        }
+        ensureFits(usedBits);
+        gatherElements(vertices, oldBits, count);
+        if (isAllocated()) {
+            replaceBits(vertices, oldBits, newBits, count);
+        }
+    }
+
     /** Like {@link #scatterElements}, with the barrier. The new bits must fit. */
     final void replaceBits(int[] vertices, long[] oldBits, long[] newBits, int count) {
         for (int position = 0; preservedPages != null && position < count; position++) {
