@@ -4,6 +4,9 @@ import org.agrona.UnsafeApi;
 
 /** A read-only array of 64-bit values, each stored as {@code base + (packed << shift)} in {@code bitWidth} bits. */
 public final class Column {
+    /** The number of elements that {@link #unpackRows} may write after the last row. */
+    public static final int UNPACKED_SURPLUS = 8;
+
     private final Section data;
     private final long base;
     private final int bitWidth;
@@ -73,6 +76,37 @@ public final class Column {
             addresses[position] = data.getAddress(((long) indexes[start + position] * bitWidth) >>> 3);
         }
         prefetcher.touchWords(addresses, count);
+    }
+
+    /** Returns the size of a packed value. Equal packed values stand for equal values. */
+    public int getBitWidth() {
+        return bitWidth;
+    }
+
+    /** Stores the packed value, of at most 14 bits, of each edge of {@code batch}, plus one of {@code offsets} per row. */
+    public void unpackRows(RowBatch batch, int[] offsets, int[] output) {
+        for (int row = 0; row < batch.rowCount; row++) {
+            long bitOffset = (long) batch.firstEdges[row] * bitWidth;
+            int position = batch.rowStarts[row];
+            do {
+                unpackFour(bitOffset, offsets[row], output, position);
+                unpackFour(bitOffset + 4L * bitWidth, offsets[row], output, position + 4);
+                bitOffset += (long) UNPACKED_SURPLUS * bitWidth;
+                position += UNPACKED_SURPLUS;
+            } while (RowBatch.isBefore(position, batch.rowStarts[row + 1]));
+        }
+    }
+
+    private void unpackFour(long bitOffset, int offset, int[] output, int position) {
+        // A surplus block may start after the end of the column.
+        long bits = data.getLong(Math.min(data.maxOffset(), bitOffset >>> 3)) >>> (bitOffset & 7);
+        int valueMask = (int) mask;
+        output[position] = offset + ((int) bits & valueMask);
+        bits >>>= bitWidth;
+        output[position + 1] = offset + ((int) bits & valueMask);
+        bits >>>= bitWidth;
+        output[position + 2] = offset + ((int) bits & valueMask);
+        output[position + 3] = offset + ((int) (bits >>> bitWidth) & valueMask);
     }
 
     boolean isConstant() {

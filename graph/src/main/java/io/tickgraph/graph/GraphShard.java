@@ -6,6 +6,7 @@ import static io.tickgraph.graph.InputChecks.checkInput;
 import io.tickgraph.api.InvalidInputException;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * An immutable view of one shard file, whose memory must stay allocated while the view is in use. Thread-safe;
@@ -288,12 +289,22 @@ public final class GraphShard {
     }
 
     /**
-     * Returns the wrapping sum of the 64-bit values of a native array at the local targets of {@code vertex}.
+     * For each vertex in {@code start..end-1}, stores the wrapping sum of the 64-bit values of a native array at its local targets.
      *
      * @param valueCount the array's length, a power of two from the vertex count to {@link #MAX_VERTEX_COUNT}
      */
-    public long sumOverLocalTargets(int vertex, long valuesAddress, int valueCount) {
-        return rows.sumIndexedValues(getRowOffset(vertex), getLocalDegree(vertex), valuesAddress, valueCount - 1L);
+    public void sumOverLocalTargets(int start, int end, long valuesAddress, int valueCount, long[] sums) {
+        // Separate loops leave enough registers for the inner one.
+        for (int vertex = start; vertex < end; vertex++) {
+            long sizeBytes = Integer.toUnsignedLong(getLocalDegree(vertex)) * TARGET_BYTES;
+            long offset = Objects.checkFromIndexSize(getRowOffset(vertex), sizeBytes, rows.maxOffset());
+            sums[vertex - start] = (sizeBytes << Integer.SIZE) | offset;
+        }
+        long address = rows.address();
+        for (int index = 0; index < end - start; index++) {
+            long row = address + Integer.toUnsignedLong((int) sums[index]);
+            sums[index] = Section.sumIndexedValues(row, row + (sums[index] >>> Integer.SIZE), valuesAddress, valueCount - 1L);
+        }
     }
 
     /** Returns the number of local edges of {@code vertex} whose target has its bit set in {@code bitmap}. */

@@ -37,10 +37,9 @@ record Section(MemorySegment segment, long address, long maxOffset) {
         return UnsafeApi.getLong(getAddress(offset));
     }
 
-    /** Implements {@link GraphShard#sumOverLocalTargets} for the {@code count} 24-bit indexes from {@code offset}. */
-    long sumIndexedValues(long offset, int count, long valuesAddress, long indexMask) {
-        long source = getAddress(offset);
-        long end = getAddress(offset + Integer.toUnsignedLong(count) * GraphShard.TARGET_BYTES);
+    /** Implements {@link GraphShard#sumOverLocalTargets} for the 24-bit indexes at the addresses {@code start..end-1}. */
+    static long sumIndexedValues(long start, long end, long valuesAddress, long indexMask) {
+        long source = start;
         long blockBytes = (long) SUM_BLOCK_LENGTH * GraphShard.TARGET_BYTES;
         long sum = 0;
         for (; Long.compareUnsigned(source + blockBytes, end) <= 0; source += blockBytes) {

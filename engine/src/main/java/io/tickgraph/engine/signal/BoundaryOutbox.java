@@ -165,12 +165,14 @@ final class BoundaryOutbox {
             partials = new PartialResults(type, fanIn.classCount());
         }
         int retainedCount = 0;
-        for (int position = entries.getStart(destinationShard);
-                position < entries.getEnd(destinationShard);
-                position++) {
-            int boundaryIndex = entries.getBoundaryIndexes()[position];
-            int vertex = entries.getVertices()[position];
-            int slot = topology.getFirstSlot(destinationShard) + boundaryIndex;
+        int[] indexes = entries.getBoundaryIndexes();
+        int[] vertices = entries.getVertices();
+        int firstSlot = topology.getFirstSlot(destinationShard);
+        int end = entries.getEnd(destinationShard);
+        for (int position = entries.getStart(destinationShard); position < end; position++) {
+            int boundaryIndex = indexes[position];
+            int vertex = vertices[position];
+            int slot = firstSlot + boundaryIndex;
             if (!fanIn.slots().contains(slot)) {
                 retainedIndexes[retainedCount] = boundaryIndex;
                 retainedVertices[retainedCount++] = vertex;

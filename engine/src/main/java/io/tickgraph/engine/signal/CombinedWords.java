@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * combiner's identity to zero. The checksum is the sum of all stored words.
  */
 final class CombinedWords implements CheckedState {
+    static final int GATHER_BLOCK_LENGTH = 256;
+
     private static final long MAX_NARROW_VALUE = (1L << Integer.SIZE) - 2;
 
     private final NativeArena arena;
@@ -106,22 +108,16 @@ final class CombinedWords implements CheckedState {
      * Sets the words of each vertex, which must be clear, to the reduction of the {@code payloads} of its local
      * neighbors in {@code senders} (null for all).
      */
-    void pullWords(GraphShard graph, @Nullable IndexSet senders, CheckedArray[] payloads, Workspace workspace) {
+    void gatherWords(GraphShard graph, @Nullable IndexSet senders, CheckedArray[] payloads, Workspace workspace) {
         int operandCount = BitUtil.findNextPositivePowerOfTwo(targetCount);
         for (int word = 0; word < reductions.length; word++) {
             long operands = workspace.reserveOperands(operandCount);
             loadOperands(senders, payloads[word], word, operands);
-            long base = getAddress(0, word);
-            Reduction reduction = reductions[word];
-            long sum = 0;
-            for (int vertex = 0; vertex < targetCount; vertex++) {
-                long value = reduction == Reduction.SUM
-                        ? graph.sumOverLocalTargets(vertex, operands, operandCount)
-                        : reduceRow(reduction, graph, vertex, operands);
-                NativeMemory.putTruncated(base + vertex * strideBytes, sizeShift, value);
-                sum += value;
+            // Short calls get their own registers, instead of being compiled as part of this loop.
+            for (int start = 0; start < targetCount; start += GATHER_BLOCK_LENGTH) {
+                int end = Math.min(targetCount, start + GATHER_BLOCK_LENGTH);
+                checksum += gatherBlock(graph, word, start, end, operands, operandCount);
             }
-            checksum += sum;
         }
     }
 
@@ -246,6 +242,25 @@ final class CombinedWords implements CheckedState {
             UnsafeApi.putLong(
                     operands + (long) vertex * Long.BYTES, encodeWord(wordIndex, payloads.get(vertex)) & mask);
         }
+    }
+
+    /** Returns the sum of the words that it stores for the vertices {@code start..end-1}. */
+    private long gatherBlock(GraphShard graph, int wordIndex, int start, int end, long operands, int operandCount) {
+        long[] values = Workspace.getCurrent().gatheredWords;
+        if (reductions[wordIndex] == Reduction.SUM) {
+            graph.sumOverLocalTargets(start, end, operands, operandCount, values);
+        } else {
+            for (int vertex = start; vertex < end; vertex++) {
+                values[vertex - start] = reduceRow(reductions[wordIndex], graph, vertex, operands);
+            }
+        }
+        long base = getAddress(start, wordIndex);
+        long sum = 0;
+        for (int index = 0; index < end - start; index++) {
+            NativeMemory.putTruncated(base + index * strideBytes, sizeShift, values[index]);
+            sum += values[index];
+        }
+        return sum;
     }
 
     private long reduceRow(Reduction reduction, GraphShard graph, int vertex, long operands) {

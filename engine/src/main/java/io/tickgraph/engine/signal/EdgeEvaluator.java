@@ -74,10 +74,11 @@ final class EdgeEvaluator {
         return !wakeFunctionReadsEdge;
     }
 
-    /** Stores {@code sign} times the level of each edge of {@code batch}; see {@link PullInbox}. */
-    void computeLevels(EdgeBatch batch, int sign, int[] levels) {
+    /** Stores {@code sign} times the level of each edge of {@code batch}. Returns all that the function has ever read. */
+    long computeLevels(EdgeBatch batch, int sign, int[] levels) {
         batch.touchEdgeValues(graph, wakeFunctionAttributes);
         wakeFunctionAttributes |= loop.computeLevels(this, batch, sign, levels);
+        return wakeFunctionAttributes;
     }
 
     /**

@@ -61,6 +61,7 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
     }
 
     private final EdgeEvaluator evaluator;
+    private final LevelTable levelTable;
     private final IncomingEdges incomingEdges;
     private final Broadcasts localBroadcasts;
     private final Broadcasts repeatingGroups;
@@ -69,6 +70,9 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
 
     /** The failure of one signal of each slot that has any. */
     private final Int2ObjectOpenHashMap<ModelException> failures = new Int2ObjectOpenHashMap<>();
+
+    /** The sum of the prefetched slots. Storing it keeps the compiler from removing the loads. */
+    int prefetchChecksum;
 
     private Slots slots = new Slots();
     private IndexSet activeVertices = new IndexSet(0);
@@ -86,6 +90,7 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         this.localBroadcasts = localBroadcasts;
         this.repeatingGroups = repeatingGroups;
         onceGroups = Broadcasts.createForGroups(type, graph, arena, parts);
+        levelTable = parts.addPart(new LevelTable(graph, type.getPayloadWordCount()));
         evaluator = new EdgeEvaluator(plan, graph);
     }
 
@@ -96,11 +101,11 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
 
     @Override
     int countSignals(int vertex) {
-        if (counts.getCount(vertex) == 0) {
-            return 0;
-        }
         int slot = slots.findSlot(vertex);
         if (slot == NO_SLOT) {
+            if (counts.getCount(vertex) == 0) {
+                return 0;
+            }
             slot = pullActiveVertices(vertex);
         }
         checkFailure(slot);
@@ -126,7 +131,7 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
     void applyEdges(int sign, Workspace workspace) {
         EdgeBatch batch = workspace.edges;
         int[] levels = workspace.positions.resize(batch.targetCount);
-        evaluator.computeLevels(batch, sign, levels);
+        levelTable.computeLevels(batch, sign, levels, evaluator, workspace);
         counts.addToEach(batch.targets, batch.targetCount, levels);
         repeatDraws(batch.targets, batch.targetCount, sign);
     }
@@ -154,6 +159,15 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
                 active.add(vertices[slot]);
             }
         }
+    }
+
+    @Override
+    void prefetchVertices(int[] vertices, int start, int end) {
+        int sum = 0;
+        for (int index = signalCount.get() > 0 ? start : end; index < end; index++) {
+            sum += slots.slotsByVertex[vertices[index]];
+        }
+        prefetchChecksum = sum;
     }
 
     @Override

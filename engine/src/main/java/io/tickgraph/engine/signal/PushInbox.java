@@ -100,7 +100,7 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
      */
     void gatherFromNeighbors(@Nullable IndexSet senders, CheckedArray[] payloads, Workspace workspace) {
         signalCount.add(counts.countNeighbors(graph, senders));
-        words.pullWords(graph, senders, payloads, workspace);
+        words.gatherWords(graph, senders, payloads, workspace);
     }
 
     @Override

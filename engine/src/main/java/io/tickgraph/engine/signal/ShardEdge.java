@@ -6,9 +6,12 @@ import io.tickgraph.graph.GraphShard;
 
 /** The attribute access that all edge cursors share. */
 abstract class ShardEdge implements Edge {
+    /** The bit of {@link #readAttributes} that stands for any attribute from index 63, or for an id. */
+    static final long OTHER_PROPERTY = 1L << (Long.SIZE - 1);
+
     final GraphShard graph;
 
-    /** A bit for each attribute that the model has read, at its index modulo 64. */
+    /** A bit for each attribute that the model has read. */
     long readAttributes;
 
     ShardEdge(GraphShard graph) {
@@ -29,7 +32,7 @@ abstract class ShardEdge implements Edge {
     }
 
     private long getRawValue(EdgeAttribute attribute) {
-        readAttributes |= 1L << attribute.index();
+        readAttributes |= 1L << Math.min(attribute.index(), Long.SIZE - 1);
         return graph.getEdgeAttribute(attribute.index()).getLong(getEdge());
     }
 }

@@ -28,11 +28,13 @@ final class WakeLevelCursor extends ShardEdge {
 
     @Override
     public long getSourceId() {
+        readAttributes |= OTHER_PROPERTY;
         return batch.getSourceId(graph, row);
     }
 
     @Override
     public long getTargetId() {
+        readAttributes |= OTHER_PROPERTY;
         return graph.getVertexId(batch.targets[position]);
     }
 

@@ -27,6 +27,7 @@ final class Workspace {
     final EdgeBatch edges = new EdgeBatch();
     final EdgeBatch neighbors = new EdgeBatch();
     final SignalCursor.Buffers cursorBuffers = new SignalCursor.Buffers();
+    final long[] gatheredWords = new long[CombinedWords.GATHER_BLOCK_LENGTH];
     final WakeDraws wakeDraws = new WakeDraws();
     final ByteWriter outbox = new ByteWriter();
 
