@@ -303,7 +303,8 @@ public final class GraphShard {
         long address = rows.address();
         for (int index = 0; index < end - start; index++) {
             long row = address + Integer.toUnsignedLong((int) sums[index]);
-            sums[index] = Section.sumIndexedValues(row, row + (sums[index] >>> Integer.SIZE), valuesAddress, valueCount - 1L);
+            sums[index] =
+                    Section.sumIndexedValues(row, row + (sums[index] >>> Integer.SIZE), valuesAddress, valueCount - 1L);
         }
     }
 

@@ -53,7 +53,7 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
         signalCount = parts.addPart(new CheckedLong());
         wakeFilter = type.randomWake() == null
                 ? null
-                : new WakeFilter(plan, graph, counts, unitsPerCount, flags.getNonWaking(), parts);
+                : new WakeFilter(plan, graph, counts, unitsPerCount, flags.getNonWaking(), arena, parts);
     }
 
     public final void setWakeFlag(int vertex, boolean wakes) {
@@ -171,7 +171,7 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
         }
     }
 
-    /** Prefetches the signals of {@code vertices[start..end)}. */
+    /** Prefetches the signals of {@code vertices[start..end)}. Requires {@link #isOpen}. */
     void prefetchVertices(int[] vertices, int start, int end) {}
 
     /** Makes the individual signals readable for {@code activeVertices}, which must be final. */
@@ -198,6 +198,10 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
         open = false;
         directCountsAddress = 0;
         directSumCount = 0;
+    }
+
+    final boolean isOpen() {
+        return open;
     }
 
     /** Returns whether {@code vertex} may read the signals that were sent to it. */

@@ -164,7 +164,7 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
     @Override
     void prefetchVertices(int[] vertices, int start, int end) {
         int sum = 0;
-        for (int index = signalCount.get() > 0 ? start : end; index < end; index++) {
+        for (int index = start; index < end; index++) {
             sum += slots.slotsByVertex[vertices[index]];
         }
         prefetchChecksum = sum;

@@ -139,7 +139,7 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
     void prefetchVertices(int[] vertices, int start, int end) {
         boolean isScattered = start < end && vertices[end - 1] - vertices[start] > 2 * (end - start);
         // If only waking vertices can read, and only their counts, the wake draws have just loaded those.
-        if (isScattered && signalCount.get() > 0 && (wakeFilter == null || !type.wakingOnly() || type.wordCount() > 0)) {
+        if (isScattered && (wakeFilter == null || !type.wakingOnly() || type.wordCount() > 0)) {
             Prefetcher.getCurrent().touchElements(counts.getAddress(0), 1, vertices, start, end);
             words.prefetchTargets(vertices, start, end);
         }

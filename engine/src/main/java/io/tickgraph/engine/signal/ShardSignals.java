@@ -155,7 +155,9 @@ public final class ShardSignals {
     /** Prefetches the signals of {@code count} of {@code vertices} from index {@code start}. */
     public void prefetchVertices(int[] vertices, int start, int count) {
         for (SignalChannel channel : channels) {
-            channel.getInbox().prefetchVertices(vertices, start, start + count);
+            if (channel.getInbox().isOpen()) {
+                channel.getInbox().prefetchVertices(vertices, start, start + count);
+            }
         }
     }
 

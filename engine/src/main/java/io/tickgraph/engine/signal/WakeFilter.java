@@ -38,6 +38,7 @@ final class WakeFilter {
             SignalCounts counts,
             int unitsPerCount,
             IndexSet nonWaking,
+            NativeArena arena,
             CheckedParts parts) {
         this.graph = graph;
         this.counts = counts;
@@ -45,7 +46,7 @@ final class WakeFilter {
         this.nonWaking = nonWaking;
         stream = Objects.requireNonNull(plan.type().randomWake()).stream();
         supportsBulkDraws = plan.hasWideVectors() && unitsPerCount <= WakeDraws.MAX_UNITS_PER_COUNT;
-        drawCache = parts.addPart(new WakeDrawCache(graph.getVertexCount(), NativeArena.createWithHugePages()));
+        drawCache = parts.addPart(new WakeDrawCache(graph.getVertexCount(), arena));
         candidates = parts.addPart(new SourceList(0));
         preparedTick = parts.addPart(new CheckedLong());
     }
