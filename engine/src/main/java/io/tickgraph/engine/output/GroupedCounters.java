@@ -23,7 +23,10 @@ final class GroupedCounters {
     /** The position in the table of each of the model's counters, or -1. */
     private final int[] counterPositions;
 
-    /** One row per group, in order of first addition: the attribute values, the deltas and its lowest vertex. */
+    /**
+     * One row per group, in order of first addition: the key, the deltas and its rank. The rank is the lowest of its
+     * additions' vertex, above their sequence number, which orders the groups of one vertex.
+     */
     private long[] rows = new long[0];
 
     /** An open-addressing hash table of row offsets plus one, at most a quarter full. */
@@ -31,6 +34,7 @@ final class GroupedCounters {
 
     private int groupCount;
     private boolean hasTwoPasses;
+    private long sequenceNumber;
 
     // Additions are applied in batches, so that the cache misses on the attributes overlap.
     private final int[] batchVertices = new int[BATCH_SIZE];
@@ -96,6 +100,7 @@ final class GroupedCounters {
     void endFirstPass() {
         applyBatch();
         hasTwoPasses = true;
+        sequenceNumber = 0;
     }
 
     long sumWords() {
@@ -106,14 +111,14 @@ final class GroupedCounters {
         groupCount = 0;
         clearBatch();
         hasTwoPasses = false;
+        sequenceNumber = 0;
     }
 
     /** Writes the groups in order of their first addition in this tick, as if it had one pass. */
     void drainTo(ByteWriter output) {
         applyBatch();
         output.writeVarint(groupCount);
-        for (long entry : orderRows()) {
-            int row = (int) entry;
+        for (int row : orderRows()) {
             for (int column = 0; column < keyLength; column++) {
                 output.writeSigned(rows[row + column]);
             }
@@ -131,16 +136,13 @@ final class GroupedCounters {
         }
     }
 
-    /** Returns the offsets of the rows, in the low 32 bits. */
-    private long[] orderRows() {
-        long[] entries = new long[groupCount];
-        for (int group = 0; group < groupCount; group++) {
-            entries[group] = (rows[(group + 1) * rowLength - 1] << Integer.SIZE) + (long) group * rowLength;
-        }
+    private int[] orderRows() {
+        int[] offsets = new int[groupCount];
+        Arrays.setAll(offsets, group -> group * rowLength);
         if (hasTwoPasses) {
-            Arrays.sort(entries);
+            IntArrays.quickSort(offsets, (left, right) -> Long.compare(rows[left + rowLength - 1], rows[right + rowLength - 1]));
         }
-        return entries;
+        return offsets;
     }
 
     private void applyBatch() {
@@ -155,7 +157,8 @@ final class GroupedCounters {
         }
         for (int index = 0; index < batchVertexCount; index++) {
             int row = findOrAddRow(index * keyLength);
-            rows[row + rowLength - 1] = Math.min((int) rows[row + rowLength - 1], batchVertices[index]);
+            long rank = ((long) batchVertices[index] << Integer.SIZE) + sequenceNumber++;
+            rows[row + rowLength - 1] = Math.min(rows[row + rowLength - 1], rank);
             batchRows[index] = row + keyLength;
         }
         for (int index = 0; index < 2 * batchSize; index += 2) {
@@ -179,7 +182,7 @@ final class GroupedCounters {
             int row = groupCount++ * rowLength;
             System.arraycopy(batchKeys, keyOffset, rows, row, keyLength);
             Arrays.fill(rows, row + keyLength, row + rowLength, 0);
-            rows[row + rowLength - 1] = Integer.MAX_VALUE;
+            rows[row + rowLength - 1] = Long.MAX_VALUE;
             slots[slot] = row + 1;
         }
         return slots[slot] - 1;

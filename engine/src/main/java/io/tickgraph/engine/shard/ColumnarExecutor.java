@@ -46,6 +46,9 @@ final class ColumnarExecutor implements ShardExecutor {
     /** The view of the last tick that this executor ran itself, until the next tick is prepared. */
     private @Nullable GlobalsView lastView;
 
+    /** The hash of the globals of {@link #lastView}. After a mismatch, the next tick is not prepared. */
+    private int lastViewHash;
+
     /** Set while the state is being modified, so it remains set after an exception. */
     private boolean inconsistent;
 
@@ -121,6 +124,7 @@ final class ColumnarExecutor implements ShardExecutor {
         lastTick.set(tick);
         nextWakeTick.set(findNextWakeTick());
         lastView = view;
+        lastViewHash = Arrays.hashCode(view.globals());
         return new TickResult(
                 signals.encodeOutbox(),
                 state.getDigest(),
@@ -134,7 +138,7 @@ final class ColumnarExecutor implements ShardExecutor {
     @Override
     public void prepareNextTick() {
         GlobalsView sendingTick = lastView;
-        if (sendingTick == null) {
+        if (sendingTick == null || Arrays.hashCode(sendingTick.globals()) != lastViewHash) {
             return;
         }
         lastView = null;

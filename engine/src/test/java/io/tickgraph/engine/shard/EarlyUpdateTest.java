@@ -1,5 +1,8 @@
 package io.tickgraph.engine.shard;
 
+import io.tickgraph.api.SignalType;
+import io.tickgraph.api.CounterTable;
+import io.tickgraph.api.GroupColumn;
 import static io.tickgraph.engine.testing.ScriptedModel.defineModel;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -46,6 +49,34 @@ final class EarlyUpdateTest {
                         assertArrayEquals(expectedCapture, CaptureTest.writeCapture(early, false));
                     }
                 }
+            }
+        }
+    }
+
+    /** Vertex 1 is updated early and adds to two groups. Vertex 0 is woken by a signal and adds in the other order. */
+    @Test
+    void ordersComputedGroupsAsInOnePass() throws IOException {
+        try (TestGraph graph = TestGraph.createStar(directory, 2, 1)) {
+            ModelDefinition model = defineModel(graph.graph(), builder -> {
+                Field group = builder.addField("group", FieldType.UINT8);
+                Counter total = builder.addCounter("total");
+                SignalType type = builder.addSignalType("signal", 0).buildCombined();
+                GroupColumn column = GroupColumn.ofInteger("key", vertex -> vertex.getLong(group));
+                builder.addCounterTable("totals", List.of(column), List.of(total), CounterTable.Period.EVERY_TICK);
+                return vertex -> {
+                    for (long key = 0; key < 2; key++) {
+                        vertex.setLong(group, key ^ vertex.getId());
+                        vertex.addToCounter(total, 1);
+                    }
+                    if (vertex.getId() == 1) {
+                        vertex.broadcast(type);
+                        vertex.stayActive();
+                    }
+                };
+            });
+            try (LocalRun run = graph.startRun(model)) {
+                byte[] expected = run.executeNextTick().outputs().getFirst();
+                assertArrayEquals(expected, run.executeNextTick().outputs().getFirst());
             }
         }
     }
