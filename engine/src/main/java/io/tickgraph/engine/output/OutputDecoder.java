@@ -5,7 +5,7 @@ import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.engine.memory.ByteReader;
-import io.tickgraph.engine.results.OutputSink;
+import io.tickgraph.engine.scenario.OutputSink;
 import java.util.Arrays;
 
 /**

@@ -14,7 +14,7 @@ import io.tickgraph.engine.models.naive.TickOutput;
 import io.tickgraph.engine.output.OutputDecoder;
 import io.tickgraph.engine.reference.ReferenceEngine;
 import io.tickgraph.engine.reference.TickSummary;
-import io.tickgraph.engine.results.OutputSink;
+import io.tickgraph.engine.scenario.OutputSink;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.shard.ShardedEngine;

@@ -18,7 +18,7 @@ import io.tickgraph.engine.StateCapture;
 import io.tickgraph.engine.local.LocalRun;
 import io.tickgraph.engine.local.TickTotals;
 import io.tickgraph.engine.reference.ReferenceEngine;
-import io.tickgraph.engine.results.StateView;
+import io.tickgraph.engine.scenario.StateView;
 import io.tickgraph.engine.state.CaptureReader;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

@@ -8,7 +8,7 @@ import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.api.VertexState;
-import io.tickgraph.engine.results.OutputSink;
+import io.tickgraph.engine.scenario.OutputSink;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

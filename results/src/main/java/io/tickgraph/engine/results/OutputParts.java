@@ -1,5 +1,6 @@
 package io.tickgraph.engine.results;
 
+import io.tickgraph.engine.scenario.OutputSink;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.output.OutputDecoder;
 import io.tickgraph.graph.GraphManifest;

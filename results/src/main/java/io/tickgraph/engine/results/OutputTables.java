@@ -1,5 +1,6 @@
 package io.tickgraph.engine.results;
 
+import io.tickgraph.engine.scenario.OutputSink;
 import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;

@@ -1,5 +1,6 @@
 package io.tickgraph.engine.results;
 
+import io.tickgraph.engine.scenario.StateView;
 import io.tickgraph.engine.state.CaptureReader;
 import java.io.IOException;
 

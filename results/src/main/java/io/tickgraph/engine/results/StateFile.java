@@ -1,5 +1,6 @@
 package io.tickgraph.engine.results;
 
+import io.tickgraph.engine.scenario.StateView;
 import io.tickgraph.api.Field;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.results.TableColumn.SqlType;

@@ -3,6 +3,7 @@ package io.tickgraph.engine.results;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.tickgraph.engine.scenario.StateView;
 import io.tickgraph.api.CaseDefinition;
 import io.tickgraph.api.Column;
 import io.tickgraph.api.Counter;

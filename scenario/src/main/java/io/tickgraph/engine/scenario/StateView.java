@@ -1,4 +1,4 @@
-package io.tickgraph.engine.results;
+package io.tickgraph.engine.scenario;
 
 /** The state fields of a set of vertices, which are indexed in ascending order of id. */
 public interface StateView {

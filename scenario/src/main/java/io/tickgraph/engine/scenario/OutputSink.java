@@ -1,4 +1,4 @@
-package io.tickgraph.engine.results;
+package io.tickgraph.engine.scenario;
 
 import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.RowTable;
