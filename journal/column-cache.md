@@ -28,7 +28,7 @@ update in a flat profile, a third of them dependent loads of per-state tables.
 | No timer bounds for regions that are scanned whole | b17b5b6 | 0.96 |
 | Flat progression tables and exact entries in the dwell guide | abc26a8, reverted | 1.00 |
 | A page's checksum in a register during write-back | Not committed | 1.01 |
-| Write-back of changed values only, when a vaccination wakes everyone | | 0.96 |
+| Write-back of changed values only, when a vaccination wakes everyone | 732f0e8 | 0.96 |
 
 The cache and the inlining need each other. With direct access and forced inlining, updates fell from 23% to 18% of the
 profile, and the disassembly showed 58 instructions for `setLong` and 95 for `setTimer`, mostly reloads of the column's
@@ -40,8 +40,9 @@ C2 compiles a model's methods before the loop, and then refuses to inline them b
 model's package and so also serves jars. Forced inlining still stops at C2's node limit, as it does for `realistic`. A
 directive that kept the phases of a tick apart did not lower C2's time (5.5 s without, 6.0 s with), and is not used.
 
-A tick that wakes everyone and changes almost nothing is 1.2 times slower than at 5bd9ed4. The model's loop is 64% of it;
-I did not find the cause.
+A tick in which a vaccination wakes everyone and changes almost nothing is 1.2 to 1.3 times slower than at 5bd9ed4. Loading
+and writing back the cache are 12% of it. Finding the changed values with `Arrays.mismatch` and loading consecutive vertices
+without their indexes gave 0.99, and were not kept.
 
 ## Output
 

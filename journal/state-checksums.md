@@ -39,4 +39,4 @@ At 8498268 the writes cost another 3 to 4%, which I had expected to be 1%: the c
 every write. `column-cache.md` moved that work into one loop per batch.
 
 Verifying a rarely used column right after its read, while it is still cached, lowered `heavy`'s verification from 131 to
-113 and raised its tick from 1,977 to 2,046. It is reverted (the commit "Try verifying rarely used columns right after a read").
+113 and raised its tick from 1,977 to 2,046. It is reverted (b63b19f).
