@@ -6,6 +6,7 @@ import io.tickgraph.api.VertexState;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.graph.GraphShard;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
 /** The counter deltas of one {@link CounterTable} in the current tick, by group. It keeps nothing between ticks. */
@@ -140,7 +141,8 @@ final class GroupedCounters {
         int[] offsets = new int[groupCount];
         Arrays.setAll(offsets, group -> group * rowLength);
         if (hasTwoPasses) {
-            IntArrays.quickSort(offsets, (left, right) -> Long.compare(rows[left + rowLength - 1], rows[right + rowLength - 1]));
+            IntArrays.quickSort(
+                    offsets, (left, right) -> Long.compare(rows[left + rowLength - 1], rows[right + rowLength - 1]));
         }
         return offsets;
     }

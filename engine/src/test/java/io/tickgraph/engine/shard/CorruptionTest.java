@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The detection of flipped bits in an executor's memory. */
 final class CorruptionTest {
@@ -47,17 +48,30 @@ final class CorruptionTest {
     @ParameterizedTest(name = "{index}")
     @MethodSource("listModelTables")
     void everyFlipIsDetectedOrHarmless(String modelTable) throws IOException {
-        try (TestGraph graph = TestGraph.createRandom(directory, 5, 90, SHARD_COUNT)) {
+        assertFlipsDetectedOrHarmless(5, 90, modelTable, TRIAL_COUNT);
+    }
+
+    /** These shards have many pages, dense timer regions and bulk wake draws. */
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(ints = {0, 1, 2, 4})
+    void everyFlipIsDetectedOrHarmlessInLargeShards(int seed) throws IOException {
+        assertFlipsDetectedOrHarmless(
+                seed, 18_000, ReferenceEquivalenceTest.formatEpidemicTable(seed), TRIAL_COUNT / 8);
+    }
+
+    private void assertFlipsDetectedOrHarmless(int graphSeed, int vertexCount, String modelTable, int trialCount)
+            throws IOException {
+        try (TestGraph graph = TestGraph.createRandom(directory, graphSeed, vertexCount, SHARD_COUNT)) {
             ShardProgram program = graph.createProgram(graph.loadModel(1, modelTable));
             List<List<Object>> expected = executeVerifiedTicks(graph, program, 0, false);
             assertEquals(TICK_COUNT, expected.size());
             int detectedCount = 0;
-            for (int seed = 0; seed < TRIAL_COUNT; seed++) {
+            for (int seed = 0; seed < trialCount; seed++) {
                 List<List<Object>> actual = executeVerifiedTicks(graph, program, seed, true);
                 assertEquals(expected.subList(0, actual.size()), actual, "seed=" + seed);
                 detectedCount += actual.size() < TICK_COUNT ? 1 : 0;
             }
-            assertTrue(detectedCount > TRIAL_COUNT / 4, "detectedCount=" + detectedCount);
+            assertTrue(detectedCount > trialCount / 4, "detectedCount=" + detectedCount);
         }
     }
 

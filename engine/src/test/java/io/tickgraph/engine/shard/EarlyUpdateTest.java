@@ -1,8 +1,5 @@
 package io.tickgraph.engine.shard;
 
-import io.tickgraph.api.SignalType;
-import io.tickgraph.api.CounterTable;
-import io.tickgraph.api.GroupColumn;
 import static io.tickgraph.engine.testing.ScriptedModel.defineModel;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -10,9 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.Counter;
+import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
+import io.tickgraph.api.GroupColumn;
 import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Threshold;
 import io.tickgraph.api.Trigger;
 import io.tickgraph.api.TriggerRule;

@@ -1,8 +1,8 @@
 package io.tickgraph.engine.results;
 
-import io.tickgraph.engine.scenario.OutputSink;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.output.OutputDecoder;
+import io.tickgraph.engine.scenario.OutputSink;
 import io.tickgraph.graph.GraphManifest;
 import java.io.BufferedInputStream;
 import java.io.EOFException;

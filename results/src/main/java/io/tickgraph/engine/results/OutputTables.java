@@ -1,11 +1,11 @@
 package io.tickgraph.engine.results;
 
-import io.tickgraph.engine.scenario.OutputSink;
 import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.engine.scenario.OutputFormat;
+import io.tickgraph.engine.scenario.OutputSink;
 import io.tickgraph.graph.IdDictionary;
 import java.io.IOException;
 import java.io.UncheckedIOException;

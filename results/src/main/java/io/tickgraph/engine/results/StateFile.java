@@ -1,9 +1,9 @@
 package io.tickgraph.engine.results;
 
-import io.tickgraph.engine.scenario.StateView;
 import io.tickgraph.api.Field;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.results.TableColumn.SqlType;
+import io.tickgraph.engine.scenario.StateView;
 import io.tickgraph.engine.state.CaptureReader;
 import io.tickgraph.graph.IdDictionary;
 import java.io.BufferedInputStream;

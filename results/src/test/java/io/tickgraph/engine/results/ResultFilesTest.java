@@ -3,7 +3,6 @@ package io.tickgraph.engine.results;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import io.tickgraph.engine.scenario.StateView;
 import io.tickgraph.api.CaseDefinition;
 import io.tickgraph.api.Column;
 import io.tickgraph.api.Counter;
@@ -15,6 +14,7 @@ import io.tickgraph.api.RowTable;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.api.VertexAttribute;
 import io.tickgraph.engine.scenario.OutputFormat;
+import io.tickgraph.engine.scenario.StateView;
 import io.tickgraph.graph.IdDictionary;
 import java.io.IOException;
 import java.nio.file.Files;
