@@ -22,6 +22,9 @@ final class BlobRepairer {
     /** Limits the coordinators' fetches in progress, which share a disk with the commit log. */
     private static final long MAX_BACKUP_BYTES = 64 << 20;
 
+    /** Spreads the paced rate over many sources, since the most delayed one delays the barrier. */
+    private static final long MAX_PACED_BACKUP_BYTES = 384 << 20;
+
     private static final long MIN_BACKUP_COST_BYTES = 128 << 10;
 
     private final Environment environment;
@@ -65,12 +68,14 @@ final class BlobRepairer {
 
     /**
      * Asks coordinators to fetch inputs that none of them holds, and returns whether it sent any request. A fetch delays
-     * every tick of the coordinator's runs, so those in {@code busyNames} are the last choice.
+     * every tick of the coordinator's runs, so those in {@code busyNames} are the last choice. It also delays its
+     * source, so it is paced while any run is live.
      */
     boolean requestBackups(Set<BlobRef> inputs, Set<String> busyNames) {
+        boolean isPaced = !busyNames.isEmpty();
         long requestedBytes = 0;
         for (BlobRef blob : inputs) {
-            if (requestedBytes >= MAX_BACKUP_BYTES) {
+            if (requestedBytes >= (isPaced ? MAX_PACED_BACKUP_BYTES : MAX_BACKUP_BYTES)) {
                 break;
             }
             if (index.countMachines(
@@ -88,7 +93,7 @@ final class BlobRepairer {
             if (target.isPresent()) {
                 String address = target.get().identity.address();
                 environment.send(
-                        address, new BlobMessage.Retain(0, blob, index.findSources(blob, address, false), false));
+                        address, new BlobMessage.Retain(0, blob, index.findSources(blob, address, false), isPaced));
                 requestedBytes += Math.max(MIN_BACKUP_COST_BYTES, blob.sizeBytes());
             }
         }

@@ -30,6 +30,7 @@ import io.tickgraph.protocol.run.TickTime;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.transfer.TransferScheduler;
 import io.tickgraph.storage.Disk;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,8 @@ public final class Coordinator implements Node, ClusterService {
     private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
     private static final long HEARTBEAT_INTERVAL_NANOS = 100 * MILLISECOND_NANOS;
     private static final long OFFLOAD_INTERVAL_NANOS = 250 * MILLISECOND_NANOS;
+
+    private static final long PACED_BACKUP_BYTES_PER_SECOND = 8 << 20;
 
     private final Environment environment;
     private final CoordinatorSettings settings;
@@ -82,6 +85,7 @@ public final class Coordinator implements Node, ClusterService {
         log = new RollbackGuard(environment, commitLog);
         directory = new NodeDirectory(environment, settings.identity());
         blobs = new BlobNode(environment, disk, settings.identity(), settings.coordinatorAddresses());
+        blobs.setTransferScheduler(new TransferScheduler(PACED_BACKUP_BYTES_PER_SECOND, environment::getNanos));
         catalog = new BlobCatalog(environment, settings.identity(), directory);
         services = new RunServices(environment, engine, directory, catalog, log);
         logBlobs = new LogBlobs(services, blobs, settings.coordinatorAddresses().size());
