@@ -77,11 +77,15 @@ final class WakeDraws {
 
     /** Returns a bit for each of 64 vertices whose draw may have succeeded. */
     long getWord(int wordIndex) {
-        long bits = 0;
-        for (int group = 0; group < Long.BYTES; group++) {
-            bits |= draws[wordIndex * Long.BYTES + group] << (group * Byte.SIZE);
-        }
-        return bits;
+        long first = (long) Objects.checkIndex(wordIndex, MAX_GROUP_COUNT / Long.BYTES) * Long.BYTES;
+        return combineFourGroups(first) | (combineFourGroups(first + 4) << Integer.SIZE);
+    }
+
+    private long combineFourGroups(long first) {
+        return NativeMemory.getElement(draws, first)
+                | (NativeMemory.getElement(draws, first + 1) << Byte.SIZE)
+                | (NativeMemory.getElement(draws, first + 2) << (2 * Byte.SIZE))
+                | (NativeMemory.getElement(draws, first + 3) << (3 * Byte.SIZE));
     }
 
     private static void convertToStateOffsets(long[] idOffsets, int groupCount) {

@@ -6,6 +6,7 @@ import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.GraphShard;
 import io.tickgraph.graph.Prefetcher;
 import java.util.Objects;
@@ -97,7 +98,7 @@ final class WakeFilter {
 
     /** Returns the draw of {@code vertex} in units. A larger sum of units wakes it. */
     long drawUnits(long tickKey, int vertex) {
-        return RandomStream.drawWithKey(tickKey, graph.getVertexId(vertex)) >>> (Long.SIZE - RandomWake.UNIT_BITS);
+        return drawUnitsForId(tickKey, graph.getVertexId(vertex));
     }
 
     private void listVertices(int tick, long signalCount, IndexList output) {
@@ -176,14 +177,42 @@ final class WakeFilter {
     private void retainSuccesses(long tickKey, IndexList vertices, int first) {
         int[] values = vertices.getValues();
         int end = vertices.getSize();
+        if (first == end) {
+            return;
+        }
         graph.touchVertexIds(values, first, end);
+        long[] carrierWords = counts.getCarriers().getWords();
+        long address = counts.getAddress(0);
+        long strideBytes = counts.getAddress(1) - address;
+        long firstId = graph.hasContiguousIds() ? graph.getVertexId(0) : -1;
+        long hasCarrier = 0;
         int size = first;
         for (int index = first; index < end; index++) {
             int vertex = values[index];
-            long margin = drawUnits(tickKey, vertex) - counts.getTargetCount(vertex) * unitsPerCount;
+            long carries = (carrierWords[vertex >>> IndexSet.WORD_SHIFT] >>> vertex) & 1;
+            long draw = drawUnitsForId(tickKey, firstId >= 0 ? firstId + vertex : graph.getVertexId(vertex));
+            long margin = draw - NativeMemory.getUnsigned(address + vertex * strideBytes, 0) * unitsPerCount;
             values[size] = vertex;
-            size += (int) (margin >>> (Long.SIZE - 1));
+            size += (int) ((margin >>> (Long.SIZE - 1)) | carries);
+            hasCarrier |= carries;
         }
-        vertices.resize(size);
+        vertices.resize(hasCarrier == 0 ? size : retainCarriers(tickKey, values, first, size));
+    }
+
+    /** Removes the failed draws among the counts that exceed a byte from {@code values[first..end)}. Returns the new end. */
+    private int retainCarriers(long tickKey, int[] values, int first, int end) {
+        int size = first;
+        for (int index = first; index < end; index++) {
+            int vertex = values[index];
+            if (!counts.getCarriers().contains(vertex)
+                    || drawUnits(tickKey, vertex) < counts.getTargetCount(vertex) * unitsPerCount) {
+                values[size++] = vertex;
+            }
+        }
+        return size;
+    }
+
+    private static long drawUnitsForId(long tickKey, long vertexId) {
+        return RandomStream.drawWithKey(tickKey, vertexId) >>> (Long.SIZE - RandomWake.UNIT_BITS);
     }
 }
