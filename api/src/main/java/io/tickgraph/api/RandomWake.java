@@ -1,5 +1,7 @@
 package io.tickgraph.api;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Makes signals wake a vertex only by chance, which saves the updates in which a random trial would fail anyway.
  *
@@ -9,10 +11,28 @@ package io.tickgraph.api;
  * declares upper bounds here, gets the same results as without them.
  *
  * @param probability the wake probability of a signal, unless {@link EdgeSignal#setWakeProbability} replaces it
+ * @param scale multiplies a sum that is below 1; null for none
  */
-public record RandomWake(RandomStream stream, double probability) {
+public record RandomWake(
+        RandomStream stream, double probability, @Nullable WakeScale scale) {
     public static final int UNIT_BITS = 15;
     public static final int UNIT_COUNT = 1 << UNIT_BITS;
+
+    /**
+     * Returns whether a sum of {@code units} wakes {@code recipient}, given that it would without the scale. A scale that
+     * fails is ignored, since engines evaluate it for different vertices.
+     */
+    public boolean passesScale(VertexState recipient, int tick, long units) {
+        if (scale == null || units >= UNIT_COUNT) {
+            return true;
+        }
+        double draw = RandomStream.toUnitInterval(stream.draw(recipient.getId(), tick, 0));
+        try {
+            return !(draw * UNIT_COUNT >= (double) units * scale.computeScale(recipient, tick));
+        } catch (RuntimeException _) {
+            return true;
+        }
+    }
 
     /** Returns {@code probability} in units, rounded up and limited to {@link #UNIT_COUNT}. */
     public static int convertToUnits(double probability) {

@@ -100,7 +100,16 @@ public record SignalType(
             if (!(probability >= 0)) {
                 throw createError("the wake probability must not be negative or NaN, found " + probability);
             }
-            randomWake = new RandomWake(stream, probability);
+            randomWake = new RandomWake(stream, probability, null);
+            return this;
+        }
+
+        /** Scales the wake probability for each recipient. It requires a wake function, and must follow {@link #wakeWithProbability}. */
+        public Builder scaleWakeBy(WakeScale scale) {
+            if (randomWake == null) {
+                throw createError("scaleWakeBy must follow wakeWithProbability");
+            }
+            randomWake = new RandomWake(randomWake.stream(), randomWake.probability(), scale);
             return this;
         }
 
@@ -130,6 +139,9 @@ public record SignalType(
             if (edgeFunction == null && wordCount != payloadWordCount) {
                 throw createError("without an edge function, payloadBytes=" + payloadBytes + " requires "
                         + payloadWordCount + " words or combiners, found " + wordCount);
+            }
+            if (randomWake != null && randomWake.scale() != null && !(edgeFunction instanceof StaticWakeEdgeFunction)) {
+                throw createError("scaleWakeBy requires a wake function");
             }
             if (edgeFunction != null && perEdge) {
                 throw createError("a per-edge type cannot have an edge function");

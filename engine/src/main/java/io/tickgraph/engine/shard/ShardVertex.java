@@ -156,6 +156,16 @@ final class ShardVertex implements Vertex {
         }
     }
 
+    /** Like {@link #visitVertices}, for a loop that only reads attributes and fields. */
+    void readVertices(int[] vertices, int count, UpdateLoop loop) {
+        cache = ColumnCache.getCurrent();
+        for (int start = 0; start < count; start += ColumnCache.BATCH_SIZE) {
+            int batchSize = Math.min(count - start, ColumnCache.BATCH_SIZE);
+            cache.beginBatch(graph, vertices, start, batchSize);
+            loop.updateVertices(this, batchSize);
+        }
+    }
+
     /** Moves to one vertex, for reading only. */
     ShardVertex moveToVertex(int vertexIndex) {
         cache = ColumnCache.getCurrent();

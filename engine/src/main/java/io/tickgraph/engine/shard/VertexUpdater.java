@@ -75,6 +75,7 @@ final class VertexUpdater {
         updateLoop = program.updateLoop();
         undoLog = state.getUndoLog();
         cursor = new ShardVertex(program, graph, state, schedule, signals, output, selections);
+        signals.setScaleFilter(new CursorScaleFilter(cursor, graph.getVertexCount()));
         // Setup rounds read the state before the tick, so early updates would always be rolled back.
         nextAttemptTick = selections.length > 0 ? Long.MAX_VALUE : 0;
         activeVertices = new IndexSet(graph.getVertexCount());

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An inbox that evaluates signals only for the vertices that need them. A delivered signal merely adds its
@@ -68,6 +69,9 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
     private final Broadcasts onceGroups;
     private boolean hasOnceGroups;
 
+    /** Null unless the type has a wake scale. */
+    private @Nullable ScaleFilter scaleFilter;
+
     /** The failure of one signal of each slot that has any. */
     private final Int2ObjectOpenHashMap<ModelException> failures = new Int2ObjectOpenHashMap<>();
 
@@ -97,6 +101,10 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
     /** Returns a level of at least 1. An invalid probability gets the highest, so that its signal is evaluated. */
     static int convertToLevel(double probability) {
         return probability >= 0 && probability < 1 ? (int) (probability * MAX_LEVEL) + 1 : MAX_LEVEL;
+    }
+
+    void setScaleFilter(ScaleFilter filter) {
+        scaleFilter = Objects.requireNonNull(type.randomWake()).scale() == null ? null : filter;
     }
 
     @Override
@@ -149,11 +157,32 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         slots = workspace.getTypeBuffers(type).slots();
         WakeFilter filter = Objects.requireNonNull(wakeFilter);
         filter.findVertices(tick, signalCount.get(), slots.vertices);
+        RandomWake wake = Objects.requireNonNull(type.randomWake());
+        if (scaleFilter != null) {
+            scaleFilter.retainVertices(
+                    wake,
+                    tick,
+                    slots.vertices,
+                    vertex -> counts.getCount(vertex) * (RandomWake.UNIT_COUNT / MAX_LEVEL));
+        }
         slots.assignSlots(graph.getVertexCount());
         pullSignals(0, workspace);
         long tickKey = filter.computeTickKey(tick);
+        IndexList candidates = slots.vertices;
+        if (scaleFilter != null) {
+            candidates = new IndexList();
+            System.arraycopy(
+                    slots.vertices.getValues(),
+                    0,
+                    candidates.resize(slots.vertices.getSize()),
+                    0,
+                    slots.vertices.getSize());
+            scaleFilter.retainVertices(
+                    wake, tick, candidates, vertex -> slots.wakeUnits.getValues()[getSlot(vertex)]);
+        }
         int[] vertices = slots.vertices.getValues();
-        for (int slot = 0; slot < slots.vertices.getSize(); slot++) {
+        for (int index = 0; index < candidates.getSize(); index++) {
+            int slot = scaleFilter == null ? index : getSlot(candidates.getValues()[index]);
             if (filter.drawUnits(tickKey, vertices[slot]) < slots.wakeUnits.getValues()[slot]) {
                 checkFailure(slot);
                 active.add(vertices[slot]);

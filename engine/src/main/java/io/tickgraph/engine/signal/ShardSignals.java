@@ -40,6 +40,14 @@ public final class ShardSignals {
         return channels[type.index()].getInbox();
     }
 
+    public void setScaleFilter(ScaleFilter filter) {
+        for (SignalChannel channel : channels) {
+            if (channel.getInbox() instanceof PullInbox inbox) {
+                inbox.setScaleFilter(filter);
+            }
+        }
+    }
+
     public BroadcastSender getBroadcastSender(SignalType type) {
         if (channels[type.index()].getSender() instanceof BroadcastSender sender) {
             return sender;

@@ -59,8 +59,9 @@ public final class EpidemicModel implements Model {
         var trial = InfectionTrial.declareTrial(configuration);
         var table = TransmissionTable.buildTable(stage.model(), disease, stage.layers());
         var function = ExposureFunction.parseFunction(configuration, table, restrictions);
-        var types = SignalTypes.declareTypes(configuration, table, trial, function, tracing);
         Variants variants = Variants.parseVariants(configuration);
+        var types = SignalTypes.declareTypes(configuration, table, trial, function, tracing, variants);
+
         var contagion = new Contagion(
                 table,
                 restrictions,

@@ -3,8 +3,9 @@ package io.tickgraph.models.epidemic;
 import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
 import io.tickgraph.api.Parameter;
-import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 record Immunity(
         Field acquisition,
         double[] againstInfection,
+        double minAgainstInfection,
         double[] againstSeverity,
         double halfLifeTicks,
         double[] remainingShares) {
@@ -40,6 +42,7 @@ record Immunity(
                     .forEach(source -> immunities.add(new Immunity(
                             declareField(configuration, sources.get(source)),
                             againstInfection,
+                            Arrays.stream(againstInfection).min().orElseThrow(),
                             againstSeverity,
                             halfLifeTicks,
                             shares)));
@@ -83,13 +86,13 @@ record Immunity(
         return StrictMath.pow(0.5, elapsedTicks / halfLifeTicks);
     }
 
-    /** Returns the share of the initial protection that {@code person} has in this tick. */
-    double getShare(Vertex person) {
+    /** Returns the share of the initial protection that {@code person} has in {@code tick}. */
+    double getShare(VertexState person, int tick) {
         int acquisitionTick = (int) person.getLong(acquisition) - 1;
         if (acquisitionTick < 0) {
             return 0;
         }
-        int elapsedTicks = person.getTick() - acquisitionTick;
+        int elapsedTicks = tick - acquisitionTick;
         return elapsedTicks < remainingShares.length
                 ? remainingShares[elapsedTicks]
                 : computeShare(elapsedTicks, halfLifeTicks);

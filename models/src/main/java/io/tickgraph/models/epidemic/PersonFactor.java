@@ -4,8 +4,8 @@ import io.tickgraph.api.Field;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.RandomStream;
-import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexAttribute;
+import io.tickgraph.api.VertexState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@code infectivity} or {@code susceptibility} of a person. */
 interface PersonFactor {
-    double getValue(Vertex person);
+    double getValue(VertexState person);
 
     double getMaxValue();
 
@@ -59,7 +59,7 @@ interface PersonFactor {
 
     record Stratified(StratifiedValue value) implements PersonFactor {
         @Override
-        public double getValue(Vertex person) {
+        public double getValue(VertexState person) {
             return value.getValue(person);
         }
 
@@ -77,9 +77,12 @@ interface PersonFactor {
         private static final int QUANTILE_BITS = 12;
 
         @Override
-        public double getValue(Vertex person) {
+        public double getValue(VertexState person) {
             return quantiles[
-                    (int) (stream.draw(person.getId(), birthTick == null ? 0 : Math.max(0, person.getInt(birthTick)), 0)
+                    (int) (stream.draw(
+                                    person.getId(),
+                                    birthTick == null ? 0 : Math.max(0, (int) person.getLong(birthTick)),
+                                    0)
                             >>> (Long.SIZE - QUANTILE_BITS))];
         }
 
@@ -98,7 +101,7 @@ interface PersonFactor {
         }
 
         @Override
-        public double getValue(Vertex person) {
+        public double getValue(VertexState person) {
             double value = CurrentAge.getDouble(person, attribute);
             if (!(value >= 0 && value <= max)) {
                 throw new InvalidInputException("The attribute '" + attribute.name() + "' is " + value
@@ -117,7 +120,7 @@ interface PersonFactor {
         private static final int MAX_FACTOR_COUNT = 8;
 
         @Override
-        public double getValue(Vertex person) {
+        public double getValue(VertexState person) {
             return left.getValue(person) * right.getValue(person);
         }
 

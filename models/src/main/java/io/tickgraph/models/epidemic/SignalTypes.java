@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The signal types of a stage and of its parent. Every scenario declares {@code tracing}, {@code contact} and
@@ -26,7 +27,9 @@ record SignalTypes(SignalType counted, BySendingTick<SignalType> detailed, BySen
             TransmissionTable table,
             InfectionTrial trial,
             ExposureFunction function,
-            BySendingTick<TracingRules> tracingRules) {
+            BySendingTick<TracingRules> tracingRules,
+            @Nullable Variants variants) {
+        RecipientBound scale = RecipientBound.createBound(trial, variants);
         ModelBuilder builder = configuration.builder();
         var bound = HazardBound.computeBound(function, table, trial);
         var tracingBySize = new HashMap<Integer, SignalType>();
@@ -36,14 +39,14 @@ record SignalTypes(SignalType counted, BySendingTick<SignalType> detailed, BySen
                 _ -> builder.addSignalType(sizeBytes == 1 ? "tracing" : "tracing_" + sizeBytes, sizeBytes)
                         .withEdgeFunction(new TracingFunction(tracingRules))
                         .buildUncombined(countWords(sizeBytes)));
-        IntFunction<SignalType> declareDetailed = sizeBytes -> detailedBySize.computeIfAbsent(
-                sizeBytes,
-                _ -> builder.addSignalType(
-                                sizeBytes == Exposure.PAYLOAD_BYTES ? "exposure" : "exposure_" + sizeBytes, sizeBytes)
-                        .withEdgeFunction(function, bound)
-                        .deliverToWakingOnly()
-                        .wakeWithProbability(trial.stream(), 1)
-                        .buildUncombined(countWords(sizeBytes)));
+        IntFunction<SignalType> declareDetailed = sizeBytes -> detailedBySize.computeIfAbsent(sizeBytes, _ -> {
+            SignalType.Builder type = builder.addSignalType(
+                            sizeBytes == Exposure.PAYLOAD_BYTES ? "exposure" : "exposure_" + sizeBytes, sizeBytes)
+                    .withEdgeFunction(function, bound)
+                    .deliverToWakingOnly()
+                    .wakeWithProbability(trial.stream(), 1);
+            return (scale == null ? type : type.scaleWakeBy(scale)).buildUncombined(countWords(sizeBytes));
+        });
         var tracing = new ArrayList<>(List.of(declareTracing.apply(1)));
         SignalType counted = builder.addSignalType("contact", 0)
                 .deliverToWakingOnly()

@@ -5,6 +5,7 @@ import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexState;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -120,6 +121,15 @@ record Variants(
         return 1 - computeProtection(person, variant, false);
     }
 
+    /** Returns an upper bound on {@link #computeSusceptibility} over all variants. */
+    double computeMaxSusceptibility(VertexState person, int tick) {
+        double protection = 0;
+        for (Immunity immunity : immunities) {
+            protection = Math.max(protection, immunity.minAgainstInfection() * immunity.getShare(person, tick));
+        }
+        return 1 - protection;
+    }
+
     /** Returns the multiplier of the severe transitions from {@code state}. */
     double computeSeverity(Vertex person, int state) {
         if (!severeStates.get(state)) {
@@ -160,7 +170,7 @@ record Variants(
         double protection = 0;
         for (Immunity immunity : immunities) {
             double value = (isAgainstSeverity ? immunity.againstSeverity() : immunity.againstInfection())[variant]
-                    * immunity.getShare(person);
+                    * immunity.getShare(person, person.getTick());
             protection = value > protection ? value : protection;
         }
         return protection;

@@ -66,7 +66,7 @@ final class Channel {
     }
 
     /** Sets {@code awake[vertex - start]} for each vertex that a signal wakes. */
-    void markWokenVertices(int start, int tick, byte[] awake) {
+    void markWokenVertices(int start, int tick, byte[] awake, ReferenceVertex cursor) {
         if (inbox == null) {
             return;
         }
@@ -77,14 +77,14 @@ final class Channel {
         }
         if (randomWake != null) {
             long unitsPerSignal = RandomWake.convertToUnits(randomWake.probability());
-            var cursor = new GraphCursor(graph);
+
             for (int vertex : Flags.listSetFlags(recipients, start)) {
                 cursor.selectVertex(vertex);
                 long units = type.edgeFunction() != null
                         ? inbox.getWakeUnits(vertex)
                         : inbox.getCount(vertex) * unitsPerSignal;
                 double draw = RandomStream.toUnitInterval(randomWake.stream().draw(cursor.getId(), tick, 0));
-                if (draw < (double) units / RandomWake.UNIT_COUNT) {
+                if (draw < (double) units / RandomWake.UNIT_COUNT && randomWake.passesScale(cursor, tick, units)) {
                     throwIfSignalFailed(vertex);
                     awake[vertex - start] = 1;
                 }

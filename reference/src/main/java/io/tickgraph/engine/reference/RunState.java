@@ -74,7 +74,7 @@ record RunState(
             markDueVertices(timer, tick, start, awake);
         }
         for (Channel channel : channels) {
-            channel.markWokenVertices(start, tick, awake);
+            channel.markWokenVertices(start, tick, awake, new ReferenceVertex(this, 0, new TickEffects(model), false));
         }
         return Flags.listSetFlags(awake, start);
     }

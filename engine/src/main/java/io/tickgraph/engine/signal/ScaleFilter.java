@@ -1,0 +1,12 @@
+package io.tickgraph.engine.signal;
+
+import io.tickgraph.api.RandomWake;
+import io.tickgraph.engine.memory.IndexList;
+import java.util.function.IntToLongFunction;
+
+/** Evaluates a {@link io.tickgraph.api.WakeScale}, for which the signals have no access to the fields. */
+@FunctionalInterface
+public interface ScaleFilter {
+    /** Retains the distinct {@code vertices} that pass the scale with their {@code units}, in ascending order. */
+    void retainVertices(RandomWake wake, int tick, IndexList vertices, IntToLongFunction units);
+}
