@@ -37,6 +37,16 @@ const pixels = new Uint32Array(canvas.getContext("2d").getImageData(0, 0, canvas
 return pixels.filter((pixel) => pixel === 0xff4444ef).length;
 """
 
+# Makes the page see every run as suspect from tick 3.
+MARK_SUSPECT_SCRIPT = """
+const fetchOriginal = window.fetch;
+window.fetch = async (url, options) => {
+  const response = await fetchOriginal(url, options);
+  const markRun = (run) => ({ ...run, first_suspect_tick: 3 });
+  return url.endsWith("/runs") ? Response.json((await response.json()).map(markRun)) : response;
+};
+"""
+
 
 class Page:
     def __init__(self, browser: WebDriver) -> None:
@@ -120,6 +130,15 @@ def test_page_follows_a_run_through_a_takeover_and_a_pause(
     infectious_count = active_run.read_ticks()["I"].iloc[-1]
     page.wait_for_text("run-reason", "Paused by the user")
     page.wait_for_text("curves", rf"(?s)tick\s*{paused_tick:,}\s.*\bI\s*{infectious_count:,}\s")
+
+
+def test_page_removes_ticks_that_become_suspect(page: Page, active_run: Run) -> None:
+    page.browser.execute_script("location.hash = arguments[0]", active_run.run_id)
+    page.wait_for_text("curves", r"tick\s*\d[\d,]+\s")
+    page.browser.execute_script(MARK_SUSPECT_SCRIPT)
+    page.wait_for_text("run-reason", "Ticks from 3 on may be wrong")
+    page.wait_for_text("run-summary", "(?i)suspect")
+    page.wait_for_text("curves", r"tick\s*2\s")
 
 
 def test_page_shows_lost_shards_and_a_lost_quorum(page: Page, local_cluster: LocalCluster, active_run: Run) -> None:
