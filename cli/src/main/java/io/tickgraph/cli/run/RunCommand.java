@@ -112,7 +112,7 @@ public final class RunCommand implements Callable<Integer> {
             if (isDetached) {
                 return ExitCode.OK;
             }
-            System.err.println(RunWatcher.formatState(submitted) + ". It continues if this command is interrupted.");
+            System.err.println(RunWatcher.formatState(submitted) + "\nIt continues if this command is interrupted.");
             RunStatus ended = RunWatcher.watchRun(client, submitted, (_, _) -> {});
             int exitStatus = RunWatcher.reportOutcome(ended);
             if (outputDirectory != null && ended.committedTick() >= 0) {

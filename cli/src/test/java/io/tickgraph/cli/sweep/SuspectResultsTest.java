@@ -2,7 +2,6 @@ package io.tickgraph.cli.sweep;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import io.tickgraph.cli.client.ClusterClient;
@@ -29,8 +28,9 @@ class SuspectResultsTest {
     void discardsResultsWhileTheLatestAttemptIsSuspect(@TempDir Path directory) throws IOException {
         var store = new RunStore(directory, "graph");
         RunTask task = store.createTask(Scenario.parseToml("ticks = 1\nmodel.name = 'bfs'"), Optional.empty());
-        Files.createFile(Files.createDirectories(task.directory()).resolve("manifest.json"));
-        Files.createFile(task.directory().resolve("ticks.csv"));
+        Path manifest =
+                Files.createFile(Files.createDirectories(task.directory()).resolve("manifest.json"));
+
         var statuses = new CopyOnWriteArrayList<>(List.of(createStatus(task, 1, 5)));
         HttpServer server = HttpServer.create(
                 new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/api/v1/runs", exchange -> {
@@ -43,9 +43,9 @@ class SuspectResultsTest {
         List<String> urls = List.of("http://127.0.0.1:" + server.getAddress().getPort());
         try (var client = new ClusterClient(new ClusterFile(urls, "token", null, List.of()))) {
             var backend = new ClusterBackend(client, GRAPH_ID, "id", RunLabels.NONE, _ -> {}, 1);
-            assertTrue(store.isComplete(task));
+
             store.discardResults(backend.findSuspectTasks().keySet());
-            assertFalse(store.isComplete(task));
+            assertFalse(Files.exists(manifest));
 
             statuses.add(createStatus(task, 2, -1));
             assertEquals(Map.of(), backend.findSuspectTasks());
