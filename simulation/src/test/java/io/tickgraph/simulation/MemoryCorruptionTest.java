@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.OptionalInt;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -60,6 +61,19 @@ class MemoryCorruptionTest {
                                 .count()
                         > 0,
                 "No seed committed a wrong tick");
+    }
+
+    @Test
+    void recordsFirstReplayMismatchAndContinues() {
+        try (var script = new ScriptedRun(1, AUDIT_VARIANT, 1)) {
+            script.runUntilTick(0);
+            script.cluster.workers.getFirst().kill();
+            script.cluster.engine.miscalculatingShard = 0;
+            script.cluster.workers.getFirst().start();
+            script.runUntil("the event", () -> countCorruptionEvents(script.getRun(1), "replayed again") == 1);
+            script.finishRuns();
+            assertTrue(script.getRun(1).progress().discards().isEmpty());
+        }
     }
 
     /** Returns whether a wrong tick was committed before the next checkpoint revealed the flip. */

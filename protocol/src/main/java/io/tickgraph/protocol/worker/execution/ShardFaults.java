@@ -54,8 +54,11 @@ final class ShardFaults {
         }
     }
 
-    void recordTick(int tick, boolean isReplayed) {
-        lastExecutedTick = isReplayed ? lastExecutedTick : tick;
+    void recordExecutedTick(int tick) {
+        lastExecutedTick = tick;
+    }
+
+    void recordReplayedTick(int tick) {
         if (mismatch != null && mismatch.tick() <= tick) {
             mismatch = null;
         }

@@ -1,6 +1,5 @@
 package io.tickgraph.protocol.worker.execution;
 
-import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ExecutorLostException;
 import io.tickgraph.protocol.Environment;
@@ -8,19 +7,16 @@ import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.protocol.worker.common.RunDescription;
-import io.tickgraph.protocol.worker.heap.SignalHeap;
 import io.tickgraph.protocol.worker.replica.PinnedRecords;
 import io.tickgraph.protocol.worker.replica.Replica;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
 import io.tickgraph.storage.LogPosition;
-import io.tickgraph.storage.LogRecord;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,37 +24,25 @@ import org.jspecify.annotations.Nullable;
  * position; a primary then executes released ticks. Recovery, takeover, migration, standbys and audits all use this.
  */
 public final class ShardRunner {
-    /** A larger record fills packets of its own, so it gains nothing by waiting for later ones. */
-    private static final int MAX_UNVERIFIED_RECORD_BYTES = 256 << 10;
-
-    /** The batches of a shorter tick take less time than a task of their own. */
-    private static final long MIN_EARLY_BATCHES_TICK_NANOS = 700_000;
-
     private static final int PRIMARY_SLICE_FACTOR = 12;
     private static final int MAX_SLICE_RECORDS = 256;
     private static final long MAX_SLICE_BYTES = 16L << 20;
-    private static final int NO_DEADLINE = Integer.MAX_VALUE;
 
     private final Environment environment;
     private final RunDescription run;
     private final CoordinatorView coordinator;
     private final ReplicaStore store;
-    private final SignalHeap heap;
     private final TickSource ticks;
-    private final TickTasks tickTasks;
-    private final VerificationQueue verifications;
     private final int shard;
     private final Replica replica;
     private final ExecutorSlot slot;
     private final ShardFaults faults;
+    private final PrimaryTasks primaryTasks;
     private final ArrayDeque<Operation> operations = new ArrayDeque<>();
     private long loadStartNanos;
 
     /** From the request of a capture until its release. */
     private boolean isCapturing;
-
-    /** The executor verifies its state when it is idle, and at the latest after this tick. */
-    private int verificationDeadlineTick = NO_DEADLINE;
 
     private record Operation(Consumer<LoadedShard> start, Runnable onAbort, long requestNanos) {}
 
@@ -75,14 +59,13 @@ public final class ShardRunner {
         this.coordinator = coordinator;
         this.store = store;
         this.ticks = ticks;
-        this.tickTasks = tickTasks;
-        this.verifications = verifications;
         this.shard = shard;
         run = loader.run;
-        heap = loader.heap;
         replica = store.getReplica(shard);
         slot = new ExecutorSlot(environment, loader, shard, this::startNextTask);
         faults = new ShardFaults(coordinator, store, loader.topologies, shard);
+        primaryTasks =
+                new PrimaryTasks(environment, store, loader, ticks, tickTasks, verifications, slot, faults, shard);
     }
 
     public @Nullable LoadedShard findLoaded() {
@@ -119,14 +102,8 @@ public final class ShardRunner {
 
     /** Asks for a verification in the executor's next idle time. */
     public void requestVerification() {
-        LoadedShard loaded = slot.findLoaded();
-        if (loaded != null && loaded.hasUnverifiedRecords()) {
-            verificationDeadlineTick =
-                    Math.min(verificationDeadlineTick, loaded.getPosition().tick() + 1);
-            startNextTask();
-        } else {
-            verifications.handleVerified(shard);
-        }
+        primaryTasks.requestVerification();
+        startNextTask();
     }
 
     public void flipStateBit(long bitIndex) {
@@ -206,35 +183,19 @@ public final class ShardRunner {
                 replica.getLastPosition().tick() > loaded.getVerifiedPosition().tick();
         boolean isOperationDue = isOperationDue(loaded);
         boolean canExecute = isPrimary() && !isBehindLog && !isOperationDue;
-        int lastTick = loaded.getPosition().tick();
-        if (loaded.hasUnverifiedRecords() && (!canExecute || lastTick >= verificationDeadlineTick)) {
-            verifyState(loaded);
+
+        if (loaded.hasUnverifiedRecords() && (!canExecute || primaryTasks.isVerificationOverdue(loaded))) {
+            primaryTasks.verifyState(loaded);
         } else if (isOperationDue) {
             operations.removeFirst().start().accept(loaded);
         } else if (slot.isThrottled()) {
             if (loaded.hasUnverifiedRecords()) {
-                verifyState(loaded); // Lets the log free the records.
+                primaryTasks.verifyState(loaded); // Lets the log free the records.
             }
         } else if (isBehindLog) {
             replayLog(loaded);
         } else if (canExecute) {
-            advancePrimary(loaded);
-        }
-    }
-
-    private void advancePrimary(LoadedShard loaded) {
-        TickSource.ReadyTick ready = store.getLog().isCongested()
-                ? null
-                : ticks.findReadyTick(shard, loaded.getPosition().tick());
-        Supplier<BatchSet> batches = ready == null ? findEarlyBatches(loaded) : null;
-        if (ready != null) {
-            executeTick(loaded, ready);
-        } else if (loaded.needsPreparation()) {
-            runEarlyWork(loaded, loaded.executor::prepareNextTick, loaded::recordPreparation);
-        } else if (batches != null) {
-            runEarlyWork(loaded, () -> loaded.executor.prepareBatches(batches.get()), loaded::recordBatchPreparation);
-        } else if (verificationDeadlineTick != NO_DEADLINE) {
-            verifyState(loaded);
+            primaryTasks.startNextTask(loaded);
         }
     }
 
@@ -283,7 +244,7 @@ public final class ShardRunner {
                 isReproduced -> {
                     records.release().run();
                     if (isReproduced) {
-                        replay.getReproducedTicks().forEach(executed -> acceptTick(executed, true));
+                        replay.getReproducedTicks().forEach(this::acceptReplayedTick);
 
                     } else {
                         slot.discardExecutor();
@@ -297,83 +258,11 @@ public final class ShardRunner {
                 });
     }
 
-    private void executeTick(LoadedShard loaded, TickSource.ReadyTick ready) {
-        // After a takeover, the next commit waits for this tick.
-        boolean isFirstExecution = !loaded.hasExecutedLastTick();
-        var request = new ExecutedTick.Request(
-                shard, loaded.getPosition(), ready.tick(), ready.inputs(), null, loaded.getEarlyNanos());
-        slot.runAllocatingTask(
-                createTickLauncher(loaded),
-                () -> {
-                    ExecutedTick executed = ExecutedTick.execute(environment, run, loaded.executor, request);
-                    heap.checkShardBytes(executed.outbox().data().length);
-                    return executed;
-                },
-                ExecutedTick::getHeapBytes,
-                () -> {},
-                executed -> {
-                    boolean isUrgent = isFirstExecution
-                            || ready.tick() == run.spec().finalTick()
-                            || executed.report().logBytes() > MAX_UNVERIFIED_RECORD_BYTES;
-                    if (verifications.addShard(shard, isUrgent)) {
-                        verificationDeadlineTick = ready.tick();
-                    }
-                    acceptTick(executed, false);
-                },
-                failure -> faults.handleFailure(ready.tick(), failure));
-    }
-
-    private <T> ExecutorSlot.Launcher<T> createTickLauncher(LoadedShard loaded) {
-        return (task, onSuccess, onFailure) -> tickTasks.addTask(
-                loaded.getPosition().tick() + 1, loaded.getLastTickNanos(), task, onSuccess, onFailure);
-    }
-
-    private @Nullable Supplier<BatchSet> findEarlyBatches(LoadedShard loaded) {
-        boolean isWorthTask = loaded.getLastTickNanos() >= MIN_EARLY_BATCHES_TICK_NANOS
-                && replica.getLastRecordBytes() <= MAX_UNVERIFIED_RECORD_BYTES;
-        return isWorthTask && !loaded.hasPreparedBatches()
-                ? ticks.findArrivedBatches(shard, loaded.getPosition().tick())
-                : null;
-    }
-
-    private void runEarlyWork(LoadedShard loaded, Runnable work, Consumer<Long> recordDuration) {
-        slot.runTask(
-                createTickLauncher(loaded),
-                () -> {
-                    long startNanos = environment.getNanos();
-                    work.run();
-                    return environment.getNanos() - startNanos;
-                },
-                recordDuration,
-                failure -> faults.handleFailure(loaded.getPosition().tick() + 1, failure));
-    }
-
-    /** No record reaches a disk or a follower earlier, so every tick that can be committed has been verified. */
-    private void verifyState(LoadedShard loaded) {
-        slot.runTask(
-                Environment.Lane.COMPUTE,
-                Executors.callable(loaded.executor::verifyState),
-                _ -> {
-                    verificationDeadlineTick = NO_DEADLINE;
-                    loaded.takeVerifiedRecords().forEach(this::appendRecord);
-                    verifications.handleVerified(shard);
-                },
-                failure -> faults.handleFailure(loaded.getPosition().tick(), failure));
-    }
-
-    private void appendRecord(LogRecord record) {
-        LogRecord.Header header = record.decodeHeader();
-        if (slot.findLoaded() != null && !store.appendRecord(record, header) && !replica.contains(header.position())) {
-            // Another executor's record arrived meanwhile. Replaying it shows which of the two is reproducible.
-            slot.discardExecutor();
-        }
-    }
-
-    private void acceptTick(ExecutedTick executed, boolean isReplayed) {
+    private void acceptReplayedTick(ExecutedTick executed) {
         LoadedShard loaded = slot.findLoaded();
         if (loaded != null) {
-            loaded.addTick(executed, isReplayed);
-            faults.recordTick(executed.getPosition().tick(), isReplayed);
+            loaded.addTick(executed, true);
+            faults.recordReplayedTick(executed.getPosition().tick());
             ticks.handleOutbox(shard, executed.getPosition().tick());
         }
     }

@@ -1,0 +1,168 @@
+package io.tickgraph.protocol.worker.execution;
+
+import io.tickgraph.engine.BatchSet;
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.worker.common.RunDescription;
+import io.tickgraph.protocol.worker.heap.SignalHeap;
+import io.tickgraph.protocol.worker.replica.ReplicaStore;
+import io.tickgraph.storage.LogRecord;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The tasks that only a primary has: released ticks, their early work, and the verification that lets them be logged. */
+final class PrimaryTasks {
+    /** A larger record fills packets of its own, so it gains nothing by waiting for later ones. */
+    private static final int MAX_UNVERIFIED_RECORD_BYTES = 256 << 10;
+
+    /** The batches of a shorter tick take less time than a task of their own. */
+    private static final long MIN_EARLY_BATCHES_TICK_NANOS = 700_000;
+
+    private static final int NO_DEADLINE = Integer.MAX_VALUE;
+
+    private final Environment environment;
+    private final ReplicaStore store;
+    private final TickSource ticks;
+    private final TickTasks tickTasks;
+    private final VerificationQueue verifications;
+    private final ExecutorSlot slot;
+    private final ShardFaults faults;
+    private final int shard;
+    private final RunDescription run;
+    private final SignalHeap heap;
+
+    /** The executor verifies its state when it is idle, and at the latest after this tick. */
+    private int verificationDeadlineTick = NO_DEADLINE;
+
+    PrimaryTasks(
+            Environment environment,
+            ReplicaStore store,
+            ShardLoader loader,
+            TickSource ticks,
+            TickTasks tickTasks,
+            VerificationQueue verifications,
+            ExecutorSlot slot,
+            ShardFaults faults,
+            int shard) {
+        this.environment = environment;
+        this.store = store;
+        this.ticks = ticks;
+        this.tickTasks = tickTasks;
+        this.verifications = verifications;
+        this.slot = slot;
+        this.faults = faults;
+        this.shard = shard;
+        run = loader.run;
+        heap = loader.heap;
+    }
+
+    void requestVerification() {
+        LoadedShard loaded = slot.findLoaded();
+        if (loaded != null && loaded.hasUnverifiedRecords()) {
+            verificationDeadlineTick =
+                    Math.min(verificationDeadlineTick, loaded.getPosition().tick() + 1);
+
+        } else {
+            verifications.handleVerified(shard);
+        }
+    }
+
+    boolean isVerificationOverdue(LoadedShard loaded) {
+        return loaded.getPosition().tick() >= verificationDeadlineTick;
+    }
+
+    void startNextTask(LoadedShard loaded) {
+        TickSource.ReadyTick ready = store.getLog().isCongested()
+                ? null
+                : ticks.findReadyTick(shard, loaded.getPosition().tick());
+        Supplier<BatchSet> batches = ready == null ? findEarlyBatches(loaded) : null;
+        if (ready != null) {
+            executeTick(loaded, ready);
+        } else if (loaded.needsPreparation()) {
+            runEarlyWork(loaded, loaded.executor::prepareNextTick, loaded::recordPreparation);
+        } else if (batches != null) {
+            runEarlyWork(loaded, () -> loaded.executor.prepareBatches(batches.get()), loaded::recordBatchPreparation);
+        } else if (verificationDeadlineTick != NO_DEADLINE) {
+            verifyState(loaded);
+        }
+    }
+
+    private void executeTick(LoadedShard loaded, TickSource.ReadyTick ready) {
+        // After a takeover, the next commit waits for this tick.
+        boolean isFirstExecution = !loaded.hasExecutedLastTick();
+        var request = new ExecutedTick.Request(
+                shard, loaded.getPosition(), ready.tick(), ready.inputs(), null, loaded.getEarlyNanos());
+        slot.runAllocatingTask(
+                createTickLauncher(loaded),
+                () -> {
+                    ExecutedTick executed = ExecutedTick.execute(environment, run, loaded.executor, request);
+                    heap.checkShardBytes(executed.outbox().data().length);
+                    return executed;
+                },
+                ExecutedTick::getHeapBytes,
+                () -> {},
+                executed -> {
+                    boolean isUrgent = isFirstExecution
+                            || ready.tick() == run.spec().finalTick()
+                            || executed.report().logBytes() > MAX_UNVERIFIED_RECORD_BYTES;
+                    if (verifications.addShard(shard, isUrgent)) {
+                        verificationDeadlineTick = ready.tick();
+                    }
+                    if (slot.findLoaded() != null) {
+                        loaded.addTick(executed, false);
+                        faults.recordExecutedTick(ready.tick());
+                        ticks.handleOutbox(shard, ready.tick());
+                    }
+                },
+                failure -> faults.handleFailure(ready.tick(), failure));
+    }
+
+    private <T> ExecutorSlot.Launcher<T> createTickLauncher(LoadedShard loaded) {
+        return (task, onSuccess, onFailure) -> tickTasks.addTask(
+                loaded.getPosition().tick() + 1, loaded.getLastTickNanos(), task, onSuccess, onFailure);
+    }
+
+    private @Nullable Supplier<BatchSet> findEarlyBatches(LoadedShard loaded) {
+        boolean isWorthTask = loaded.getLastTickNanos() >= MIN_EARLY_BATCHES_TICK_NANOS
+                && store.getReplica(shard).getLastRecordBytes() <= MAX_UNVERIFIED_RECORD_BYTES;
+        return isWorthTask && !loaded.hasPreparedBatches()
+                ? ticks.findArrivedBatches(shard, loaded.getPosition().tick())
+                : null;
+    }
+
+    private void runEarlyWork(LoadedShard loaded, Runnable work, Consumer<Long> recordDuration) {
+        slot.runTask(
+                createTickLauncher(loaded),
+                () -> {
+                    long startNanos = environment.getNanos();
+                    work.run();
+                    return environment.getNanos() - startNanos;
+                },
+                recordDuration,
+                failure -> faults.handleFailure(loaded.getPosition().tick() + 1, failure));
+    }
+
+    /** No record reaches a disk or a follower earlier, so every tick that can be committed has been verified. */
+    void verifyState(LoadedShard loaded) {
+        slot.runTask(
+                Environment.Lane.COMPUTE,
+                Executors.callable(loaded.executor::verifyState),
+                _ -> {
+                    verificationDeadlineTick = NO_DEADLINE;
+                    loaded.takeVerifiedRecords().forEach(this::appendRecord);
+                    verifications.handleVerified(shard);
+                },
+                failure -> faults.handleFailure(loaded.getPosition().tick(), failure));
+    }
+
+    private void appendRecord(LogRecord record) {
+        LogRecord.Header header = record.decodeHeader();
+        if (slot.findLoaded() != null
+                && !store.appendRecord(record, header)
+                && !store.getReplica(shard).contains(header.position())) {
+            // Another executor's record arrived meanwhile. Replaying it shows which of the two is reproducible.
+            slot.discardExecutor();
+        }
+    }
+}
