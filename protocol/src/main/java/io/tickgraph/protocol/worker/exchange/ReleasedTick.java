@@ -12,6 +12,7 @@ final class ReleasedTick {
     final long[] globals;
     final long releaseNanos;
     final Map<Integer, Order.ShardRelease> manifests = new HashMap<>();
+    private final BitSet readyShards = new BitSet();
     final BitSet unreportedShards = new BitSet();
     final BitSet unsentShards = new BitSet();
 
@@ -27,6 +28,12 @@ final class ReleasedTick {
         relayVersion = release.relayVersion();
         releaseNanos = nowNanos;
         lastStartNanos = nowNanos;
+    }
+
+    /** A repeated frame does not count as a wait. */
+    void recordReadyShard(int shard, long nowNanos) {
+        lastStartNanos = readyShards.get(shard) ? lastStartNanos : nowNanos;
+        readyShards.set(shard);
     }
 
     BitSet getSources(int shard) {

@@ -272,7 +272,7 @@ public final class TickExchange implements TickSource {
             Order.ShardRelease manifest = consumer == null ? null : consumer.manifests.get(shard);
             Inbox inbox = inboxes.get(shard);
             if (consumer != null && manifest != null && inbox != null && inbox.containsAll(manifest.sources())) {
-                consumer.lastStartNanos = environment.getNanos();
+                consumer.recordReadyShard(shard, environment.getNanos());
                 onInputsArrived.accept(shard);
             } else if (inbox != null && hasMostBatches(shard, inbox)) {
                 onInputsArrived.accept(shard);
