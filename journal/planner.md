@@ -61,7 +61,8 @@ and the real run 472.
 
 The synthetic load favoured eager policies, and the first defaults came from it. Real speeds fluctuate for a few seconds,
 so those defaults chased noise. They are now 8 s, 6 and 5 s. Weighting each worker's slow ticks more, by the third or
-sixth power mean, changed the replays of two traces by under 1% either way, and was dropped.
+sixth power mean, changed the replays of three traces by under 1% either way, and was dropped. A few workers are last in
+most ticks of any few seconds, but having been last in 300 ticks correlates only 0.1 to 0.2 with being last in the next 200.
 
 The model of a worker's time schedules whole shards on its cores, averaged with perfectly divisible work. Its gain was
 not measured by itself. The former rule for stragglers is gone: time that a worker's executors do not explain is a term
@@ -78,6 +79,9 @@ trace, suspicion came a median of 80 ms after the worker's last report and the d
 starts 100 ms earlier. The stalled tick ended after 280 to 740 ms, set by the oldest of about ten checkpoints, and its
 commit took another 100 to 230 ms.
 
+With the workers' changes and those below (commit 2ef62b9), the longest commit gap at 13 pauses had a median of 0.26 s and
+a maximum of 0.44 s at the coordinator. That run made 264 migrations for 112 takeovers, against 472 for 111 at first.
+
 Two thirds of the candidates were started in vain. At first each suspicion also blocked releases until the next plan;
 now only a change of availability does. The takeover score first weighed load as 60 ticks, and chose a checkpoint that
 was 320 ticks older; it is 10 now.
@@ -92,7 +96,7 @@ so runs now avoid the leader.
 | Change | Effect |
 |---|---|
 | Plans every 250 ms instead of 40, and only for unsteady shards | Still 13 ms per plan on the real machines, since the code stays cold |
-| Plans on a compute thread while ticks run | Not yet measured |
+| Plans on a compute thread while ticks run | The loop's share fell from a mean of 8.0 ms to 4.6, and about 2 late in the run; one run each |
 | Polls leave with releases, every 50 ms instead of 40 | Not measured by itself |
 | Placements as differences, and relays that survive them | Not measured by itself |
 | Manifests by block transposition | Not measured by itself |
