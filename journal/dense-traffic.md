@@ -73,6 +73,8 @@ the tick took 208 ms against 176 (one run each).
 
 ## Heap
 
+Superseded by [signal-memory.md](signal-memory.md), except for the signals of a single shard.
+
 A worker holds three ticks of outboxes, two of records and a backlog of its followers' records. Admission did not count
 them, and one dense run could end every worker, and so stop every other run.
 

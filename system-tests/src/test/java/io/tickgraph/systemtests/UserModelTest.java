@@ -109,15 +109,24 @@ class UserModelTest extends SystemTestBase {
     @Test
     void continuesOtherRunsBesideModelWithInfiniteLoop() throws Exception {
         TestRun healthy = startAuditRun(1, 3);
-        TestRun looping = submitRun(createJarWorkload(
-                buildFaultyJar("", "if (vertex.getTick() == 30) {" + INFINITE_LOOP + "}"), "FaultyModel"));
+        // A shard verifies its ticks, which lets them commit, while it waits for another. The delays ensure that for
+        // tick 29.
+        String updateStatement = """
+                if (vertex.getId() == (vertex.getTick() == 29 ? 0 : vertex.getTick() == 30 ? 3999 : -1)) {
+                    try { Thread.sleep(2000); } catch (InterruptedException _) {}
+                }
+                if (vertex.getTick() == 31) { %s }
+                """.formatted(INFINITE_LOOP);
+        TestRun looping = submitRun(createJarWorkload(buildFaultyJar("", updateStatement), "FaultyModel"));
         Polling.waitUntil(
                 "the awaited shard in the status",
                 () -> cluster.getClient().getRun(looping.id()).reason(),
-                reason -> reason.matches("Tick 30 .*shard.*"));
+                reason -> reason.matches("Tick 31 .*shard.*"));
 
         healthy.waitForProgress();
-        assertTrue(cluster.getClient().cancelRun(looping.id()).committedTick() < 30);
+        looping.waitForTick(29);
+        assertTrue(List.of(29, 30)
+                .contains(cluster.getClient().cancelRun(looping.id()).committedTick()));
         assertRunContinues(healthy);
         Polling.waitUntil(
                 "the exit of the model processes", () -> listModelProcesses().isEmpty());

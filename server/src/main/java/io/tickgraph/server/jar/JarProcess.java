@@ -1,6 +1,7 @@
 package io.tickgraph.server.jar;
 
 import io.tickgraph.protocol.worker.heap.HeapBudget;
+import io.tickgraph.protocol.worker.heap.TaskAdmission;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +24,8 @@ final class JarProcess {
 
     private static final long MAX_REPLY_BYTES =
             HeapBudget.computeMaxShardBytes(Runtime.getRuntime().maxMemory());
+
+    private static final long MAX_UNRESERVED_REPLY_BYTES = 1 << 20;
 
     /** 128 plus SIGHUP, SIGINT, SIGKILL or SIGTERM. */
     private static final Set<Integer> EXTERNAL_SIGNAL_STATUSES = Set.of(129, 130, 137, 143);
@@ -63,7 +67,7 @@ final class JarProcess {
         try {
             connection.channel.sendMessage(request);
             while (true) {
-                switch (connection.channel.receiveMessage(MAX_REPLY_BYTES)) {
+                switch (connection.channel.receiveMessage(this::waitForHeap)) {
                     case Reply.InputNeeded() ->
                         connection.channel.sendMessage(new Request.Input(input.readNBytes(MessageChannel.CHUNK_BYTES)));
                     case Reply.Output(byte[] content) -> target.write(content);
@@ -79,6 +83,20 @@ final class JarProcess {
             }
         } finally {
             connections.releaseConnection(connection, isComplete);
+        }
+    }
+
+    /** A burst of signals reaches all threads at once. Waiting is harmless, because the threads belong to this run. */
+    private void waitForHeap(long replyBytes) {
+        if (replyBytes > MAX_REPLY_BYTES) {
+            throw new OutOfMemoryError("A result of the model's process has sizeBytes=" + replyBytes
+                    + ", above this worker's limitBytes=" + MAX_REPLY_BYTES);
+        }
+        // A large reply is on the heap twice while it is decoded.
+        while (replyBytes > MAX_UNRESERVED_REPLY_BYTES
+                && !TaskAdmission.tryReserveForCurrentTask(2 * replyBytes)
+                && process.isAlive()) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
         }
     }
 

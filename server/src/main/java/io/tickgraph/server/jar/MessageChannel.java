@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Length-prefixed messages on a blocking socket, for one thread at a time. */
 final class MessageChannel<S, R> implements AutoCloseable {
@@ -51,16 +52,13 @@ final class MessageChannel<S, R> implements AutoCloseable {
     }
 
     R receiveMessage() {
-        return receiveMessage(Long.MAX_VALUE);
+        return receiveMessage(_ -> {});
     }
 
-    /** Throws {@link OutOfMemoryError} before it allocates a message above {@code maxReceivedBytes}. */
-    R receiveMessage(long maxReceivedBytes) {
+    /** Passes the message's size to {@code beforeAllocation}, which may wait or throw. */
+    R receiveMessage(LongConsumer beforeAllocation) {
         long remainingBytes = readBytes(Long.BYTES).getLong();
-        if (remainingBytes > maxReceivedBytes) {
-            throw new OutOfMemoryError("A result of the model's process has sizeBytes=" + remainingBytes
-                    + ", above this worker's limitBytes=" + maxReceivedBytes);
-        }
+        beforeAllocation.accept(remainingBytes);
         var segments = new ArrayList<ByteBuffer>();
         for (; remainingBytes > BUFFER_BYTES; remainingBytes -= BUFFER_BYTES) {
             segments.add(ByteBuffer.allocate(BUFFER_BYTES)

@@ -1,5 +1,6 @@
 package io.tickgraph.server.jar;
 
+import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.StateCapture;
@@ -163,6 +164,7 @@ final class RequestHandler {
                     return new Reply.Numbers(executor.computeFullDigest());
                 }
                 case Request.PrepareNextTick() -> executor.prepareNextTick();
+                case Request.PrepareBatches(BatchSet arrived) -> executor.prepareBatches(arrived);
                 case Request.VerifyState() -> executor.verifyState();
                 case Request.CaptureState(boolean includeVertexIds) ->
                     replaceCapture(executor.captureState(includeVertexIds));

@@ -157,6 +157,13 @@ final class ExecutorSlot {
         };
     }
 
+    private long estimateTaskBytes() {
+        if (loaded == null) {
+            return 0;
+        }
+        return loaded.getPosition().tick() < 0 ? loader.estimateSignalBytes(shard) : loaded.getLastTickBytes();
+    }
+
     private <T> void submitAllocatingTask(
             Launcher<Optional<T>> launcher,
             Callable<T> task,
@@ -164,9 +171,8 @@ final class ExecutorSlot {
             Runnable onRefused,
             Consumer<T> onSuccess,
             Consumer<Throwable> onFailure) {
-        TaskAdmission.Attempt<T> attempt = loader.heap
-                .getAdmission()
-                .createAttempt(task, loaded == null ? 0 : loaded.getLastTickBytes(), measureResult);
+        TaskAdmission.Attempt<T> attempt =
+                loader.heap.getAdmission().createAttempt(task, estimateTaskBytes(), measureResult);
         Runnable retry = () -> {
             isThrottled = false;
             onIdle.run();

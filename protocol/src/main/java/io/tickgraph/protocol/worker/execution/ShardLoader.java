@@ -50,6 +50,15 @@ public final class ShardLoader {
         return program.get() != null && topologies.isStored(shard);
     }
 
+    /** Returns the part of the shard's memory estimate that is for signals, which assumes one on every edge. */
+    long estimateSignalBytes(int shard) {
+        return Math.max(
+                0,
+                run.spec().memoryBytes()[shard]
+                        - run.spec().stateBytes()[shard]
+                        - run.getTopology(shard).sizeBytes());
+    }
+
     boolean tryReserveMemory(int shard) {
         long sizeBytes = run.spec().memoryBytes()[shard];
         boolean fits = sizeBytes <= memory.getFreeExecutorBytes();

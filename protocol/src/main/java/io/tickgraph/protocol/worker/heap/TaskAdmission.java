@@ -11,6 +11,8 @@ import java.util.function.ToLongFunction;
  * takes it, not when it is queued, since a tick's size is unknown until its first shards have executed.
  */
 public final class TaskAdmission {
+    private static final ScopedValue<Attempt<?>> CURRENT_ATTEMPT = ScopedValue.newInstance();
+
     private final ArrayDeque<Runnable> retries = new ArrayDeque<>();
 
     /** The expected allocations of running tasks, and the actual ones of tasks whose callback has not run. */
@@ -39,10 +41,23 @@ public final class TaskAdmission {
                 return Optional.empty();
             }
             taskBytes = expectedBytes;
-            T result = task.call();
-            taskBytes = measureResult.applyAsLong(result);
-            reservedBytes.addAndGet(taskBytes - expectedBytes);
+            T result = ScopedValue.where(CURRENT_ATTEMPT, this).call(task::call);
+            setTaskBytes(measureResult.applyAsLong(result));
             return Optional.of(result);
+        }
+
+        private void setTaskBytes(long sizeBytes) {
+            reservedBytes.addAndGet(sizeBytes - taskBytes);
+            taskBytes = sizeBytes;
+        }
+
+        /** A refused task gives up its reservation, since tasks that all wait for more would otherwise deadlock. */
+        private boolean tryGrowReservation(long sizeBytes) {
+            if (sizeBytes > taskBytes) {
+                setTaskBytes(0);
+                taskBytes = tryReserveBytes(sizeBytes) ? sizeBytes : 0;
+            }
+            return taskBytes >= sizeBytes;
         }
 
         /**
@@ -63,6 +78,11 @@ public final class TaskAdmission {
 
     public <T> Attempt<T> createAttempt(Callable<T> task, long expectedBytes, ToLongFunction<T> measureResult) {
         return new Attempt<>(task, expectedBytes, measureResult);
+    }
+
+    /** Returns whether the calling task, which has learned the size of its result, may allocate {@code sizeBytes} now. */
+    public static boolean tryReserveForCurrentTask(long sizeBytes) {
+        return !CURRENT_ATTEMPT.isBound() || CURRENT_ATTEMPT.get().tryGrowReservation(sizeBytes);
     }
 
     void setFreeBytes(long sizeBytes) {
