@@ -58,17 +58,28 @@ final class EdgeListReader {
             IdColumn target =
                     IdColumn.of(table, columns.target(), "the target id").withPrefix(isBipartite ? "right:" : "");
             ColumnType weightType = table.getColumnType(Math.max(0, columns.weight()));
+            int typeColumn = context.options().directed == null ? findTypeColumn(table) : -1;
             RecordSink sink = collector.createSink();
-            return sink.createHandler(row -> collector.addEdge(
+            return sink.createHandler(row -> {
+                if (typeColumn >= 0 && row.getField(typeColumn).equalsIgnoreCase("directed")) {
+                    throw row.createFieldError(typeColumn, "the edge type", "contradicts the default of undirected edges. Set --directed or --undirected for all rows.");
+                }
+                collector.addEdge(
                     sink,
                     row,
                     context.idParser().parseId(row, source),
                     context.idParser().parseId(row, target),
                     collector.parseWeight(row, columns.weight(), weightType),
-                    columns.layer() < 0 ? "" : row.getField(columns.layer())));
+                    columns.layer() < 0 ? "" : row.getField(columns.layer()));
+});
         });
         checkEdgeCount(files.getFirst(), comments, konectHeader, collector.countEdges());
         return collector;
+    }
+
+    /** Returns the index of the column in which Gephi declares each edge's direction, or -1. */
+    private static int findTypeColumn(Table table) {
+        return table.getColumnNames().stream().map(name -> name.toLowerCase(Locale.ROOT)).toList().indexOf("type");
     }
 
     /** More rows than declared are valid, because some files count both directions of an edge once. */

@@ -103,6 +103,14 @@ final class ToolExportImportTest extends ImportFixture {
         assertRejected(createDirectedOptions("% sym unweighted\n1 2\n"), "Omit --directed");
     }
 
+    @Test
+    void requiresDirectionForDirectedGephiEdge() throws IOException {
+        String directedEdges = "Source,Target,Type\n1,2,Directed\n";
+        assertRejected(createOptions("directed.csv", directedEdges), "line 2", "--directed");
+        assertEquals(List.of("1>2"), importEdges(createDirectedOptions(directedEdges)));
+        assertEquals(List.of("1>2", "2>1"), importEdges(createOptions("undirected.csv", "Source,Target,Type\n1,2,Undirected\n")));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"% sym unweighted\n% 2 3 3\n", "# Undirected\n# Nodes: 3 Edges: 2\n"})
     void rejectsFewerRowsThanDeclared(String comments) throws IOException {
