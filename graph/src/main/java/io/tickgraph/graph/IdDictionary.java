@@ -76,6 +76,11 @@ public final class IdDictionary {
         return text;
     }
 
+    /** Returns whether {@link #translateMessage} may change {@code message}. */
+    public static boolean containsVertexNumber(String message) {
+        return NUMBER_IN_MESSAGE.matcher(message).find();
+    }
+
     /** Replaces each {@code id=NUMBER} and {@code vertexId=NUMBER} in an error message with the quoted text id. */
     public String translateMessage(String message) {
         return NUMBER_IN_MESSAGE.matcher(message).replaceAll(match -> {

@@ -31,10 +31,13 @@ public final class RunVerifier {
             while (nextTick <= lastTick) {
                 for (CommittedTick actual : results.readTickPage(nextTick, lastTick)) {
                     ModelDefinition model = results.getModelAt(nextTick);
-                    if (results.isFirstTickOfFork(nextTick)) {
-                        reference.continueAsFork(model);
+                    TickSummary summary;
+                    try {
+                        if (results.isFirstTickOfFork(nextTick)) { reference.continueAsFork(model); }
+                        summary = reference.executeTick();
+                    } catch (ModelFailureException failure) {
+                        return Optional.of(String.valueOf(failure.translateIds(graph.getIdDictionary()).getMessage()));
                     }
-                    TickSummary summary = reference.executeTick();
                     var expected = new CommittedTick(
                             summary.tick(),
                             HexFormat.of().toHexDigits(summary.digest()),
@@ -51,8 +54,6 @@ public final class RunVerifier {
                 }
             }
             return Optional.empty();
-        } catch (ModelFailureException exception) {
-            return Optional.of(String.valueOf(exception.getMessage()));
         }
     }
 

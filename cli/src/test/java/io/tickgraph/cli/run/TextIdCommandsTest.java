@@ -15,6 +15,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Follows text ids from an edge list to every output, on a cluster whose client has only the graph's manifest. */
 @Timeout(300)
@@ -126,11 +128,13 @@ class TextIdCommandsTest {
         assertTrue(readFile("bfs/state-5.csv").contains("\n-1,0\n007,1\n385d838fc9853154,1\n69d44029211f77eb,2\n"));
     }
 
-    @Test
-    void writesTextIdsInSweep() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writesTextIdsInSweep(boolean usesCluster) throws Exception {
+        String output = usesCluster ? "cluster-sweep" : "local-sweep";
         Files.writeString(directory.resolve("sweep.toml"), "scenario = 'si.toml'\nreplicates = 1\n");
-        cli.assertSuccess("sweep sweep.toml --graph graph --output sweep");
-        try (var files = Files.walk(directory.resolve("sweep/runs"))) {
+        cli.assertSuccess("sweep sweep.toml --graph graph --output " + output + (usesCluster ? CLUSTER : ""));
+        try (var files = Files.walk(directory.resolve(output, "runs"))) {
             assertEquals(
                     EXPECTED_TRANSITIONS,
                     Files.readString(files.filter(file -> file.endsWith("transitions.csv"))
@@ -156,13 +160,17 @@ class TextIdCommandsTest {
                         .formatted(PartnerModel.class.getName()));
         cli.assertSuccess("run jar.toml --graph manifest --output jar" + CLUSTER);
         assertEquals("tick,id,partner\n0,007,7\n0,007,\n", readFile("jar/partners.csv"));
+        String submission = "run jar.toml --graph manifest --request-id failing" + CLUSTER;
         for (String command : new String[] {
-            "run jar.toml --graph manifest" + CLUSTER, "reference jar.toml --graph graph --output failed"
+            submission, "reference jar.toml --graph graph --output failed"
         }) {
             CommandRunner.Execution execution = cli.startCommand(command + " --set model.fails=true");
             assertEquals(1, execution.process().waitFor());
             assertTrue(execution.readErrors().contains("d=\"007\""), execution.readErrors());
         }
+        String failedRun = cli.assertSuccess(submission + " --set model.fails=true --detach");
+        String statusAndEvents = cli.assertSuccess("status " + failedRun + CLUSTER);
+        assertTrue(statusAndEvents.lines().anyMatch(line -> line.matches(".*divergence.*d=\"007\".*")), statusAndEvents);
     }
 
     private static String readFile(String name) throws Exception {

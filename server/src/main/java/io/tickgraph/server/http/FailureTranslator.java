@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Replaces the vertex numbers in a failed run's reason with text ids, which workers do not load. Thread-safe. */
+/** Replaces the vertex numbers in a run's reason and events with text ids, which workers do not load. Thread-safe. */
 final class FailureTranslator {
     private static final int MAX_CACHED_REASON_COUNT = 10_000;
 
@@ -34,10 +34,14 @@ final class FailureTranslator {
         if (status.state() != RunState.FAILED) {
             return status;
         }
-        return state.findGraph(status.graphId())
-                .filter(graph -> !graph.idFiles().isEmpty())
-                .map(graph -> status.withReason(findTranslation(graph, status.reason())))
-                .orElse(status);
+        return status.withReason(translateMessage(status.reason(), status.graphId(), state));
+    }
+
+    String translateMessage(String message, String graphId, ClusterState state) {
+        return state.findGraph(graphId)
+                .filter(graph -> !graph.idFiles().isEmpty() && IdDictionary.containsVertexNumber(message))
+                .map(graph -> findTranslation(graph, message))
+                .orElse(message);
     }
 
     private String findTranslation(GraphRecord graph, String reason) {

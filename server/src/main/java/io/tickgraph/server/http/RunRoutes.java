@@ -41,7 +41,7 @@ final class RunRoutes {
         routes.get(Requests.RUN_PATH, this::getRun);
         registerView(routes, "/inputs", RunViews::describeInputs);
         registerView(routes, "/shards", RunViews::describeShards);
-        registerView(routes, "/events", run -> RunViews.describeEvents(readEvents(run)));
+        routes.get(Requests.RUN_PATH + "/events", this::listEvents);
         registerView(routes, "/timings", run -> run.activity().timings());
         routes.get(Requests.RUN_PATH + "/tick-times", this::listTickTimes);
         routes.get(Requests.RUN_PATH + "/ticks", this::listTicks);
@@ -69,6 +69,15 @@ final class RunRoutes {
         ClusterState state = cluster.readState();
         context.json(failures.translateStatus(
                 RunViews.createRunDescriber(cluster, state).apply(runs.requireRun(state, runId)), state));
+    }
+
+    private void listEvents(Context context) {
+        long runId = Requests.parseRunId(context);
+        ClusterState state = cluster.readState();
+        RunRecord run = runs.requireRun(state, runId);
+        context.json(RunViews.describeEvents(readEvents(run)).stream()
+                .map(event -> event.withDetail(failures.translateMessage(event.detail(), run.getSpec().graphId(), state)))
+                .toList());
     }
 
     private void listTickTimes(Context context) {
