@@ -33,10 +33,13 @@ public final class RunVerifier {
                     ModelDefinition model = results.getModelAt(nextTick);
                     TickSummary summary;
                     try {
-                        if (results.isFirstTickOfFork(nextTick)) { reference.continueAsFork(model); }
+                        if (results.isFirstTickOfFork(nextTick)) {
+                            reference.continueAsFork(model);
+                        }
                         summary = reference.executeTick();
                     } catch (ModelFailureException failure) {
-                        return Optional.of(String.valueOf(failure.translateIds(graph.getIdDictionary()).getMessage()));
+                        return Optional.of(String.valueOf(
+                                failure.translateIds(graph.getIdDictionary()).getMessage()));
                     }
                     var expected = new CommittedTick(
                             summary.tick(),

@@ -161,16 +161,15 @@ class TextIdCommandsTest {
         cli.assertSuccess("run jar.toml --graph manifest --output jar" + CLUSTER);
         assertEquals("tick,id,partner\n0,007,7\n0,007,\n", readFile("jar/partners.csv"));
         String submission = "run jar.toml --graph manifest --request-id failing" + CLUSTER;
-        for (String command : new String[] {
-            submission, "reference jar.toml --graph graph --output failed"
-        }) {
+        for (String command : new String[] {submission, "reference jar.toml --graph graph --output failed"}) {
             CommandRunner.Execution execution = cli.startCommand(command + " --set model.fails=true");
             assertEquals(1, execution.process().waitFor());
             assertTrue(execution.readErrors().contains("d=\"007\""), execution.readErrors());
         }
         String failedRun = cli.assertSuccess(submission + " --set model.fails=true --detach");
         String statusAndEvents = cli.assertSuccess("status " + failedRun + CLUSTER);
-        assertTrue(statusAndEvents.lines().anyMatch(line -> line.matches(".*divergence.*d=\"007\".*")), statusAndEvents);
+        assertTrue(
+                statusAndEvents.lines().anyMatch(line -> line.matches(".*divergence.*d=\"007\".*")), statusAndEvents);
     }
 
     private static String readFile(String name) throws Exception {

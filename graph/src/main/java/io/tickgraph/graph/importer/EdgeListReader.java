@@ -62,16 +62,19 @@ final class EdgeListReader {
             RecordSink sink = collector.createSink();
             return sink.createHandler(row -> {
                 if (typeColumn >= 0 && row.getField(typeColumn).equalsIgnoreCase("directed")) {
-                    throw row.createFieldError(typeColumn, "the edge type", "contradicts the default of undirected edges. Set --directed or --undirected for all rows.");
+                    throw row.createFieldError(
+                            typeColumn,
+                            "the edge type",
+                            "contradicts the default of undirected edges. Set --directed or --undirected for all rows.");
                 }
                 collector.addEdge(
-                    sink,
-                    row,
-                    context.idParser().parseId(row, source),
-                    context.idParser().parseId(row, target),
-                    collector.parseWeight(row, columns.weight(), weightType),
-                    columns.layer() < 0 ? "" : row.getField(columns.layer()));
-});
+                        sink,
+                        row,
+                        context.idParser().parseId(row, source),
+                        context.idParser().parseId(row, target),
+                        collector.parseWeight(row, columns.weight(), weightType),
+                        columns.layer() < 0 ? "" : row.getField(columns.layer()));
+            });
         });
         checkEdgeCount(files.getFirst(), comments, konectHeader, collector.countEdges());
         return collector;
@@ -79,7 +82,10 @@ final class EdgeListReader {
 
     /** Returns the index of the column in which Gephi declares each edge's direction, or -1. */
     private static int findTypeColumn(Table table) {
-        return table.getColumnNames().stream().map(name -> name.toLowerCase(Locale.ROOT)).toList().indexOf("type");
+        return table.getColumnNames().stream()
+                .map(name -> name.toLowerCase(Locale.ROOT))
+                .toList()
+                .indexOf("type");
     }
 
     /** More rows than declared are valid, because some files count both directions of an edge once. */

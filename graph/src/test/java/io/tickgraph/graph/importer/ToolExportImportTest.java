@@ -108,7 +108,9 @@ final class ToolExportImportTest extends ImportFixture {
         String directedEdges = "Source,Target,Type\n1,2,Directed\n";
         assertRejected(createOptions("directed.csv", directedEdges), "line 2", "--directed");
         assertEquals(List.of("1>2"), importEdges(createDirectedOptions(directedEdges)));
-        assertEquals(List.of("1>2", "2>1"), importEdges(createOptions("undirected.csv", "Source,Target,Type\n1,2,Undirected\n")));
+        assertEquals(
+                List.of("1>2", "2>1"),
+                importEdges(createOptions("undirected.csv", "Source,Target,Type\n1,2,Undirected\n")));
     }
 
     @ParameterizedTest

@@ -76,7 +76,8 @@ final class RunRoutes {
         ClusterState state = cluster.readState();
         RunRecord run = runs.requireRun(state, runId);
         context.json(RunViews.describeEvents(readEvents(run)).stream()
-                .map(event -> event.withDetail(failures.translateMessage(event.detail(), run.getSpec().graphId(), state)))
+                .map(event -> event.withDetail(
+                        failures.translateMessage(event.detail(), run.getSpec().graphId(), state)))
                 .toList());
     }
 

@@ -1,0 +1,157 @@
+"""Injects rounds of overlapping faults that stay within the tolerated losses of docs/guarantees.md."""
+
+import os
+import random
+import re
+import shutil
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
+
+from local_cluster import LocalCluster, wait_until
+
+PROCESS_FAULTS = ["pause", "kill", "empty_disk", "old_disk"]
+VOTING_MESSAGE = re.compile("Joined the voters|starting the stored Raft member")
+JOIN_MESSAGE = re.compile("Joined the voters")
+
+
+class FaultInjector:
+    def __init__(self, cluster: LocalCluster, seed: int) -> None:
+        self.cluster = cluster
+        self.random = random.Random(seed)
+
+    def inject_faults(self, duration_seconds: float) -> None:
+        cluster_faults = [
+            self._restart_cluster,
+            self._remove_capacity,
+            self._destroy_worker_disks,
+            self._pause_coordinators,
+        ]
+        deadline = time.monotonic() + duration_seconds
+        round_count = 0
+        while time.monotonic() < deadline:
+            self._wait_for_commits()
+            round_count += 1
+            if round_count % 3 == 0:
+                cluster_faults[(round_count // 3 - 1) % len(cluster_faults)]()
+            else:
+                self._inject_overlapping_faults()
+            for name in self.cluster.coordinators + self.cluster.workers:
+                if not self.cluster.is_running(name):
+                    self.cluster.history.append_record("error", message=f"{name} exited by itself")
+                    self._restart_processes([name])
+
+    def _wait_for_commits(self) -> None:
+        """Waits until every admitted run has committed a tick, ended or been pre-empted."""
+
+        def get_admitted_runs() -> set[tuple[int, int]]:
+            runs = self.cluster.get_json("/runs")
+            return {(run["run_id"], run["committed_tick"]) for run in runs if run["state"] in ("RUNNING", "PAUSED")}
+
+        stalled_runs = get_admitted_runs()
+
+        def have_all_advanced() -> bool:
+            stalled_runs.intersection_update(get_admitted_runs())
+            return not stalled_runs
+
+        try:
+            wait_until("a commit of each run", have_all_advanced)
+        except TimeoutError as error:
+            raise TimeoutError(f"{error}; (run_id, committed_tick): {stalled_runs}") from error
+
+    def _inject_overlapping_faults(self) -> None:
+        leader = self.cluster.get_json("/cluster")["leader"]
+        coordinator = self.random.choice([*self.cluster.coordinators, leader or self.cluster.coordinators[0]])
+        workers = self.random.sample(self.cluster.workers, len(self.cluster.workers))
+        with ThreadPoolExecutor() as executor:
+            futures = []
+            self._flip_bit()
+            for name in [coordinator, *workers[:2]]:
+                fault, seconds = self.random.choice(PROCESS_FAULTS), self.random.choice([0.1, 0.5, 1, 2, 5])
+                futures.append(executor.submit(self._inject_process_fault, [name], fault, seconds))
+                time.sleep(self.random.uniform(0, 0.7))
+                self._flip_bit()
+            self._kill_model_process()
+            while wait(futures, timeout=2).not_done:
+                self._flip_bit()
+                self._inject_process_fault([random.choice(workers[2:])], "pause", random.choice([0.05, 0.2, 0.8, 2]))
+            for future in futures:
+                future.result()
+
+    def _restart_cluster(self) -> None:
+        self._inject_process_fault(self.cluster.coordinators + self.cluster.workers, "kill", 1)
+
+    def _destroy_worker_disks(self) -> None:
+        self._inject_process_fault(self.cluster.workers, "empty_disk", 1)
+
+    def _pause_coordinators(self) -> None:
+        self._inject_process_fault(self.cluster.coordinators, "pause", 6)
+
+    def _remove_capacity(self) -> None:
+        names = self.random.sample(self.cluster.workers, len(self.cluster.workers) - 1)
+        self._kill_processes(names)
+        self.cluster.history.append_record("fault", kind="kill", targets=names)
+        time.sleep(6)
+        start_time = time.monotonic()
+        time.sleep(3)
+        self.cluster.history.append_record("no_capacity", start_time=start_time)
+        self._restart_processes(names)
+
+    def _inject_process_fault(self, names: list[str], kind: str, seconds: float) -> None:
+        data_directory, backup_directory = self.cluster.directory / "data", self.cluster.directory / "backup"
+        if kind == "pause":
+            self._send_signal(names, signal.SIGSTOP)
+            self.cluster.history.append_record("fault", kind=kind, targets=names)
+            time.sleep(seconds)
+            self._send_signal(names, signal.SIGCONT)
+            return
+        if kind == "old_disk" and not all((backup_directory / name).exists() for name in names):
+            kind = "kill"
+        self._kill_processes(names)
+        for name in names:
+            if kind == "kill" or not (backup_directory / name).exists():
+                shutil.rmtree(backup_directory / name, ignore_errors=True)
+                shutil.copytree(data_directory / name, backup_directory / name)
+            if kind != "kill":
+                shutil.rmtree(data_directory / name)
+            if kind == "old_disk":
+                shutil.copytree(backup_directory / name, data_directory / name)
+        self.cluster.history.append_record("fault", kind=kind, targets=names)
+        time.sleep(seconds / 2)
+        self._restart_processes(names, VOTING_MESSAGE if kind == "kill" else JOIN_MESSAGE)
+
+    def _send_signal(self, names: list[str], signal_number: int) -> None:
+        for pid in [self.cluster.get_pid(name) for name in names]:
+            os.kill(pid, signal_number)
+
+    def _kill_processes(self, names: list[str]) -> None:
+        self._send_signal(names, signal.SIGKILL)
+        wait_until(f"the exit of {names}", lambda: not any(map(self.cluster.is_running, names)))
+
+    def _restart_processes(self, names: list[str], message: re.Pattern[str] = VOTING_MESSAGE) -> None:
+        coordinators = set(names) & set(self.cluster.coordinators)
+        offsets = {name: len(self.cluster.read_log(name)) for name in coordinators}
+        self.cluster.start_processes(names)
+        wait_until(
+            f"{coordinators} to vote",
+            lambda: all(message.search(self.cluster.read_log(name), offset) for name, offset in offsets.items()),
+        )
+
+    def _flip_bit(self) -> None:
+        status, body = self.cluster.send_request("GET", "/runs")
+        if status == 200 and (runs := [run for run in body if run["state"] == "RUNNING"]):
+            run = random.choice(runs)
+            shard_path = f"/runs/{run['run_id']}/shards/{random.randrange(run['shard_count'])}"
+            path = f"{shard_path}/bit-flip?bit={random.randrange(2**31)}"
+            if self.cluster.send_request("POST", path)[0] == 202:
+                self.cluster.history.append_record("fault", kind="bit_flip", targets=[], path=path)
+
+    def _kill_model_process(self) -> None:
+        name = self.random.choice(self.cluster.workers)
+        command = ["pgrep", "--parent", str(self.cluster.get_pid(name)), "--full", "JarProcessMain"]
+        for pid in subprocess.run(command, capture_output=True, text=True).stdout.split()[:1]:
+            with suppress(ProcessLookupError):
+                os.kill(int(pid), signal.SIGKILL)
+                self.cluster.history.append_record("fault", kind="kill_model_process", targets=[name])
