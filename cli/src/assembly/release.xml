@@ -13,6 +13,17 @@
       <outputDirectory>${release.apiDirectory}</outputDirectory>
       <destName>tickgraph-api-${project.version}.pom</destName>
     </file>
+    <file>
+      <source>../reference/target/tickgraph-reference-${project.version}-standalone.jar</source>
+      <outputDirectory>maven-repository/io/tickgraph/tickgraph-reference/${project.version}</outputDirectory>
+      <destName>tickgraph-reference-${project.version}.jar</destName>
+    </file>
+    <file>
+      <source>../reference/src/assembly/standalone.pom</source>
+      <outputDirectory>maven-repository/io/tickgraph/tickgraph-reference/${project.version}</outputDirectory>
+      <destName>tickgraph-reference-${project.version}.pom</destName>
+      <filtered>true</filtered>
+    </file>
   </files>
   <fileSets>
     <fileSet>

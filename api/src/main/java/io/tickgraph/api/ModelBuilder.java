@@ -9,6 +9,7 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +103,19 @@ public final class ModelBuilder {
     public Field addVertexIdField(String name) {
         return registerDeclaration(
                 "field", name, fields, index -> new Field(index, name, FieldType.INT64, List.of(), true));
+    }
+
+    /** Declares the fields {@code name_0} to {@code name_N}, where N is {@code length - 1}. */
+    public ArrayField addArrayField(String name, FieldType type, int length) {
+        if (length < 1 || length > ArrayField.MAX_LENGTH) {
+            throw new InvalidInputException("Array field '" + name + "' requires a length in 1.."
+                    + ArrayField.MAX_LENGTH + ", found " + length);
+        }
+        return new ArrayField(
+                name,
+                IntStream.range(0, length)
+                        .mapToObj(index -> addField(name + "_" + index, type))
+                        .toList());
     }
 
     /** Declares a field that holds the index of one of 1 to 65,536 labels and is exported as that label. */
