@@ -52,8 +52,12 @@ Refusing fractions that sum above 1 was not enough. With 0.6 of the women, 0.6 o
 sum exceeds 1, but the intervals wrapped around and the last seed reached no woman. Such seeds now use per-person
 intervals.
 
+The first fix missed repeated seeds, which an outside check then found: of two fractions of 0.7 that met in one tick,
+the second reached 19% of the people. The naive implementation had the same reading of "precedence". A repeated fraction
+now rescales its draw by what earlier fractions left.
+
 `count` with `from` still skips selected people in other states. It is documented, and `examples/wavefront.toml` depends
-on it.
+on it. `among` was added for an exact count.
 
 ## Cases in `rt`
 

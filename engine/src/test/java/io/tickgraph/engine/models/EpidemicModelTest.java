@@ -307,12 +307,22 @@ class EpidemicModelTest extends ModelTestBase {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {state='R', fraction=0.9}, {state='I', fraction=0.5}                                  | sum to 1.4, expected
+            {tick=2, every=2, state='R', fraction=0.7}, {tick=3, every=3, state='I', fraction=0.7} | sum to 1.4, expected
             {tick=5, state='R', fraction=0.9, where={age=4}}, {tick=5, state='I', fraction=0.5}   | sum to 1.4 for the person
             {state='R', count=100, where={age=4}}, {state='I', count=9901}                        | no earlier seed of the tick selects, found 9900
             """)
     void refusesSeedsThatNeedMorePeopleThanExist(String seeds, String expectedMessage) {
         var error = assertThrows(RuntimeException.class, () -> runWithoutEdges(0, "seeds=[" + seeds + "]"));
         assertTrue(error.toString().contains(expectedMessage), error.toString());
+    }
+
+    @Test
+    void seedsFullFractionsWhenRepeatedSeedsCoincide() throws IOException {
+        ModelRun run = runWithoutEdges(
+                6,
+                "seeds=[{tick=2, every=2, state='R', fraction=0.5}, {tick=3, every=3, state='I', fraction=0.3}, {tick=6, state='J', fraction=0.2, where={sex='f'}}]");
+        assertBinomial(PERSON_COUNT, 0.5, run.getFinalCount("new_R"));
+        assertBinomial(PERSON_COUNT, 0.3, run.getFinalCount("new_I"));
     }
 
     @Test

@@ -5,9 +5,7 @@ import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.Quota;
 import io.tickgraph.api.Selection;
 import io.tickgraph.api.TriggerRule;
-import java.math.BigInteger;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Seeds that choose their {@code count} among the people who are in certain states after the previous tick. */
 final class AmongSeeds {
@@ -21,10 +19,7 @@ final class AmongSeeds {
         Calendar calendar = configuration.stage().calendar();
         TriggerRule ticks = entry.parseTicks(calendar);
         for (SeedEntry other : allEntries) {
-            if (other.index() != entry.index()
-                    && mayCoincide(ticks, other.parseTicks(calendar))
-                    && other.from().intersects(entry.from())
-                    && filter.mayOverlap(other.parseFilter(configuration))) {
+            if (entry.competesWith(other, configuration)) {
                 throw entry.table()
                         .createError(
                                 "seeds[" + other.index()
@@ -41,16 +36,5 @@ final class AmongSeeds {
                 person ->
                         entry.from().get((int) person.getLong(state)) && filter.test(person) ? 0 : Selection.NO_CLASS);
         return entry.createSeed(configuration.stage(), person -> person.isSelected(selection));
-    }
-
-    private static boolean mayCoincide(TriggerRule first, TriggerRule second) {
-        int divisor = BigInteger.valueOf(first.periodTicks())
-                .gcd(BigInteger.valueOf(second.periodTicks()))
-                .intValue();
-        int firstTick = Math.max(first.firstTick(), second.firstTick());
-        int lastTick = Math.min(first.lastTick(), second.lastTick());
-        return firstTick == lastTick
-                ? Stream.of(first, second).allMatch(rule -> rule.phases().contains(firstTick % rule.periodTicks()))
-                : firstTick < lastTick && (first.firstTick() - second.firstTick()) % divisor == 0;
     }
 }

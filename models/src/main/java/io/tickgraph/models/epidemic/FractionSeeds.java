@@ -1,6 +1,7 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Field;
+import io.tickgraph.api.Parameter;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.Vertex;
 import java.util.ArrayList;
@@ -18,6 +19,8 @@ import java.util.stream.Stream;
  * person is eligible.
  */
 record FractionSeeds(Interval[] intervals) {
+    static final String CORRECTED_RULE = "overlapping 'fraction' seeds";
+
     private static final double TOLERANCE = 1e-9;
 
     record Interval(SeedEntry entry, PersonFilter filter, double start, double length) {
@@ -43,8 +46,7 @@ record FractionSeeds(Interval[] intervals) {
 
     /** Adds to {@code checks} what can be validated only for each person. */
     List<Seeding.Seed> declareSeeds(Configuration configuration, RandomStream stream, List<Consumer<Vertex>> checks) {
-        boolean isPerPerson =
-                hasCollision() && configuration.builder().requireCorrectedRule("overlapping 'fraction' seeds");
+        boolean isPerPerson = hasCollision() && configuration.builder().requireCorrectedRule(CORRECTED_RULE);
         if (isPerPerson) {
             int[] states = intervals[0].entry.tick() == 0
                     ? new int[] {configuration.stage().disease().initialState()}
@@ -82,12 +84,14 @@ record FractionSeeds(Interval[] intervals) {
         var eligible = new FractionSeeds(Stream.of(intervals).filter(isEligible).toArray(Interval[]::new));
         for (int state : states) {
             double sum = eligible.sumLengths(eligible.intervals.length, state, _ -> true);
-            if (sum > 1 + TOLERANCE) {
-                SeedEntry last = eligible.intervals[eligible.intervals.length - 1].entry;
-                throw last.table()
-                        .createError("the fractions of the seeds of tick " + last.tick() + " sum to " + sum
-                                + subject.get() + ", expected at most 1, since they select different people");
-            }
+            checkSum(intervals[intervals.length - 1].entry.table(), sum, subject);
+        }
+    }
+
+    static void checkSum(Parameter seed, double sum, Supplier<String> subject) {
+        if (sum > 1 + TOLERANCE) {
+            throw seed.createError("the fractions of the seeds of one tick sum to " + sum + subject.get()
+                    + ", expected at most 1, since they select different people");
         }
     }
 

@@ -3,6 +3,7 @@ package io.tickgraph.models.epidemic;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.Vertex;
+import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One element of {@code seeds}.
@@ -108,5 +110,31 @@ record SeedEntry(Parameter table, int index, int tick, boolean isNew, BitSet fro
                         ? StateChange.encodeVariant(
                                 state, variant.isPresent() ? Parameters.parseName(variant, names) : 0)
                         : state);
+    }
+
+    /** Returns whether another entry may select the same person in the same tick. */
+    boolean competesWith(SeedEntry other, Configuration configuration) {
+        Calendar calendar = configuration.stage().calendar();
+        return other.index != index
+                && other.from.intersects(from)
+                && mayCoincide(parseTicks(calendar), other.parseTicks(calendar))
+                && parseFilter(configuration).mayOverlap(other.parseFilter(configuration));
+    }
+
+    private static boolean mayCoincide(TriggerRule first, TriggerRule second) {
+        int divisor = BigInteger.valueOf(first.periodTicks())
+                .gcd(BigInteger.valueOf(second.periodTicks()))
+                .intValue();
+        int firstTick = Math.max(first.firstTick(), second.firstTick());
+        int lastTick = Math.min(first.lastTick(), second.lastTick());
+        return firstTick == lastTick
+                ? Stream.of(first, second).allMatch(rule -> occursIn(rule, firstTick))
+                : firstTick < lastTick && (first.firstTick() - second.firstTick()) % divisor == 0;
+    }
+
+    static boolean occursIn(TriggerRule rule, int tick) {
+        return tick >= rule.firstTick()
+                && tick <= rule.lastTick()
+                && (tick - rule.firstTick()) % rule.periodTicks() == 0;
     }
 }

@@ -61,7 +61,7 @@ final class SeedParser {
             if (entry.table().get("among").isPresent()) {
                 periodicSeeds.add(AmongSeeds.declareSeed(configuration, entry, allEntries));
             } else if (entry.isPeriodic()) {
-                periodicSeeds.add(declarePeriodic(configuration, entry));
+                periodicSeeds.add(declarePeriodic(configuration, entry, allEntries));
             } else {
                 entriesByTick
                         .computeIfAbsent(entry.tick(), _ -> new ArrayList<>())
@@ -112,17 +112,20 @@ final class SeedParser {
         }
     }
 
-    private static Seeding.Seed declarePeriodic(Configuration configuration, SeedEntry entry) {
+    private static Seeding.Seed declarePeriodic(
+            Configuration configuration, SeedEntry entry, List<SeedEntry> allEntries) {
         Parameter table = entry.table();
         if (entry.parseSelector().equals("count")) {
             throw table.get("every").createError("'every' requires 'fraction' or 'ids', or 'count' with 'among'");
         }
         String name = "periodic_seeds." + entry.index();
         Trigger trigger = configuration.builder().addTrigger(name, createWakeRule(configuration, entry));
-        Predicate<Vertex> selected = new SeedParser(configuration, name, List.of(entry))
-                .seeds
-                .getFirst()
-                .selected();
+        Predicate<Vertex> selected = entry.parseSelector().equals("fraction")
+                ? RepeatedFraction.declareFraction(configuration, entry, allEntries, name)
+                : new SeedParser(configuration, name, List.of(entry))
+                        .seeds
+                        .getFirst()
+                        .selected();
         return entry.createSeed(configuration.stage(), person -> person.isActive(trigger) && selected.test(person));
     }
 

@@ -18,6 +18,8 @@ final class NaiveSeeds {
     private final int tick;
     private final Map<Person, JsonNode> seedsByPerson = new HashMap<>();
 
+    private final Map<Person, Double> fractionSums = new HashMap<>();
+
     private NaiveSeeds(Draws draws, List<Person> people, int tick) {
         this.draws = draws;
         this.people = people;
@@ -95,7 +97,7 @@ final class NaiveSeeds {
                         .sum()
                 > 1;
         for (Person person : people) {
-            double position = draws.drawUniform(purpose, person, tick);
+            double position = draws.drawUniform(purpose, person, tick) * (1 - fractionSums.getOrDefault(person, 0.0));
             for (JsonNode seed : seeds) {
                 double length = isPerPerson && !isEligible(seed, person)
                         ? 0
@@ -104,6 +106,7 @@ final class NaiveSeeds {
                     applySeed(seed, person);
                 }
                 position -= length;
+                fractionSums.merge(person, isEligible(seed, person) ? length : 0, Double::sum);
             }
         }
     }
