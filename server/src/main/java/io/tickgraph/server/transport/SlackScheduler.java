@@ -36,13 +36,16 @@ public final class SlackScheduler {
             Pattern.compile("C[12] Compiler|G1 (Conc|Main|Refine)|background-|replay-|disk-");
     private static final Path THREADS_DIRECTORY = Path.of("/proc/self/task");
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
+    private static final int SAMPLES_PER_THREAD_SCAN = 4;
+    private static final long NOT_MEASURED = -1;
 
     /** The share of the CPUs that must be available to confined threads. */
     private static final double MIN_SLACK_FRACTION = 0.12;
 
     private final Pattern backgroundThreadName;
     private Map<Integer, Observation> observationsByThreadId = Map.of();
-    private long backgroundCpuNanos;
+    private long backgroundCpuNanos = NOT_MEASURED;
+    private long sampleCount;
     private boolean isConfining;
 
     /** A thread has its creator's name until it has started, so its name is read again in the next sample. */
@@ -112,15 +115,23 @@ public final class SlackScheduler {
 
     private void takeSample(IdleTime idleTime, int cpuCount) {
         try {
-            updateThreads(idleTime.measureIdleFraction(Files.readAllLines(Path.of("/proc/stat")))
-                    + measureConfinedNanos() / (double) (cpuCount * SAMPLE_INTERVAL.toNanos()));
+            double slackFraction = idleTime.measureIdleFraction(Files.readAllLines(Path.of("/proc/stat")));
+            if (isConfining && slackFraction < MIN_SLACK_FRACTION) {
+                slackFraction += measureConfinedFraction(cpuCount);
+            } else {
+                backgroundCpuNanos = NOT_MEASURED;
+            }
+            boolean changesPolicy = isConfining != (slackFraction >= MIN_SLACK_FRACTION);
+            if (changesPolicy || sampleCount++ % SAMPLES_PER_THREAD_SCAN == 0) {
+                updateThreads(slackFraction);
+            }
         } catch (IOException | DirectoryIteratorException exception) {
             LOGGER.debug("Skipping a sample of the idle time", exception); // For example at the limit on open files.
         }
     }
 
-    /** Returns the CPU time that background threads have used since the previous call, or 0 if they are not confined. */
-    private long measureConfinedNanos() {
+    /** Returns the share of the CPUs that background threads have used since the previous sample, or 1 if unknown. */
+    private double measureConfinedFraction(int cpuCount) {
         long previousNanos = backgroundCpuNanos;
         backgroundCpuNanos = observationsByThreadId.entrySet().stream()
                 .filter(entry -> entry.getValue() == Observation.BACKGROUND)
@@ -128,7 +139,9 @@ public final class SlackScheduler {
                 .mapToLong(line -> Long.parseLong(line.substring(0, line.indexOf(' '))))
                 .sum();
         // The sum decreases when a thread ends.
-        return isConfining ? Math.max(0, backgroundCpuNanos - previousNanos) : 0;
+        return previousNanos == NOT_MEASURED
+                ? 1
+                : Math.max(0, backgroundCpuNanos - previousNanos) / (double) (cpuCount * SAMPLE_INTERVAL.toNanos());
     }
 
     private static Optional<String> readThreadFile(int threadId, String name) {
