@@ -186,7 +186,7 @@ final class FaultInjector {
 
     private void replaceDisk(Host host, NavigableMap<String, Inode> image) {
         host.cutPower();
-        host.disk.restoreImage(image);
+        host.disk.restoreImage(cluster.commitLog.handleDiskLoss(host, image));
         client.diskLosses.add(host);
     }
 

@@ -117,7 +117,8 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) 
     }
 
     private boolean mayPreempt(ClusterState state, RunRecord run, RunRecord other) {
-        if (other.lifecycle().phase().isTerminal() || other.id() == run.id()) {
+        // A run that has ended frees its resources by itself, unless it cannot store its final state.
+        if ((other.lifecycle().phase().isTerminal() && other.lifecycle().stall().isEmpty()) || other.id() == run.id()) {
             return false;
         }
         boolean isRecoveryOfOther = run.submission().hasGoal(Submission.Goal.RECOVERY)

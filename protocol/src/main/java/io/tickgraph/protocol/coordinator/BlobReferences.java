@@ -44,6 +44,14 @@ final class BlobReferences {
         }
     }
 
+    /** Returns the required blobs that this coordinator has not yet fetched, and the pages that it has not yet read. */
+    List<BlobRef> listPendingBlobs(ClusterState state) {
+        return Stream.concat(
+                        requiredBlobs.stream().filter(blob -> !localBlobs.containsBlob(blob)),
+                        streamPageBlobs(state).filter(blob -> !runsByPage.containsKey(blob)))
+                .toList();
+    }
+
     /** Returns whether every page of {@code state} is indexed. Until then, the lists omit references. */
     boolean isComplete(ClusterState state) {
         return streamPageBlobs(state).allMatch(runsByPage::containsKey);

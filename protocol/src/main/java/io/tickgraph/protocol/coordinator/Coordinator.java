@@ -63,6 +63,7 @@ public final class Coordinator implements Node, ClusterService {
     private final RunServices services;
     private final LogBlobs logBlobs;
     private final BlobReferences references;
+    private final BlobCatchUp catchUp;
     private final RunScheduler scheduler;
     private final GenerationCoordinator generation;
     private final Set<String> peerAddresses;
@@ -90,6 +91,7 @@ public final class Coordinator implements Node, ClusterService {
         services = new RunServices(environment, engine, directory, catalog, log);
         logBlobs = new LogBlobs(services, blobs, settings.coordinatorAddresses().size());
         references = new BlobReferences(blobs, logBlobs);
+        catchUp = new BlobCatchUp(environment, commitLog, references);
         scheduler = new RunScheduler(services);
         generation = new GenerationCoordinator(environment, directory, catalog);
         peerAddresses = new TreeSet<>(settings.coordinatorAddresses());
@@ -112,7 +114,13 @@ public final class Coordinator implements Node, ClusterService {
         handleState();
     }
 
+    /** Returns whether this process has fetched the history that has left the commit log. Thread-safe. */
+    public boolean hasCaughtUp() {
+        return catchUp.isComplete();
+    }
+
     private void startMaintainers() {
+        catchUp.pollBlobs();
         var historyMaintainer = new HistoryMaintainer(log, logBlobs, settings.residentHistoryBytes());
         var catalogMaintainer = new CatalogMaintainer(log, logBlobs, settings.residentRunCount());
         var archiveMaintainer = new ArchiveMaintainer(services, catalog, references, catalogMaintainer);

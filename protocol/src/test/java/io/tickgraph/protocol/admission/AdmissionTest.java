@@ -182,6 +182,18 @@ class AdmissionTest {
     }
 
     @Test
+    void completedRunYieldsMemoryToItsRecovery() {
+        long runId = submitRun(60);
+        scheduleRuns();
+        fixture.updateRun(runId, StateFixture.createCommit(0, 10), new RunChange.Complete());
+        stallRun(runId, Stall.Resource.REPLICA);
+        fixture.applyCommand(
+                new Command.Recompute(new Submission.Recomputation(runId, Submission.Goal.RECOVERY, 0), 10));
+        scheduleRuns();
+        assertActiveRuns(2);
+    }
+
+    @Test
     void stopsRunThatOutgrowsItsDiskReservationAndResumesItLast() {
         submitRun(1);
         submitRun("", Priority.NORMAL, 1, 100);

@@ -120,12 +120,14 @@ public final class ServerProcess {
                 RaftSettings.DEFAULT_SNAPSHOT_INTERVAL_ENTRIES);
         var commitLog =
                 addResource(new RatisCommitLog<>(raftSettings, new ClusterStateMachine(), runtime, runtime::halt));
+        commitLog.setJoinCondition(() -> false);
         var coordinator = new Coordinator(
                 runtime,
                 new LocalDisk(dataDirectory.getStorePath()),
                 engine,
                 commitLog,
                 new CoordinatorSettings(identity, options.config().listTransportAddresses()));
+        commitLog.setJoinCondition(coordinator::hasCaughtUp);
         runtime.start(coordinator);
         var apiOptions = new HttpApi.Options(bindHost, apiPort, Tls.isRequiredFor(options.host()), credentials);
         addResource(HttpApi.start(apiOptions, runtime, coordinator, engine));

@@ -46,7 +46,7 @@ final class Membership {
     }
 
     /** Takes the next step toward one running member that is a voter. Called periodically; may block. */
-    synchronized void reconcile() throws InterruptedException {
+    synchronized void reconcile(boolean mayJoin) throws InterruptedException {
         if (isClosed) {
             return;
         }
@@ -62,7 +62,7 @@ final class Membership {
             context.peers().startProbes();
             if (context.peers().findLeader().isPresent()) {
                 graceDeadline = Deadline.after(ELECTION_GRACE_PERIOD);
-                joinConfiguration();
+                joinConfiguration(mayJoin);
             } else {
                 recoverIfNeededForQuorum();
             }
@@ -123,7 +123,7 @@ final class Membership {
                         .isPresent();
     }
 
-    private void joinConfiguration() throws IOException, InterruptedException {
+    private void joinConfiguration(boolean mayJoin) throws IOException, InterruptedException {
         List<String> voterIds = leaderClient
                 .call(new PeerRequest.GetVoters(), PeerReply.Voters.class, CALL_TIMEOUT, _ -> {})
                 .memberIds();
@@ -134,6 +134,10 @@ final class Membership {
         }
         deleteMembersOutside(voterIds);
         if (isVoter) {
+            return;
+        }
+        if (!mayJoin) {
+            logWaitReason("this coordinator is still copying the stored histories");
             return;
         }
         if (joiningId == null || !isRunning(joiningId)) {

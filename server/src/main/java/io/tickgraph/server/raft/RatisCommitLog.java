@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ public final class RatisCommitLog<S, C> implements CommitLog<S, C>, AutoCloseabl
     private final List<Thread> threads = new ArrayList<>();
     private final AtomicBoolean isListenerScheduled = new AtomicBoolean();
     private volatile @Nullable Runnable listener;
+    private volatile BooleanSupplier joinCondition = () -> true;
     private volatile boolean isClosed;
 
     private record Proposal<S, C>(C command, Consumer<Optional<S>> callback, Deadline sendDeadline) {}
@@ -97,10 +99,15 @@ public final class RatisCommitLog<S, C> implements CommitLog<S, C>, AutoCloseabl
         Voter localVoter = voter;
         if (localVoter != null) {
             startLoop("raft-membership", () -> {
-                localVoter.reconcileMembership();
+                localVoter.reconcileMembership(joinCondition.getAsBoolean());
                 Thread.sleep(POLL_INTERVAL);
             });
         }
+    }
+
+    /** Keeps this process from joining the voters as a new member until {@code condition}, which any thread calls, holds. */
+    public void setJoinCondition(BooleanSupplier condition) {
+        joinCondition = condition;
     }
 
     @Override

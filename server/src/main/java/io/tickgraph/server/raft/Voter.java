@@ -23,8 +23,8 @@ final class Voter implements AutoCloseable {
                 handshake, settings.bindHost(), settings.findOwnAddress().orElseThrow(), this::handleRequest);
     }
 
-    void reconcileMembership() throws InterruptedException {
-        membership.reconcile();
+    void reconcileMembership(boolean mayJoin) throws InterruptedException {
+        membership.reconcile(mayJoin);
     }
 
     boolean hasLeaderContact() {
