@@ -16,4 +16,20 @@ same kind. Message priorities do not help, because the bytes have already left t
 | **The shards of a worker take turns** | Chosen. The packets are the same, but each tick carries about one shard's records |
 
 Records and the chunks of small checkpoints also wait until the worker has passed on its frames, as a sender and as a relay.
-From then until the next release, no peer waits for it.
+From then until the next release, no peer waits for it. A tick carries one chunk at most. A timer of 40 ms guarantees
+a minimum rate, and nothing waits if the file is above 4 MiB or the shard's log is over half full.
+
+## Result
+
+The gain was not measured alone. A local cluster has no such network, and on real machines the change arrived together with
+engine changes. Locally the median commit gap without faults stayed at 74 to 76 ms.
+
+## What was left
+
+| Candidate | Size, per worker and tick of the main job | Verdict |
+|---|---|---|
+| Shard numbers and addresses in frames | About 4 KB of 310, or 0.1 ms of CPU time | Not built |
+| Batch sizes and globals in log records | About 3 KB | Not built; it needs a second record format |
+| Frames sent to a follower, which passes them to the primary | Saves 50 KB, adds 29 packets: about 1 ms against 3 | Not built |
+
+These are estimates from 20 ms of CPU time per MB and 0.1 ms per packet.

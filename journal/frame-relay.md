@@ -46,3 +46,22 @@ The first pair of windows at 32 machines (38.5 direct, 49.7 relayed) fell into t
 At 64 machines the release and the report take 12 to 20 ms, against 6 ms at 32: one event loop sends every release and
 25 polls per second and worker. Those runs also shared the coordinators with the copying of a new graph. Sending releases
 along the same grid is the next thing to try.
+
+## Stalled links
+
+A later trace had a wait of over 100 ms for batches in 1% of the ticks, usually at five workers at once: one link to their
+relay had stalled, and only the fetch timer ended the wait. A release proves that all frames of the tick before have been sent,
+so the timeout can be far shorter. A worker that lacks a relayed frame 10 ms after the release, and again after 30 ms, asks its
+sender to repeat it through a worker that was not on the route.
+
+| Longest wait for batches in a tick, ms; one run each | p99 | p99.7 | p99.9 |
+|---|--:|--:|--:|
+| Before | 28 | 82 | 119 |
+| After | 32 | 38 | 50 |
+
+Some worker asks in 17% of the ticks, mostly without need, which adds about 1% to the packets. At first the p90 seemed to rise
+from 10 to 18 ms; the repeated frame had been counted as the one that completed the inbox.
+
+In 2 of 12 takeovers, one or two workers waited 130 to 160 ms longer than the new primaries. A sender repeated only its newest
+frames when their relay failed, although it could be a tick ahead of the receiver, which is the likely cause. It now repeats two
+ticks.

@@ -1,0 +1,40 @@
+# The replay of a takeover
+
+## Problem
+
+On 32 machines the median commit gap at a pause was 0.39 to 0.41 s, with a goal of 0.25. Log lines in a local cluster showed
+10 to 20 ms for a restore on a free core, 2 to 4 ms for most first ticks, and 100 to 350 ms of replay. The takeover ends when
+the shard with the oldest checkpoint has caught up.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Followers execute the log to keep their own checkpoints current | Not built: it doubles the executors' CPU time, which bounds the tick |
+| A checkpoint after 100 ms of execution instead of 250 | Rejected; see below |
+| **The light shards of a worker checkpoint in rounds** | Chosen. The oldest of eight staggered checkpoints is nearly a whole interval old, and that of a round half an interval on average. Small shards are checkpointed somewhat more often |
+| **No turn for a follower that cannot take over** | The followers downloaded checkpoints in turn, and substitutes and paused followers took turns too |
+| **Both followers download every checkpoint** | Replaced the previous row; see below |
+
+Two smaller changes shorten the time from the replay to the commit. The first tick that a new primary executes is verified and
+sent at once, and a log that was idle may be synced twice in succession. A successor gets each record at once, so a handover
+executes at most a tick or two again. A returning worker no longer builds an executor on a replica that is about to be replaced.
+
+## Measurements
+
+Main job, a pause every 300 ticks, one run each. The builds also differ in the engine, the planner and thread priorities, so no
+change was measured alone except the interval.
+
+| Build | Pauses | Longest replay of a takeover, median ticks | Gap: median, worst |
+|---|--:|--:|---|
+| 9051c80 | 16 | 128; 111 if the fresher follower had been chosen | 0.39 s, 1.15 s |
+| 2ef62b9: rounds, no turn for substitutes | 13 | 59 | 0.28 s, 0.44 s |
+| The same with 100 ms | 13 | | 0.26 s, 0.60 s |
+
+The shorter interval took 145.6 s for 4,000 ticks against 142.4, and gained almost nothing. At 250 ms, checkpoints already cost
+a tenth of the executors' CPU time.
+
+Four local workers with four shards each did not show the gain of rounds: median gaps of 0.31 and 0.33 s without them, and 0.43
+and 0.40 s with them, at eight pauses per run. The fresher checkpoint was younger (109 ticks against 128), but with three
+workers left, the planner mostly had to choose the other follower (174 against 152). With every checkpoint on both followers,
+the median was 0.29 s.
