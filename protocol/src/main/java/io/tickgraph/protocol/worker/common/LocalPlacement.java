@@ -126,7 +126,14 @@ public final class LocalPlacement {
     }
 
     public boolean hasMemberAt(int shard, String address) {
+        return findRole(shard, address) != null;
+    }
+
+    public @Nullable Role findRole(int shard, String address) {
         return shards.get(shard).members().stream()
-                .anyMatch(member -> workers.get(member.workerIndex()).address().equals(address));
+                .filter(member -> workers.get(member.workerIndex()).address().equals(address))
+                .findFirst()
+                .map(Order.Member::role)
+                .orElse(null);
     }
 }

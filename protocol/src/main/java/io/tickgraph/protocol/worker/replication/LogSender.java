@@ -5,6 +5,7 @@ import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.WorkerTiming;
 import io.tickgraph.protocol.message.PeerMessage;
+import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.transfer.TransferPriority;
 import io.tickgraph.protocol.transfer.TransferScheduler;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
@@ -18,6 +19,7 @@ import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,11 +55,14 @@ public final class LogSender {
 
         long sendNanos;
 
+        /** The tick of the last checkpoint that the follower had or was offered. */
+        int checkpointTick;
+
         boolean isReading;
 
-        Subscription(LogPosition position, long nowNanos) {
+        Subscription(LogPosition position, int checkpointTick, long nowNanos) {
             this.position = position;
-
+            this.checkpointTick = checkpointTick;
             sendNanos = nowNanos;
         }
     }
@@ -91,14 +96,34 @@ public final class LogSender {
         subscriptionsByAddress.values().removeIf(Map::isEmpty);
     }
 
-    /** Offers a new checkpoint to all followers, so that a takeover or migration can choose any of them. */
+    /**
+     * Offers a new checkpoint to the followers in turn, since one recent copy keeps a takeover short. All get it if the
+     * shard is heavy or their logs would grow long.
+     */
     public void handleRebase(int shard) {
+        int tick = store.getReplica(shard).getCheckpoint().tick();
+        var followers = new ArrayList<Map.Entry<String, Subscription>>();
         subscriptionsByAddress.forEach((address, subscriptions) -> {
-            if (subscriptions.containsKey(shard)
-                    && store.getReplica(shard).getCheckpoint().tick() >= 0) {
-                offerCheckpoint(address, shard);
+            Subscription subscription = subscriptions.get(shard);
+            if (subscription != null && tick >= 0) {
+                followers.add(Map.entry(address, subscription));
             }
         });
+        followers.sort(Comparator.comparingInt(follower -> follower.getValue().checkpointTick));
+        LocalPlacement placement = coordinator.getPlacement();
+        boolean hasSubstitute = followers.stream()
+                .anyMatch(follower -> placement.findRole(shard, follower.getKey()) == Role.SUBSTITUTE);
+        for (int index = 0; index < followers.size(); index++) {
+            Subscription subscription = followers.get(index).getValue();
+            // A substitute has no graph file for a takeover, and one of the other followers is then absent.
+            boolean maySkip = hasSubstitute
+                    ? placement.findRole(shard, followers.get(index).getKey()) == Role.SUBSTITUTE
+                    : index > 0 && index == followers.size() - 1;
+            if (!maySkip || !canSkipCheckpoint(shard, subscription.checkpointTick, subscription.position)) {
+                subscription.checkpointTick = tick;
+                offerCheckpoint(followers.get(index).getKey(), shard);
+            }
+        }
     }
 
     public void handleAppend(int shard) {
@@ -125,11 +150,15 @@ public final class LogSender {
     private void handleCursor(String address, PeerMessage.Cursor cursor) {
         int shard = cursor.shard();
         Replica replica = store.getReplica(shard);
-
+        int checkpointTick = replica.getCheckpoint().tick();
         Map<Integer, Subscription> subscriptions =
                 subscriptionsByAddress.computeIfAbsent(address, _ -> new LinkedHashMap<>());
         Subscription existing = subscriptions.get(shard);
-        if (replica.getCheckpoint().tick() > cursor.checkpointTick()) {
+        // Any stall repeats all subscriptions, and must not start the downloads that were skipped.
+        boolean isSkipped = existing != null
+                && existing.checkpointTick < checkpointTick
+                && canSkipCheckpoint(shard, cursor.checkpointTick(), cursor.position());
+        if (checkpointTick > cursor.checkpointTick() && !isSkipped) {
             offerCheckpoint(address, shard);
         }
         if (replica.contradicts(cursor.position()) && cursor.position().tick() <= coordinator.getCommittedTick()) {
@@ -141,8 +170,20 @@ public final class LogSender {
                 || (!existing.isReading
                         && nowNanos - existing.sendNanos > timing.getPeerTimeoutNanos()
                         && environment.getQueuedBytes(address) < MAX_MESSAGE_BYTES)) {
-            subscriptions.put(shard, new Subscription(cursor.position(), nowNanos));
+            subscriptions.put(
+                    shard,
+                    new Subscription(
+                            cursor.position(), isSkipped ? cursor.checkpointTick() : checkpointTick, nowNanos));
         }
+    }
+
+    private boolean canSkipCheckpoint(int shard, int followerCheckpointTick, LogPosition followerPosition) {
+        Replica replica = store.getReplica(shard);
+        long logBytes = (long) (replica.getCheckpoint().tick() - followerCheckpointTick) * replica.getLastRecordBytes();
+        return !run.spec().isHeavy(shard)
+                && replica.getLastRecordBytes() > 0
+                && replica.contains(followerPosition)
+                && 3 * logBytes < store.computeLogLimitBytes(shard);
     }
 
     private void offerCheckpoint(String address, int shard) {
