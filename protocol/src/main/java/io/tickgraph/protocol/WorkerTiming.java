@@ -15,7 +15,7 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
  * @param failureBackoffNanos before a failed disk operation or allocation is repeated
  * @param replaySliceNanos after which a replay that no tick waits for yields its thread
  * @param maxBackgroundReplayNanos after which the replay of a light shard stops yielding the CPU to ticks
- * @param checkpointReplayNanos the execution time after which a light shard is due for a checkpoint
+ * @param checkpointReplayNanos the least execution time after which a shard is due for a checkpoint
  * @param warmStartDelayNanos before the graph files of replicas are loaded; a shorter run is unlikely to see a takeover
  */
 public record WorkerTiming(

@@ -64,19 +64,25 @@ class UserModelTest extends SystemTestBase {
     }
 
     @Test
-void servesOnlyTicksBeforeIrreproducibleOne() throws Exception {
-Path jar = buildFaultyJar("", "vertex.setLong(value, vertex.getTick()); if (vertex.getTick() == 30) " + STATIC_STATE_READ);
-cluster.createCluster(1, 3);
-TestRun run = submitRun(createJarWorkload(jar, "FaultyModel").withOverrides("ticks=30"));
-assertEquals(30, run.waitForState(RunState.FAILED).firstSuspectTick());
+    void servesOnlyTicksBeforeIrreproducibleOne() throws Exception {
+        Path jar = buildFaultyJar(
+                "", "vertex.setLong(value, vertex.getTick()); if (vertex.getTick() == 30) " + STATIC_STATE_READ);
+        cluster.createCluster(1, 3);
+        TestRun run = submitRun(createJarWorkload(jar, "FaultyModel").withOverrides("ticks=30"));
+        assertEquals(30, run.waitForState(RunState.FAILED).firstSuspectTick());
 
-Path results = createPath("results");
-assertMatches("could not be reproduced", cluster.startCommand("results", run.id(), "--output", results).waitForExit(1).stderr());
-assertSameTables(runReference(run.workload().withOverrides("ticks=29")), results);
-cluster.startCommand("fork", run.id(), "--tick", 30).waitForExit(2);
-}
+        Path results = createPath("results");
+        assertMatches(
+                "could not be reproduced",
+                cluster.startCommand("results", run.id(), "--output", results)
+                        .waitForExit(1)
+                        .stderr());
+        assertSameTables(runReference(run.workload().withOverrides("ticks=29")), results);
+        cluster.startCommand("fork", run.id(), "--tick", 30).waitForExit(2);
+    }
 
-@Test void discardsLocalClusterOfIrreproducibleRun() throws Exception {
+    @Test
+    void discardsLocalClusterOfIrreproducibleRun() throws Exception {
         Workload workload = createJarWorkload(buildFaultyJar("", STATIC_STATE_READ), "FaultyModel");
         Path results = createPath("results");
 

@@ -21,6 +21,12 @@ final class CheckpointSchedule {
     /** Keeps the scrub of the graph copy, about 0.1 ns per byte, below 5% of the execution time. */
     private static final long MIN_REPLAY_NANOS_PER_GRAPH_BYTE = 2;
 
+    /** The CPU time of capturing a byte, sending it to one follower and storing it twice. */
+    private static final double COST_NANOS_PER_FILE_BYTE = 40;
+
+    /** The time between takeovers for which the interval is tuned. */
+    private static final double FAULT_INTERVAL_NANOS = 8e9;
+
     /** A shard with less of its interval behind it can wait for the next round. */
     private static final double MIN_JOINING_FRACTION = 0.4;
 
@@ -77,6 +83,12 @@ final class CheckpointSchedule {
                 run.spec().stateBytes()[shard] * MIN_REPLAY_NANOS_PER_STATE_BYTE,
                 run.getTopology(shard).sizeBytes() * MIN_REPLAY_NANOS_PER_GRAPH_BYTE);
         double targetNanos = Math.max(environment.getSettings().worker().checkpointReplayNanos(), minNanos);
+        if (!run.spec().isHeavy(shard)) {
+            // Young's formula: the geometric mean minimizes the sum of the checkpoints' cost and the replays'.
+            long fileBytes = Math.max(0, store.getReplica(shard).getLayout().sizeBytes() + loaded.getRowGrowthBytes());
+            targetNanos = Math.max(
+                    targetNanos, Math.sqrt(COST_NANOS_PER_FILE_BYTE * (double) fileBytes * FAULT_INTERVAL_NANOS));
+        }
         long ageNanos = nowNanos - dirtySinceNanos.computeIfAbsent(shard, _ -> nowNanos);
         return Math.max(loaded.getBusyNanosSinceCheckpoint(), ageNanos / MAX_AGE_PER_REPLAY_TIME) / targetNanos;
     }

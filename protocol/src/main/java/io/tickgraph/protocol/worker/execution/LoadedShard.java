@@ -51,6 +51,7 @@ public final class LoadedShard implements AutoCloseable {
     private long lastTickNanos;
     private long lastTickBytes;
     private long busyNanosSinceCheckpoint;
+    private long rowGrowthBytes;
 
     private volatile @Nullable StateCapture capture;
 
@@ -129,6 +130,11 @@ public final class LoadedShard implements AutoCloseable {
         return lastTickNanos;
     }
 
+    /** Returns by how much the unsealed rows exceed those in the last checkpoint; negative after a seal. */
+    long getRowGrowthBytes() {
+        return rowGrowthBytes;
+    }
+
     long getBusyNanosSinceCheckpoint() {
         return busyNanosSinceCheckpoint;
     }
@@ -170,6 +176,7 @@ public final class LoadedShard implements AutoCloseable {
         uncommittedReports.put(position.tick(), report);
         if (report.outputBytes() > 0) {
             unsealedRows.add(executed.output());
+            rowGrowthBytes += report.outputBytes();
         }
         earlyNanos = -1;
         hasPreparedBatches = false;
@@ -192,7 +199,7 @@ public final class LoadedShard implements AutoCloseable {
             uncommittedReports.pollFirstEntry();
         }
         while (!unsealedRows.isEmpty() && unsealedRows.getFirst().chunk().tick() <= sealedTick) {
-            unsealedRows.removeFirst();
+            rowGrowthBytes -= unsealedRows.removeFirst().chunk().rows().length;
         }
     }
 
@@ -201,6 +208,7 @@ public final class LoadedShard implements AutoCloseable {
         boolean isSnapshot = runKey == CheckpointFile.SNAPSHOT_RUN_KEY;
         if (!isSnapshot) {
             busyNanosSinceCheckpoint = 0;
+            rowGrowthBytes = 0;
         }
         List<RetainedRows> rows = getUnsealedRows();
         LogPosition capturedPosition = position;
