@@ -85,6 +85,8 @@ public final class Main {
                 exception instanceof UncheckedIOException ? Objects.requireNonNull(exception.getCause()) : exception;
         String invalidInputMessage = switch (failure) {
             case InvalidInputException invalidInput -> invalidInput.getMessage();
+            case ModelFailureException model
+            when model.getCause() instanceof InvalidInputException cause -> cause.getMessage();
             case NoSuchFileException missing -> missing.getFile() + ": no such file or directory";
             case AccessDeniedException denied -> denied.getFile() + ": permission denied";
             case FileAlreadyExistsException existing -> existing.getFile() + ": file exists";

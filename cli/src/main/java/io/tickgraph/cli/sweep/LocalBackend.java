@@ -1,6 +1,7 @@
 package io.tickgraph.cli.sweep;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.tickgraph.api.Hashing;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ModelException;
@@ -20,10 +21,13 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Executes runs in this process, on one shared copy of the graph. */
@@ -38,6 +42,18 @@ final class LocalBackend implements RunBackend, AutoCloseable {
     private final Graph graph;
     private final int parallelism;
     private final int threadsPerRun;
+
+    /** One run of each jar is executed twice, as a cluster's audits would do, to reveal state outside its fields. */
+    private final Set<String> auditedJarHashes = ConcurrentHashMap.newKeySet();
+
+    private static final class HistoryHash {
+        private long value;
+
+        void addTick(TickTotals totals) {
+            value = Hashing.mix64(value + totals.digest()) + Arrays.hashCode(totals.counters());
+            totals.outputs().forEach(output -> value = Hashing.mix64(value) + Arrays.hashCode(output));
+        }
+    }
 
     /** Prefers one thread per run, which needs no barrier, while the runs fit into half of the memory. */
     LocalBackend(
@@ -94,39 +110,60 @@ final class LocalBackend implements RunBackend, AutoCloseable {
                 .map(point -> loadModel(point.parent().scenario()))
                 .orElse(model);
         int forkTick = task.forkPoint().map(RunTask.ForkPoint::tick).orElse(-1);
-        try (var run = new LocalRun(
-                        engine.createProgram(initialModel, graph.getManifest()),
-                        graph.listShardFiles(),
-                        threadsPerRun);
-                var results =
+        var history = new HistoryHash();
+        try (var results =
                         ResultDirectory.open(task.directory(), task.createProvenance(graph.getManifest()), Set.of());
                 var ticks = new TicksWriter(task.directory(), model);
                 var tables = new OutputTables(
                         results.getStagingDirectory(), model, scenario.getOutputFormats(), graph.getIdDictionary())) {
             tables.addAncestor(initialModel);
-            for (int tick = 0; tick <= scenario.getFinalTick(); tick++) {
-                if (Thread.interrupted()) {
-                    throw new InterruptedIOException("Interrupted before tick " + tick);
-                }
-                TickTotals totals = run.executeNextTick();
-                boolean isShared = tick <= forkTick;
+            executeTicks(initialModel, model, forkTick, scenario.getFinalTick(), totals -> {
+                boolean isShared = totals.tick() <= forkTick;
                 ticks.writeTick(
-                        tick,
+                        totals.tick(),
                         totals.digest(),
                         isShared ? alignCounters(totals.counters(), initialModel, model) : totals.counters());
                 for (byte[] output : totals.outputs()) {
-                    OutputDecoder.decodeOutput(isShared ? initialModel : model, tick, output, tables);
+                    OutputDecoder.decodeOutput(isShared ? initialModel : model, totals.tick(), output, tables);
                 }
-                if (tick == forkTick) {
-                    run.continueAsFork(engine.createProgram(model, graph.getManifest()));
+                history.addTick(totals);
+            });
+            if (scenario.getModelJarSha256().filter(auditedJarHashes::add).isPresent()) {
+                var repetition = new HistoryHash();
+                executeTicks(initialModel, model, forkTick, scenario.getFinalTick(), repetition::addTick);
+                graph.checkUnchanged();
+                if (repetition.value != history.value) {
+                    throw new IOException("two executions gave different results, so the model is not deterministic. "
+                            + "Keep all of its mutable state in declared fields.");
                 }
             }
-            run.verifyState();
             graph.checkUnchanged();
             results.commitResults(ticks, tables.commitFiles(scenario.getFinalTick()));
         } catch (ModelException exception) {
             throw new IOException(
                     graph.getIdDictionary().translateMessage(String.valueOf(exception.getMessage())), exception);
+        }
+    }
+
+    private void executeTicks(
+            ModelDefinition initialModel,
+            ModelDefinition model,
+            int forkTick,
+            int finalTick,
+            IOConsumer<TickTotals> listener)
+            throws IOException {
+        try (var run = new LocalRun(
+                engine.createProgram(initialModel, graph.getManifest()), graph.listShardFiles(), threadsPerRun)) {
+            for (int tick = 0; tick <= finalTick; tick++) {
+                if (Thread.interrupted()) {
+                    throw new InterruptedIOException("Interrupted before tick " + tick);
+                }
+                listener.accept(run.executeNextTick());
+                if (tick == forkTick) {
+                    run.continueAsFork(engine.createProgram(model, graph.getManifest()));
+                }
+            }
+            run.verifyState();
         }
     }
 
