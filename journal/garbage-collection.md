@@ -37,3 +37,15 @@ ZGC gave 81 ms per tick against 60 to 68, and a needless takeover of 64 shards.
 
 The last row was chosen because similar flags ended the marking cycles on the 2-core machines. Regions of 4 MiB did too,
 but took an idle worker to 153 MB.
+
+## A heap that a busy worker really gets
+
+Those flags allowed a young generation of 256 MB, but on the 2-core machines the heap stayed at 114 to 128 MB: each remark
+shrank it to fit 35 MB of live data. A worker paused about 0.6 times a second for 7 to 22 ms, which is 20 pauses a second
+for the barrier.
+
+A worker now grows its heap when it gets a run, with a fixed young generation, and only the release of an idle worker
+shrinks it. It collects every 5 to 8 s and starts no marking cycle. In a trace of 2,490 ticks, 412 contained a pause
+(7 ms on average) and took 35.5 ms against 31.2, so collection now costs 2%. The change was not timed by itself.
+
+Transparent huge pages for the heap, on half of the workers of one run, lengthened the mean pause from 10.4 to 16.7 ms.

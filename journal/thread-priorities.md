@@ -27,3 +27,32 @@ of work the loop has exceeded its fair share and is not eligible, whatever its s
 Compute threads add 5 to their nice value and disk threads 8; raising the loop instead would need privileges. The cost
 is that an unrelated busy thread in the same control group outweighs a compute thread three to one. The effect on whole
 ticks has not been measured.
+
+## Background threads under the idle policy
+
+On 32 machines of 2 cores, workers were idle half of the time, yet in each tick some worker had a task stretched by about
+15 ms. C2 still used 4% of a core after 90 s, so one of the 32 was nearly always compiling. Nice 16 for the compiler had
+gained nothing ([barrier-tail.md](barrier-tail.md)): a thread of any weight keeps its CPU for a slice.
+
+Policies were switched in the running processes of one new cluster, in shuffled windows of 3 s. The main job without
+faults, ms per tick as the harmonic mean of 6 or 7 windows:
+
+| Policy | ms |
+|---|--:|
+| As before | 34.6 |
+| Coordinators' other threads 10 nice steps below the event loop | 33.7 |
+| Also compiler and marking threads under `SCHED_IDLE` | 31.2 |
+| **Also the disk, checkpoint and background replay threads** | 26.9 |
+| Also every thread but the event loop 7 steps lower | 27.0 |
+| The chosen row with unpinned compute threads | 30.1 |
+
+Nothing further helped. With pauses, against 33.4 ms: a busy loop under `SCHED_IDLE`, to keep the virtual CPUs from
+halting, 34.9; compute threads in `SCHED_BATCH`, 32.5. Log threads (29.9) and the coordinators' Raft and HTTP threads
+(31.1) under `SCHED_IDLE` looked like gains, but pauses fell unevenly into those windows. By the trace's tick times in
+windows of 1 s, both together gave 23.9 ms against 23.0. Adding a real-time event loop gave 24.7, a 0.1 ms slice for it
+25.6, and compute threads under `SCHED_IDLE` 28.7.
+
+`SCHED_IDLE` leaves a thread 1% of a busy CPU, which would stop compilation and checkpoints on a saturated machine.
+`SlackScheduler` therefore applies it only while 12% of the CPU time is available to those threads. Linux lets a thread
+leave the policy only with a nice limit of 20, so without that limit the scheduler does nothing. Its first version read
+every background thread's CPU time four times a second, which cost 3.4% of a core with 8 workers on a machine.
