@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.CaseDefinition;
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.Sample;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.Graph;
@@ -292,6 +293,22 @@ class EpidemicModelTest extends ModelTestBase {
         assertEquals(
                 List.of(9000L, 50L, 400L),
                 Stream.of("R", "I", "E").map(run::getFinalCount).toList());
+    }
+
+    /** The globals of a run that 0.1.0 stored hold the samples in this order. */
+    @Test
+    void declaresSamplesOfDisjointFiltersInScenarioOrder() throws IOException {
+        Scenario scenario = ModelRun.createScenario(
+                0,
+                STATES,
+                "seeds=[{state='E', count=1, where={sex='f'}}, {state='E', count=2, where={sex='m'}}, {state='I', count=4, where={sex='f'}}]");
+        assertEquals(
+                List.of(1L, 2L, 5L, 1L),
+                ModelLoader.loadModel(scenario, createGraph(20, List.of()).getManifest(), new byte[0])
+                        .samples()
+                        .stream()
+                        .map(Sample::count)
+                        .toList());
     }
 
     @Test

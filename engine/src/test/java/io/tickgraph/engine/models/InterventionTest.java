@@ -92,6 +92,7 @@ class InterventionTest extends ModelTestBase {
             ++------------ | type='closure', threshold={counters='E', on=1}                   | ``
             ++++---+++++++ | type='closure', threshold={counters='E', on=1, delay=2, duration=3, max_activations=1} | ``
             ++++---------- | type='closure', threshold={counters='E', on=1, delay=2, duration=3} | ``
+            +++----------- | type='closure', threshold={counters='total', on=150} | outputs.derived.total={cumulative='new_E'}
             ++--++--++--++ | type='closure', threshold={counters='new_E', on=1, off=1}        | ``
             ++--++++++++++ | type='closure', start=2, end=3, where={age=0}                    | ``
             ----++++++++++ | type='isolation', states='I', duration=4                         | ``

@@ -63,7 +63,7 @@ record Activity(
         long onLevel = threshold.get("on").asLongIn(0, Long.MAX_VALUE);
         Parameter duration = threshold.get("duration");
         return new Threshold(
-                counters.parseCounters(threshold.get("counters")),
+                counters.parseTerms(threshold.get("counters"), false),
                 onLevel,
                 threshold
                         .get("off")

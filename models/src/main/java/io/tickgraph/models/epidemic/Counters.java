@@ -63,17 +63,17 @@ record Counters(Counter[] occupancy, Counter[] entries, Map<String, Counter> byN
                 .toArray(Counter[]::new);
     }
 
-    /** Like {@link #parseCounters}, but replaces each derived column with its terms. */
-    List<Counter> parseTerms(Parameter parameter) {
+    /** Like {@link #parseCounters}, but replaces each sum with its terms, whose values a fork that adds the sum inherits. */
+    List<Counter> parseTerms(Parameter parameter, boolean isByGroup) {
         var terms = new ArrayList<>(parseCounters(parameter));
         for (Derived sum : derived) {
-            if (terms.remove(sum.counter)) {
-                if (sum.counter.gauge() != sum.terms.getFirst().gauge()) {
-                    throw parameter.createError(
-                            "a threshold with 'by', 'window' or 'per' cannot use the cumulative column '"
-                                    + sum.counter.name() + "'");
-                }
+            boolean isCumulative = sum.counter.gauge() != sum.terms.getFirst().gauge();
+            if (!isCumulative && terms.remove(sum.counter)) {
                 terms.addAll(sum.terms);
+            } else if (isByGroup && terms.contains(sum.counter)) {
+                throw parameter.createError(
+                        "a threshold with 'by', 'window' or 'per' cannot use the cumulative column '"
+                                + sum.counter.name() + "'");
             }
         }
         return terms;

@@ -27,7 +27,7 @@ record Counting(
             if (GroupLevel.isUsedBy(entry)) {
                 countersByLevel.put(
                         GroupLevel.declareLevel(declarations, entry),
-                        counters.parseTerms(entry.table().get("threshold").get("counters")));
+                        counters.parseTerms(entry.table().get("threshold").get("counters"), true));
             }
         }
         GroupLevel[] levels = countersByLevel.keySet().toArray(GroupLevel[]::new);

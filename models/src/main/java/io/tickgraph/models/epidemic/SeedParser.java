@@ -11,6 +11,7 @@ import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexView;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Parses {@code seeds}. An instance parses the entries of one tick, so that they select different people. */
 final class SeedParser {
@@ -30,9 +32,9 @@ final class SeedParser {
     private final List<Seeding.Seed> seeds = new ArrayList<>();
     private final List<Consumer<Vertex>> checks = new ArrayList<>();
     private final Set<Long> listedIds = new HashSet<>();
-    private final List<CountGroup> countGroups = new ArrayList<>();
+    private final Map<String, CountGroup> countGroups = new LinkedHashMap<>();
 
-    /** The people whom all {@code count} seeds with one filter select. */
+    /** The people whom the {@code count} seeds with one filter have selected so far. */
     private record CountGroup(PersonFilter filter, Sample selected) {}
 
     private SeedParser(Configuration configuration, String streamName, List<SeedEntry> entries) {
@@ -42,12 +44,7 @@ final class SeedParser {
         Map<String, List<SeedEntry>> bySelector =
                 entries.stream().collect(Collectors.groupingBy(SeedEntry::parseSelector));
         bySelector.getOrDefault("ids", List.of()).forEach(this::parseIds);
-        bySelector.getOrDefault("count", List.of()).stream()
-                .collect(Collectors.groupingBy(
-                        entry -> Parameters.describeNode(entry.table().get("where")),
-                        LinkedHashMap::new,
-                        Collectors.toList()))
-                .forEach(this::parseCounts);
+        orderCounts(bySelector.getOrDefault("count", List.of())).forEach(this::parseCount);
         seeds.addAll(FractionSeeds.parseSeeds(configuration, bySelector.getOrDefault("fraction", List.of()))
                 .declareSeeds(configuration, stream, checks));
     }
@@ -149,43 +146,57 @@ final class SeedParser {
                 configuration.stage(), person -> Arrays.binarySearch(ids, person.getId()) >= 0 && filter.test(person)));
     }
 
+    /** If different filters overlap, the entries with one filter must be consecutive, since they share their candidates. */
+    private List<SeedEntry> orderCounts(List<SeedEntry> entries) {
+        Collection<List<SeedEntry>> groups = entries.stream()
+                .collect(Collectors.groupingBy(SeedParser::describeFilter, LinkedHashMap::new, Collectors.toList()))
+                .values();
+        List<PersonFilter> filters = groups.stream()
+                .map(group -> group.getFirst().parseFilter(configuration))
+                .toList();
+        boolean hasOverlap = IntStream.range(0, filters.size())
+                .anyMatch(index -> filters.subList(0, index).stream().anyMatch(filters.get(index)::mayOverlap));
+        if (!hasOverlap) {
+            return entries;
+        }
+        builder.requireCorrectedRule("'count' seeds with overlapping filters");
+        return groups.stream().flatMap(List::stream).toList();
+    }
+
+    private static String describeFilter(SeedEntry entry) {
+        return Parameters.describeNode(entry.table().get("where"));
+    }
+
     /** Entries with equal filters take consecutive ranges of one random order of the people not yet selected. */
-    private void parseCounts(String filterKey, List<SeedEntry> entries) {
-        PersonFilter filter = entries.getFirst().parseFilter(configuration);
+    private void parseCount(SeedEntry entry) {
+        Parameter count = entry.table().get("count");
+        if (entry.tick() > 0 && configuration.stage().model().get("demography").isPresent()) {
+            throw count.createError(
+                    "with demography, a 'count' after tick 0 requires 'among', the states from which to choose");
+        }
+        String filterKey = describeFilter(entry);
+        PersonFilter filter = entry.parseFilter(configuration);
+        CountGroup earlier = countGroups.remove(filterKey);
+        long offset = earlier == null ? 0 : earlier.selected.count();
         long[] excludedIds =
                 listedIds.stream().mapToLong(Long::longValue).sorted().toArray();
         Predicate<VertexView> eligible = filter.and(person -> Arrays.binarySearch(excludedIds, person.getId()) < 0);
-        List<Sample> excluded = countGroups.stream()
+        List<Sample> excluded = countGroups.values().stream()
                 .filter(group -> group.filter.mayOverlap(filter))
                 .map(CountGroup::selected)
                 .toList();
-        if (!excluded.isEmpty()) {
-            builder.requireCorrectedRule("'count' seeds with overlapping filters");
+        RandomStream order = configuration.declarations().declareStream(stream.name() + ".order" + filterKey);
+        String name = stream.name() + "." + seeds.size();
+        long end = offset + count.asLongIn(0, builder.getGraph().vertexCount() - listedIds.size() - offset);
+        Sample selected = builder.addSample(name, end, eligible, order, excluded);
+        Sample taken = offset == 0 ? null : builder.addSample(name + ".taken", offset, eligible, order, excluded);
+        seeds.add(entry.createSeed(
+                configuration.stage(),
+                person -> person.isInSample(selected) && (taken == null || !person.isInSample(taken))));
+        if (filter.conditions().length > 0 || !excluded.isEmpty()) {
+            checks.add(createSizeCheck(count, selected));
         }
-        RandomStream order = builder.addRandomStream(stream.name() + ".order" + filterKey);
-        long offset = 0;
-        for (SeedEntry entry : entries) {
-            Parameter count = entry.table().get("count");
-            if (entry.tick() > 0
-                    && configuration.stage().model().get("demography").isPresent()) {
-                throw count.createError(
-                        "with demography, a 'count' after tick 0 requires 'among', the states from which to choose");
-            }
-            String name = stream.name() + "." + seeds.size();
-            long end = offset + count.asLongIn(0, builder.getGraph().vertexCount() - listedIds.size() - offset);
-            Sample selected = builder.addSample(name, end, eligible, order, excluded);
-            Sample taken = offset == 0 ? null : builder.addSample(name + ".taken", offset, eligible, order, excluded);
-            seeds.add(entry.createSeed(
-                    configuration.stage(),
-                    person -> person.isInSample(selected) && (taken == null || !person.isInSample(taken))));
-            if (filter.conditions().length > 0 || !excluded.isEmpty()) {
-                checks.add(createSizeCheck(count, selected));
-            }
-            if (entry.index() == entries.getLast().index()) {
-                countGroups.add(new CountGroup(filter, selected));
-            }
-            offset = end;
-        }
+        countGroups.put(filterKey, new CountGroup(filter, selected));
     }
 
     private static Consumer<Vertex> createSizeCheck(Parameter count, Sample sample) {
