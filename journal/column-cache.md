@@ -28,6 +28,9 @@ update in a flat profile, a third of them dependent loads of per-state tables.
 | No timer bounds for regions that are scanned whole | b17b5b6 | 0.96 |
 | Flat progression tables and exact entries in the dwell guide | abc26a8, reverted | 1.00 |
 | A page's checksum in a register during write-back | Not committed | 1.01 |
+| No calls or short loops in the exact wake draws | 6f54e72 | 0.98 |
+| Hand-unrolled combination of 16-bit timer matches | Not committed | 1.00 |
+| Batches of 136 or 512 vertices instead of 256 | Not committed | 1.02, 1.00 |
 | Write-back of changed values only, when a vaccination wakes everyone | 732f0e8 | 0.96 |
 
 The cache and the inlining need each other. With direct access and forced inlining, updates fell from 23% to 18% of the
@@ -40,8 +43,9 @@ C2 compiles a model's methods before the loop, and then refuses to inline them b
 model's package and so also serves jars. Forced inlining still stops at C2's node limit, as it does for `realistic`. A
 directive that kept the phases of a tick apart did not lower C2's time (5.5 s without, 6.0 s with), and is not used.
 
-A tick in which a vaccination wakes everyone and changes almost nothing is 1.2 to 1.3 times slower than at 5bd9ed4. Loading
-and writing back the cache are 12% of it. Finding the changed values with `Arrays.mismatch` and loading consecutive vertices
+A tick in which a vaccination wakes everyone and changes almost nothing is 1.35 times slower than at 5bd9ed4. Loading
+and writing back the cache are 12% of it, and the model's vaccination code, which has gained features, grew from 21% to 38%.
+ Finding the changed values with `Arrays.mismatch` and loading consecutive vertices
 without their indexes gave 0.99, and were not kept.
 
 ## Output

@@ -153,12 +153,14 @@ final class SignalLists {
     }
 
     private void sortSignals(int slot, int count) {
+        // After a bit flip in a set of vertices, the slot may not have been grouped.
+        int start = Objects.checkFromIndexSize(UnsafeApi.getInt(starts.getAddress(slot)), count, groupedCount);
         sortedMessages = IntArrays.grow(sortedMessages, count, 0);
         sortBuffer = IntArrays.grow(sortBuffer, count, 0);
-        long address = buffers.messagesByTarget.getAddress()
-                + (long) UnsafeApi.getInt(starts.getAddress(slot)) * Integer.BYTES;
+        long address = buffers.messagesByTarget.getAddress() + (long) start * Integer.BYTES;
         for (int index = 0; index < count; index++) {
-            sortedMessages[index] = UnsafeApi.getInt(address + (long) index * Integer.BYTES);
+            sortedMessages[index] =
+                    Objects.checkIndex(UnsafeApi.getInt(address + (long) index * Integer.BYTES), messageCount);
         }
         if (count > 1) {
             System.arraycopy(sortedMessages, 0, sortBuffer, 0, count);
