@@ -8,6 +8,9 @@ import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.storage.BlobFiles;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
 
 /** A user who uploads the graph, submits a run and perhaps a fork and an export, and repeats each step until it is done. */
 final class SimulatedClient {
@@ -85,8 +89,7 @@ final class SimulatedClient {
         for (RunRecord run : cluster.commitLog.getState().runs()) {
             var hashes = new long[workload.expectedOutputHashes.length];
             for (Archive.OutputPart part : run.archive().outputParts()) {
-                ByteBuffer content =
-                        ByteBuffer.wrap(Objects.requireNonNull(world.blobContents.get(BlobFiles.getPath(part.blob()))));
+                ByteBuffer content = ByteBuffer.wrap(decompressPart(part));
                 while (content.hasRemaining()) {
                     int tick = content.getInt(content.position() + Integer.BYTES);
                     var rows = new byte
@@ -100,6 +103,15 @@ final class SimulatedClient {
                     Arrays.equals(hashes, workload.expectedOutputHashes),
                     () -> "Outputs: run " + run.id() + " has wrong rows in tick "
                             + Arrays.mismatch(hashes, workload.expectedOutputHashes));
+        }
+    }
+
+    private byte[] decompressPart(Archive.OutputPart part) {
+        byte[] stored = Objects.requireNonNull(world.blobContents.get(BlobFiles.getPath(part.blob())));
+        try (var input = new GZIPInputStream(new ByteArrayInputStream(stored))) {
+            return input.readAllBytes();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         }
     }
 

@@ -8,16 +8,20 @@ import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.zip.GZIPInputStream;
 
 /**
  * Reads the output parts of one run, in any order. A part is a sequence of records: the big-endian integers shard, tick
- * and length, then that many bytes of {@link io.tickgraph.engine.TickResult#output}.
+ * and length, then that many bytes of {@link io.tickgraph.engine.TickResult#output}. It is compressed with gzip,
+ * unless release 0.1.0 wrote it.
  */
 public final class OutputParts {
+    private static final int BUFFER_BYTES = 64 << 10;
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
     private final OutputSink sink;
@@ -33,7 +37,20 @@ public final class OutputParts {
      * @throws IOException if the part is malformed, or repeats a shard and tick that was already read
      */
     public void readPart(InputStream part, ModelDefinition model, int lastTick) throws IOException {
-        var input = new BufferedInputStream(part);
+        var input = new BufferedInputStream(part, BUFFER_BYTES);
+        input.mark(1);
+        // A record starts with the high byte of its shard, which is 0.
+        boolean isCompressed = input.read() > 0;
+        input.reset();
+        readRecords(
+                isCompressed ? new BufferedInputStream(new GZIPInputStream(input, BUFFER_BYTES)) : input,
+                model,
+                lastTick);
+        // The source may verify its hash at its end.
+        input.transferTo(OutputStream.nullOutputStream());
+    }
+
+    private void readRecords(InputStream input, ModelDefinition model, int lastTick) throws IOException {
         for (byte[] bytes = input.readNBytes(HEADER_BYTES); bytes.length > 0; bytes = input.readNBytes(HEADER_BYTES)) {
             ByteBuffer header = ByteBuffer.wrap(checkLength(bytes, HEADER_BYTES));
             int shard = header.getInt();

@@ -11,7 +11,6 @@ import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.replica.RunDirectory;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.CheckpointFile;
-import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -22,6 +21,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,21 @@ public final class JobRunner {
     private long snapshotBytesInProgress;
     /** The replay for which an executor was last discarded. */
     private @Nullable Key replayKey;
+
+    /** Compressing rows costs less than the traffic that it saves; see journal/background-traffic.md. */
+    private static final class FastGzipOutputStream extends GZIPOutputStream {
+        FastGzipOutputStream(OutputStream target) throws IOException {
+            super(target, 64 << 10);
+            def.setLevel(Deflater.BEST_SPEED);
+        }
+
+        /** Leaves the target open. */
+        @Override
+        public void close() throws IOException {
+            finish();
+            def.end();
+        }
+    }
 
     private record Key(Report.Sender sender, long jobId, List<Integer> shards) {}
 
@@ -184,7 +200,8 @@ public final class JobRunner {
 
     private static void writeOutputs(OutputStream target, List<Integer> shards, List<List<RetainedRows>> chunks)
             throws IOException {
-        var output = new DataOutputStream(new BufferedOutputStream(target));
+        var compressed = new FastGzipOutputStream(target);
+        var output = new DataOutputStream(compressed);
         for (int index = 0; index < shards.size(); index++) {
             for (RetainedRows rows : chunks.get(index)) {
                 rows.verifyChecksum();
@@ -195,7 +212,7 @@ public final class JobRunner {
                 output.write(chunk.rows());
             }
         }
-        output.flush();
+        output.close();
     }
 
     private void storeBlob(Key key, LocalBlobs.Content content, Consumer<Optional<Throwable>> onEnd) {
