@@ -13,8 +13,9 @@ the shard with the oldest checkpoint has caught up.
 | Followers execute the log to keep their own checkpoints current | Not built: it doubles the executors' CPU time, which bounds the tick |
 | A checkpoint after 100 ms of execution instead of 250 | Rejected; see below |
 | **The light shards of a worker checkpoint in rounds** | Chosen. The oldest of eight staggered checkpoints is nearly a whole interval old, and that of a round half an interval on average. Small shards are checkpointed somewhat more often |
-| **No turn for a follower that cannot take over** | The followers downloaded checkpoints in turn, and substitutes and paused followers took turns too |
-| **Both followers download every checkpoint** | Replaced the previous row; see below |
+| **No turn for a follower that cannot take over** | Chosen. The followers downloaded checkpoints in turn, and substitutes and paused followers took turns too |
+| Both followers download every checkpoint (6f13962) | Reverted; see below |
+| **An interval that grows with the checkpoint's size** | Chosen, although it lengthens takeovers |
 
 Two smaller changes shorten the time from the replay to the commit. The first tick that a new primary executes is verified and
 sent at once, and a log that was idle may be synced twice in succession. A successor gets each record at once, so a handover
@@ -38,3 +39,16 @@ Four local workers with four shards each did not show the gain of rounds: median
 and 0.40 s with them, at eight pauses per run. The fresher checkpoint was younger (109 ticks against 128), but with three
 workers left, the planner mostly had to choose the other follower (174 against 152). With every checkpoint on both followers,
 the median was 0.29 s.
+
+## The cost of fresher checkpoints
+
+We estimated that sending to both followers adds 45 KB per worker and tick. On the real machines, checkpoints then were 163 KB,
+36% of a worker's traffic: rounds and slow tasks had shortened the interval to 57 ticks, not the 110 that we assumed. In
+`realistic` a worker sent 4.5 MB per tick, and ticks took 140 ms. Its checkpoints hold 0.7 MB of state and, in a local run, 3 to
+11 MB of unsealed output rows.
+
+Followers take turns again, and the interval is Young's: the square root of a checkpoint's cost, at 40 ns per byte, times 8 s
+between faults. The size counts the rows that are unsealed now, so checkpoints tend to follow a seal. By calculation that is
+410 ms and under a third of those bytes for the main job. This trades the goal for the commit gap against the wall time.
+
+Leaving the rows out of checkpoints was not built. A checkpoint could then replace the log only after the next seal.

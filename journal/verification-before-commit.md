@@ -15,7 +15,7 @@ and the run failed. Copies of graph files were hashed when they were read, and n
 
 Records left a worker every 100 ms before. That timer now starts a round in which each primary verifies when it is idle, or
 after one more tick, and the records leave when the round ends. Large records, ticks above 50 ms and the final tick are
-verified at once.
+verified at once. The rounds later became turns; see `background-traffic.md`.
 
 A failed check discards the uncommitted ticks of all shards, because other shards have consumed batches that may be wrong.
 The existing change for that counts a second fault as a recurrence and fails the run. Its rule could not be altered, since
@@ -35,6 +35,11 @@ when it started.
 
 The replay compares positions, which cover signals and output rows as well as the digest. A flip that changes a committed
 batch but no digest therefore fails the run too. Continuing would need a second history for committed ticks.
+
+## Cost
+
+In CPU profiles of two workers of the main job, verifying the state took 2.0% of the compute threads' time. The scrub took
+another 0.8% on a background thread, with a checkpoint every 250 ms of execution.
 
 ## Tests
 
