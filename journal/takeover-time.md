@@ -28,7 +28,7 @@ change was measured alone except the interval.
 
 | Build | Pauses | Longest replay of a takeover, median ticks | Gap: median, worst |
 |---|--:|--:|---|
-| 9051c80 | 16 | 128; 111 if the fresher follower had been chosen | 0.39 s, 1.15 s |
+| 9051c80 | 16 | 128; 113 if the fresher follower had been chosen | 0.39 s, 1.15 s |
 | 2ef62b9: rounds, no turn for substitutes | 13 | 59 | 0.28 s, 0.44 s |
 | The same with 100 ms | 13 | | 0.26 s, 0.60 s |
 
