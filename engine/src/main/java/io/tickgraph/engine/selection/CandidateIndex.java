@@ -90,6 +90,7 @@ final class CandidateIndex {
                         ? state.getLastCohortRank(globals, index - 1)
                         : -1);
         int[] cohortsByRank = sortCohorts(computeTickKey(globals));
+        classes.markAccessed(0, graph.getVertexCount()); // A few cohorts touch every page.
         IntStream.rangeClosed(0, Arrays.stream(lastRanks).max().orElseThrow()).forEach(rank -> {
             boolean hasCandidate = false;
             for (int classIndex = 0; classIndex < classCount; classIndex++) {
@@ -97,7 +98,7 @@ final class CandidateIndex {
             }
             if (hasCandidate) {
                 cohorts.visitCohort(cohortsByRank[rank], vertex -> {
-                    int lastRank = lastRanks[getClass(vertex) + 1];
+                    int lastRank = lastRanks[(int) classes.get(vertex)];
                     if (rank < lastRank || (rank == lastRank && isSelected(globals, vertex))) {
                         vertices.set(vertex);
                     }

@@ -25,7 +25,7 @@ record Members(
     }
 
     /** Returns a uniform value in [0, 1) that is the same in every tick. */
-    static double drawConstant(RandomStream stream, VertexView person) {
+    private static double drawConstant(RandomStream stream, VertexView person) {
         return RandomStream.toUnitInterval(stream.draw(person.getId(), 0, 0));
     }
 

@@ -19,15 +19,10 @@ record Rollout(
         @Nullable Sample recipients,
         Timing timing) implements Vaccination {
     /** Spreads the doses over the active ticks. */
-    record Timing(
-            int startTick,
-            int rolloutTicks,
-            RandomStream rolloutStream,
-            double probability,
-            RandomStream uptakeStream) {
-        boolean isDue(Vertex person) {
-            int delayTicks = (int) (Members.drawConstant(rolloutStream, person) * rolloutTicks);
-            return person.getTick() - startTick >= delayTicks && person.drawDouble(uptakeStream) < probability;
+    record Timing(int startTick, int rolloutTicks, long rolloutKey, double probability, RandomStream uptakeStream) {
+        boolean hasReachedEarliestTick(Vertex person) {
+            double quantile = RandomStream.toUnitInterval(RandomStream.drawWithKey(rolloutKey, person.getId()));
+            return person.getTick() - startTick >= (int) (quantile * rolloutTicks);
         }
     }
 
@@ -40,7 +35,7 @@ record Rollout(
         var timing = new Timing(
                 Vaccination.findStartTick(entry),
                 table.get("rollout").asIntIn(1, Integer.MAX_VALUE, 1),
-                entry.declareStream(configuration, "rollout"),
+                entry.declareStream(configuration, "rollout").computeTickKey(0, 0),
                 table.get("probability").asDoubleIn(0, 1, 1),
                 entry.declareStream(configuration, "uptake"));
         if (timing.rolloutTicks > 1 && timing.startTick > entry.parseTicks().firstTick()) {
@@ -65,11 +60,13 @@ record Rollout(
 
     @Override
     public long vaccinatePerson(Vertex person, int state, long change) {
-        boolean isDue = activity.isActiveFor(person)
+        // Everyone is visited, so the conditions that reject most people come first.
+        boolean isDue = dose.hasEffect(person, change)
+                && timing.hasReachedEarliestTick(person)
                 && dose.isEligible(person, change == StateChange.NONE ? state : StateChange.getState(change))
-                && dose.hasEffect(person, change)
+                && person.drawDouble(timing.uptakeStream) < timing.probability
                 && (recipients == null ? members.test(person) : person.isInSample(recipients))
-                && timing.isDue(person);
+                && activity.isActiveFor(person);
         return isDue ? dose.giveDose(person, change) : change;
     }
 }
