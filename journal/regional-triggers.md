@@ -31,5 +31,10 @@ stored checkpoints contain the masks.
 ## Inactive interventions
 
 The edge function looped over all closures, and each had a trigger. A closure without a threshold is a function of the
-tick, so it now has no trigger, and the list for a tick is computed once per process. Before the first closure and after
-the last, signals are only counted. Runs stored by 0.1.0 still declare their triggers, since their logs hash them.
+tick, so it now has no trigger, and the list for a tick is computed once per process. Runs stored by 0.1.0
+still declare their triggers, since their logs hash them.
+
+Commit 41ca181 also only counted the signals before the first closure and after the last, which made 2,500 future
+closures free. It was reverted. A fork cannot apply new layer factors or contact states to counted signals, so 10 of 16
+random forks in an outside check differed from 0.1.0, which was right. The differential test had missed it, because its
+forks change only seeds and interventions. A scenario's first closure therefore still makes all its signals individual.

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tickgraph.api.Column;
 import io.tickgraph.api.GroupTrigger;
 import io.tickgraph.api.ModelDefinition;
-import io.tickgraph.api.Trigger;
 import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.GlobalPlan;
 import io.tickgraph.engine.ShardExecutor;
@@ -157,9 +156,7 @@ class CapacityTest extends ModelTestBase {
                 ModelRun.createScenario(9, VACCINATION, "interventions=" + closures),
                 createGraph(1, List.of()).getManifest(),
                 new byte[0]);
-        assertEquals(
-                List.of("detailed_signals"),
-                model.triggers().stream().map(Trigger::name).toList());
+        assertEquals(List.of(), model.triggers());
     }
 
     private static long[] executeSetup(GlobalPlan plan, List<ShardExecutor> executors, long[] initialGlobals) {

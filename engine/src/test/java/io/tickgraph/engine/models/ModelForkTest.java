@@ -119,6 +119,20 @@ class ModelForkTest extends ModelTestBase {
                         "interventions=[{" + after + "}]"));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            interventions=[{type='closure', start=25, end=30}] | layer_factors=[{layers='home', factor=5}]
+            `` | transmissions.2={from='S', to='R', contact='E', probability=0}
+            """)
+    void appliesChangedTransmissionAsWithIndividualSignals(String parentOverride, String forkOverride)
+            throws IOException {
+        Graph graph = createGraph(2000, generateRandomEdges(2000, 10_000));
+        assertEquals(
+                computeForkDigests(
+                        graph, InterventionTest.SEIRS + "outputs.transitions=true", parentOverride, forkOverride),
+                computeForkDigests(graph, InterventionTest.SEIRS, parentOverride, forkOverride));
+    }
+
     @Test
     void startsNewThresholdForReplacedIntervention() throws IOException {
         Graph graph = createGraph(2000, generateRandomEdges(2000, 10_000));

@@ -5,7 +5,7 @@ import io.tickgraph.api.Vertex;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sending side of transmission. While all signals are equivalent, they have the type {@code counted}, without
+ * The sending side of transmission. If all signals are equivalent, they have the type {@code counted}, without
  * payload; otherwise {@code detailed}. {@link Infection} gives the same result for both.
  */
 record Contagion(
@@ -13,27 +13,27 @@ record Contagion(
         BySendingTick<Restrictions> restrictions,
         SignalType counted,
         BySendingTick<SignalType> detailed,
-        DetailedTicks detailedTicks,
+        boolean sendsDetailed,
         PersonFactor infectivity,
         @Nullable Variants variants) {
     /** Updates the wake flag and the repeating broadcast after a change of state or isolation. */
     void updateSignals(Vertex person, int previousState, int state) {
         if (table.isSusceptible(state) != table.isSusceptible(previousState)) {
-            person.setWakeOnSignal(getSentType(person), table.isSusceptible(state));
+            person.setWakeOnSignal(getSentType(), table.isSusceptible(state));
         }
         if (table.isContagious(state)) {
             startSending(person, state);
         } else if (table.isContagious(previousState)) {
-            person.stopBroadcast(getSentType(person));
+            person.stopBroadcast(getSentType());
         }
     }
 
     /** Sets the wake flag for the initial state. */
     void initializeSignals(Vertex person, int initialState) {
-        person.setWakeOnSignal(getSentType(person), table.isSusceptible(initialState));
+        person.setWakeOnSignal(getSentType(), table.isSusceptible(initialState));
     }
 
-    /** Derives all wake flags and broadcasts again, after a change of the parameters or of the sent type. */
+    /** Derives all wake flags and broadcasts again, for the parameters of a fork. */
     void resetSignals(Vertex person, int state) {
         resetType(person, state, counted);
         resetType(person, state, detailed.current());
@@ -46,12 +46,12 @@ record Contagion(
         person.stopBroadcast(type);
     }
 
-    private SignalType getSentType(Vertex person) {
-        return detailedTicks.containsTick(person.getTick()) ? detailed.current() : counted;
+    private SignalType getSentType() {
+        return sendsDetailed ? detailed.current() : counted;
     }
 
     private void startSending(Vertex person, int state) {
-        if (!detailedTicks.containsTick(person.getTick())) {
+        if (!sendsDetailed) {
             person.startBroadcast(counted);
             return;
         }

@@ -62,19 +62,26 @@ public final class EpidemicModel implements Model {
         Variants variants = Variants.parseVariants(configuration);
         var types = SignalTypes.declareTypes(configuration, table, trial, function, tracing, variants);
 
+        // This holds for the whole run: a fork needs the individual signals of its tick to apply new parameters to
+        // them.
+        boolean sendsDetailed = transitions != null
+                || table.classCount() > 1
+                || table.dependsOnLayer()
+                || !function.strength().isUniform()
+                || restrictions.current().readsLayer();
         var contagion = new Contagion(
                 table,
                 restrictions,
                 types.counted(),
                 types.detailed(),
-                DetailedTicks.declareTicks(configuration, table, function, transitions != null),
+                sendsDetailed,
                 PersonFactor.parseFactor(configuration, stage.model().get("infectivity"), "infectivity"),
                 variants);
         return new EpidemicProgram(
                 disease.initialState(),
                 fields,
                 Progression.declareProgression(builder, disease, fields, variants),
-                Infection.declareInfection(builder, contagion, fields, trial),
+                Infection.declareInfection(builder, stage, contagion, fields, trial),
                 ScheduledEvents.declareEvents(configuration),
                 CaseResponse.declareResponse(configuration, testing, isolationRules, tracing, types.tracing()),
                 configuration.counting(),

@@ -60,9 +60,7 @@ record EpidemicProgram(
         if (demography != null) {
             change = demography.applyDueEvent(person, state, change);
         }
-        if (infection.contagion().detailedTicks().isBoundary(person.getTick())) {
-            infection.contagion().resetSignals(person, state);
-        }
+
         if (change != StateChange.NONE) {
             applyChange(person, state, change);
         } else {

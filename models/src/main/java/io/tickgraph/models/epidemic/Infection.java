@@ -5,6 +5,7 @@ import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Vertex;
+import java.util.Arrays;
 
 /** The receiving side of transmission. One draw against the summed hazard decides whether a person is infected. */
 record Infection(
@@ -13,16 +14,37 @@ record Infection(
         PersonFactor susceptibility,
         RandomStream infectionStream,
         RandomStream infectorStream,
-        RandomStream outcomeStream) {
+        RandomStream outcomeStream,
+        BySendingTick<Integer> countedClass) {
     static Infection declareInfection(
-            ModelBuilder builder, Contagion contagion, PersonFields fields, InfectionTrial trial) {
+            ModelBuilder builder, Stage stage, Contagion contagion, PersonFields fields, InfectionTrial trial) {
         return new Infection(
                 contagion,
                 fields,
                 trial.susceptibility(),
                 trial.stream(),
                 builder.addRandomStream("infector"),
-                builder.addRandomStream("outcome"));
+                builder.addRandomStream("outcome"),
+                new BySendingTick<>(stage.firstTick(), 0, findInheritedClass(builder, stage, contagion.table())));
+    }
+
+    /** Returns the contact class of the signals that a fork's parent only counted: that of its first contact state. */
+    private static int findInheritedClass(ModelBuilder builder, Stage stage, TransmissionTable table) {
+        Stage parent = stage.parent();
+        if (parent == null || parent.disease().transmissions().isEmpty()) {
+            return 0;
+        }
+        int contactClass = parent.disease().transmissions().stream()
+                .flatMapToInt(transmission -> transmission.contact().stream())
+                .sorted()
+                .flatMap(state -> Arrays.stream(table.contactClasses()[state]))
+                .filter(index -> index != TransmissionTable.NO_CLASS)
+                .findFirst()
+                .orElse(TransmissionTable.NO_CLASS);
+        if (contactClass != 0 && table.classCount() > 0) {
+            builder.requireCorrectedRule("the contact state of the signals in transit at a fork");
+        }
+        return contactClass;
     }
 
     /** Returns the {@link StateChange} that the signals of the previous tick cause. */
@@ -33,7 +55,10 @@ record Infection(
         }
         int signalCount = person.getSignalCount(contagion.counted());
         if (signalCount > 0) {
-            return drawFromCounted(person, outcomes[0], signalCount);
+            int contactClass = countedClass.getRules(person.getTick() - 1);
+            return contactClass == TransmissionTable.NO_CLASS
+                    ? StateChange.NONE
+                    : drawFromCounted(person, outcomes[contactClass], signalCount);
         }
         signalCount = person.getSignalCount(getDetailedType(person));
         return signalCount > 0 ? drawFromDetailed(person, outcomes, signalCount) : StateChange.NONE;

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,12 @@ record SignalTypes(SignalType counted, BySendingTick<SignalType> detailed, BySen
         var tracing = new ArrayList<>(List.of(declareTracing.apply(1)));
         SignalType counted = builder.addSignalType("contact", 0)
                 .deliverToWakingOnly()
-                .wakeWithProbability(trial.stream(), trial.computeHazardBound(table, 0))
+                .wakeWithProbability(
+                        trial.stream(),
+                        IntStream.range(0, table.classCount())
+                                .mapToDouble(contactClass -> trial.computeHazardBound(table, contactClass))
+                                .max()
+                                .orElse(0))
                 .buildCombined();
         var detailed = new ArrayList<>(List.of(declareDetailed.apply(Exposure.PAYLOAD_BYTES)));
         for (Stage stage : configuration.stage().listLineage()) {
