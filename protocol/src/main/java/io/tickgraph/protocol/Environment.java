@@ -39,6 +39,11 @@ public interface Environment extends TaskSubmitter {
     /** Returns the bytes accepted for {@code address} and not yet written to its socket. */
     long getQueuedBytes(String address);
 
+    /** Like {@link #getQueuedBytes}, without the messages that the batches and log records of {@code runId} overtake. */
+    default long getQueuedBytesForRun(String address, long runId) {
+        return getQueuedBytes(address);
+    }
+
     /** Returns lanes whose tasks may block indefinitely without occupying another's threads. Idle threads end by themselves. */
     default TaskSubmitter createSeparateLanes() {
         return this;
@@ -49,7 +54,7 @@ public interface Environment extends TaskSubmitter {
 
     /** The kinds of task, each with its own threads or priority. */
     enum Lane {
-        /** Ticks. One thread per core; tasks start in submission order. */
+        /** Ticks. One thread per core; tasks start in submission order, except across {@link CpuShare}s. */
         COMPUTE,
         /** Replays that no tick waits for. One thread per core, at the priority of {@link #BACKGROUND}. */
         BACKGROUND_COMPUTE,

@@ -2,7 +2,14 @@ package io.tickgraph.protocol;
 
 /** A record that one process sends to another. Neither side modifies it, or its arrays, after it is sent. */
 public interface Message {
-    /** Returns the traffic class. A message may overtake messages of a later class, but not of its own. */
+    long NO_RUN_ID = 0;
+
+    /** Runs share a connection equally for the classes {@code BATCH} and {@code LOG}. */
+    default long getRunId() {
+        return NO_RUN_ID;
+    }
+
+    /** Returns the traffic class. A message may overtake its run's messages of a later class, but not of its own. */
     default Priority getPriority() {
         return Priority.TICK;
     }

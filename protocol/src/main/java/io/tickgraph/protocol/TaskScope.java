@@ -12,15 +12,18 @@ import org.jspecify.annotations.Nullable;
 public final class TaskScope implements Environment {
     private final Environment parent;
     private final TaskSubmitter lanes;
+    private final long runId;
     private volatile boolean isClosed;
     private int pendingCount;
     private @Nullable Runnable onDrained;
 
     public TaskScope(Environment parent) {
-        this(parent, parent);
+        this(parent, parent, Message.NO_RUN_ID);
     }
 
-    public TaskScope(Environment parent, TaskSubmitter lanes) {
+    /** With a {@code runId}, {@link #getQueuedBytes(String)} omits bulk data and the traffic of other runs. */
+    public TaskScope(Environment parent, TaskSubmitter lanes, long runId) {
+        this.runId = runId;
         this.lanes = lanes;
         this.parent = parent;
     }
@@ -117,7 +120,9 @@ public final class TaskScope implements Environment {
 
     @Override
     public long getQueuedBytes(String address) {
-        return parent.getQueuedBytes(address);
+        return runId == Message.NO_RUN_ID
+                ? parent.getQueuedBytes(address)
+                : parent.getQueuedBytesForRun(address, runId);
     }
 
     @Override

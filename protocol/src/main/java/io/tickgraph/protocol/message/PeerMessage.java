@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.message;
 
 import io.tickgraph.protocol.Message;
+import io.tickgraph.protocol.state.Priority;
 import io.tickgraph.storage.ByteRanges;
 import io.tickgraph.storage.CheckpointLayout;
 import io.tickgraph.storage.LogPosition;
@@ -12,6 +13,11 @@ import java.util.OptionalLong;
 /** A message between the workers of a run. Content verifies it, so it carries a generation but no epoch. */
 public sealed interface PeerMessage extends Message {
     RunGeneration run();
+
+    @Override
+    default long getRunId() {
+        return run().runId();
+    }
 
     /** A run, and the number of uncommitted tails that it has discarded. */
     record RunGeneration(long runId, int generation) {}

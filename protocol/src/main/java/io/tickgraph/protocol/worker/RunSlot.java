@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.worker;
 
+import io.tickgraph.protocol.CpuShare;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.TaskScope;
@@ -22,6 +23,9 @@ import org.slf4j.LoggerFactory;
  * files, which is how the uncommitted tail is discarded.
  */
 final class RunSlot {
+    /** A run's CPU share is proportional to its memory, or to this if that is less. */
+    private static final long MIN_CPU_WEIGHT_BYTES = 256L << 20;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(RunSlot.class);
 
     private final WorkerServices services;
@@ -151,8 +155,10 @@ final class RunSlot {
     private void openGeneration(Order.Descriptor order) {
         WorkerSettings settings = services.settings();
         Environment environment = services.environment();
-        var scope = new TaskScope(
-                environment, order.spec().modelJar().isPresent() ? environment.createSeparateLanes() : environment);
+        var cpuShare = new CpuShare(
+                order.spec().modelJar().isPresent() ? environment.createSeparateLanes() : environment,
+                Math.max(MIN_CPU_WEIGHT_BYTES, order.spec().getRequiredMemoryBytes()));
+        var scope = new TaskScope(environment, cpuShare, runId);
         var generation = new Generation(
                 RunDescription.create(order, settings.clusterId()),
                 scope,

@@ -2,6 +2,7 @@ package io.tickgraph.server.transport;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tickgraph.protocol.CpuShare;
 import io.tickgraph.protocol.Environment.Lane;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +28,7 @@ final class LaneExecutors implements AutoCloseable {
     /** Shorter than the time after which an idle worker collects its garbage, so that this frees the threads' buffers. */
     private static final Duration IDLE_COMPUTE_THREAD_TIMEOUT = Duration.ofSeconds(8);
 
+    private final FairTaskQueue fairTasks = new FairTaskQueue(System::nanoTime);
     private final ComputePool computePool;
     private final ComputePool backgroundComputePool;
     private final ExecutorService logPool = createElasticPool(LOG_THREAD_COUNT, createThreadFactory("log-", 0));
@@ -49,6 +51,11 @@ final class LaneExecutors implements AutoCloseable {
                 threadCount, threadCount, IDLE_THREAD_TIMEOUT_SECONDS, SECONDS, new LinkedBlockingQueue<>(), factory);
         pool.allowCoreThreadTimeOut(true);
         return pool;
+    }
+
+    void executeFairly(CpuShare share, Runnable task) {
+        fairTasks.addTask(share, task);
+        computePool.execute(fairTasks::runNextTask);
     }
 
     void executeTask(Lane lane, Runnable task) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.protocol.CpuShare;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.Node;
@@ -128,6 +129,11 @@ public final class NodeRuntime implements Environment, Executor, AutoCloseable {
     }
 
     @Override
+    public long getQueuedBytesForRun(String address, long runId) {
+        return transport.getQueuedBytesForRun(address, runId);
+    }
+
+    @Override
     public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
         submitTask(lanes, lane, task, onSuccess, onFailure);
     }
@@ -150,14 +156,19 @@ public final class NodeRuntime implements Environment, Executor, AutoCloseable {
             Callable<T> task,
             Consumer<T> onSuccess,
             Consumer<Throwable> onFailure) {
-        executors.executeTask(lane, () -> {
+        Runnable execution = () -> {
             try {
                 T result = task.call();
                 loop.execute(() -> onSuccess.accept(result));
             } catch (Exception | Error failure) {
                 loop.execute(() -> onFailure.accept(failure));
             }
-        });
+        };
+        if (task instanceof CpuShare.Task<T> sharedTask) {
+            executors.executeFairly(sharedTask.share(), execution);
+        } else {
+            executors.executeTask(lane, execution);
+        }
     }
 
     @Override

@@ -61,6 +61,10 @@ final class Peer {
         return queue.getQueuedBytes();
     }
 
+    long getQueuedBytesForRun(long runId) {
+        return queue.getQueuedBytesForRun(runId);
+    }
+
     /** Returns whether a message of {@code priority}, of any size, is queued rather than dropped. */
     boolean hasCapacity(Priority priority) {
         long queuedBytes = queue.getQueuedBytes(priority);
@@ -68,11 +72,11 @@ final class Peer {
                 || (queuedBytes < MAX_QUEUED_BYTES && System.nanoTime() - progressNanos < STALL_NANOS);
     }
 
-    void enqueueMessage(Priority priority, List<ByteBuffer> segments) {
+    void enqueueMessage(Priority priority, long runId, List<ByteBuffer> segments) {
         if (queue.getQueuedBytes() == 0) {
             progressNanos = System.nanoTime();
         }
-        queue.addMessage(priority, segments);
+        queue.addMessage(priority, runId, segments);
         if (selected != null) {
             transport.requestFlush(this);
         } else if (connections.isEmpty() && !isConnectPending) {

@@ -77,10 +77,14 @@ final class Transport {
         if (peer.getAddress().equals(address)) {
             loop.execute(() -> getNode().handleMessage(address, message));
         } else if (peer.hasCapacity(message.getPriority())) {
-            peer.enqueueMessage(message.getPriority(), codec.encodeSegments(message));
+            peer.enqueueMessage(message.getPriority(), message.getRunId(), codec.encodeSegments(message));
         } else {
             logWarning(peerAddress, "dropping messages, because queuedBytes=" + peer.getQueuedBytes());
         }
+    }
+
+    long getQueuedBytesForRun(String peerAddress, long runId) {
+        return getPeer(peerAddress).resolveAlias().getQueuedBytesForRun(runId);
     }
 
     void deliverMessage(String senderAddress, ByteBuffer[] segments) {

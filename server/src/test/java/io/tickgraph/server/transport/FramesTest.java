@@ -12,6 +12,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class FramesTest {
@@ -35,6 +36,34 @@ class FramesTest {
     }
 
     @Test
+    void keepsTheOrderOfEachRunAndClass() {
+        byte[] stream = generateStream(200, 300_000, 3);
+        readStream(stream, stream.length);
+        assertEquals(200, received.stream().filter(Payload::isIntact).count());
+        received.stream()
+                .collect(Collectors.groupingBy(
+                        payload -> payload.priority() + " " + payload.sequence() % 3,
+                        Collectors.mapping(Payload::sequence, Collectors.toList())))
+                .values()
+                .forEach(sequences -> assertEquals(sequences.stream().sorted().toList(), sequences));
+    }
+
+    @Test
+    void logRecordsOvertakeTheBatchesOfAnotherRun() {
+        var queue = new SendQueue();
+        queue.addMessage(
+                Priority.BATCH, 1, Payload.CODEC.encodeSegments(Payload.generate(Priority.BATCH, 0, 5_000_000)));
+        assertEquals(0, queue.getQueuedBytesForRun(2));
+        queue.addMessage(Priority.LOG, 2, Payload.CODEC.encodeSegments(Payload.generate(Priority.LOG, 1, 100)));
+        ByteBuf buffer = Unpooled.buffer(2 * Frames.MAX_PAYLOAD_BYTES);
+        queue.writeFrames(buffer);
+        readStream(ByteBufUtil.getBytes(buffer), 1000);
+        assertEquals(
+                List.of(Priority.LOG), received.stream().map(Payload::priority).toList());
+        assertEquals(queue.getQueuedBytes(), queue.getQueuedBytesForRun(1));
+    }
+
+    @Test
     void neverDeliversAlteredMessage() {
         int rejectedCount = 0;
         for (int iteration = 0; iteration < 5000; iteration++) {
@@ -52,6 +81,10 @@ class FramesTest {
     }
 
     private byte[] generateStream(int messageCount, int maxMessageBytes) {
+        return generateStream(messageCount, maxMessageBytes, 1);
+    }
+
+    private byte[] generateStream(int messageCount, int maxMessageBytes, int runCount) {
         var queue = new SendQueue();
         var stream = new ByteArrayOutputStream();
         ByteBuf buffer = Unpooled.buffer(Frames.HEADER_BYTES + Frames.MAX_PAYLOAD_BYTES);
@@ -60,6 +93,7 @@ class FramesTest {
                 Priority priority = List.of(Priority.values()).get(random.nextInt(Frames.PRIORITY_COUNT));
                 queue.addMessage(
                         priority,
+                        1 + sequence % runCount,
                         Payload.CODEC.encodeSegments(
                                 Payload.generate(priority, sequence, random.nextInt(maxMessageBytes))));
             }
