@@ -64,6 +64,10 @@ so those defaults chased noise. They are now 8 s, 6 and 5 s. Weighting each work
 sixth power mean, changed the replays of three traces by under 1% either way, and was dropped. A few workers are last in
 most ticks of any few seconds, but having been last in 300 ticks correlates only 0.1 to 0.2 with being last in the next 200.
 
+With `realistic`, whose ticks took 145 ms, a handover cost a whole tick too, so the costs now grow with the tick time. In
+the replay of that trace, migrations fell from 504 to 238 and the tick from 181 to 175 ms. The replay has since charged
+one mean tick per handover; the table above charged 25 ms.
+
 The model of a worker's time schedules whole shards on its cores, averaged with perfectly divisible work. Its gain was
 not measured by itself. The former rule for stragglers is gone: time that a worker's executors do not explain is a term
 of its estimate, so the same descent empties a worker that stalls.

@@ -30,7 +30,7 @@ final class PlacementReplay {
     private static final long TRANSIT_NANOS = 3 * MILLISECOND_NANOS;
     private static final double EXCHANGE_NANOS_PER_PEER = 0.15 * MILLISECOND_NANOS;
     private static final long SUSPICION_NANOS = 70 * MILLISECOND_NANOS;
-    private static final long HANDOVER_NANOS = 25 * MILLISECOND_NANOS;
+
     private static final long MIGRATION_NANOS = 8 * MILLISECOND_NANOS;
     private static final long TOPOLOGY_COPY_NANOS = 50 * MILLISECOND_NANOS;
 
@@ -121,7 +121,8 @@ final class PlacementReplay {
         if (!plan.migratedShards().isEmpty()) {
             migrationCount += plan.migratedShards().cardinality();
             handoverCount++;
-            stallNanos += HANDOVER_NANOS;
+            // In real traces, a handover costs about one mean tick.
+            stallNanos += slowestNanos / tick;
         }
         nowNanos += (long) stallNanos;
         placement = plan.placement();

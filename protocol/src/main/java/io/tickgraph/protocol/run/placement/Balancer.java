@@ -19,6 +19,9 @@ final class Balancer {
     /** Beside a shard's members, only this many of the least busy workers are considered for it. */
     private static final int MAX_NEW_TARGET_COUNT = 3;
 
+    /** The policy's costs hold for tick times up to this. A handover repeats ticks, so with longer ones it costs more. */
+    private static final double NOMINAL_TICK_NANOS = 20.0 * MILLISECOND_NANOS;
+
     private static final int MIN_MOVE_LIMIT = 4;
     private static final int SHARDS_PER_MOVE = 10;
 
@@ -26,6 +29,7 @@ final class Balancer {
     private final Occupancy occupancy;
     private final MigrationPolicy policy;
     private final WorkerScore score;
+    private final double costFactor;
     private final Map<String, Term> terms = new LinkedHashMap<>();
 
     /** One worker's term of the norm, with the terms that adding or removing a shard would give. */
@@ -40,6 +44,13 @@ final class Balancer {
         occupancy = new Occupancy(view, placement);
         score = new WorkerScore(view, occupancy);
         view.getWorkers().forEach(this::updateTerm);
+        double[] tickNanos = view.getWorkers().stream()
+                .filter(worker -> getTerm(worker).shards().length > 0)
+                .mapToDouble(worker ->
+                        view.load().estimateTickNanos(worker, getTerm(worker).shards(), -1, -1))
+                .sorted()
+                .toArray();
+        costFactor = Math.max(1, tickNanos[(tickNanos.length - 1) / 2] / NOMINAL_TICK_NANOS);
     }
 
     /** Returns the shards that get a successor. */
@@ -79,7 +90,7 @@ final class Balancer {
                 totalGainNanos += bestGainNanos;
             }
         }
-        return totalGainNanos > policy.handoverCostNanos() ? changed : List.of();
+        return totalGainNanos > costFactor * policy.handoverCostNanos() ? changed : List.of();
     }
 
     private List<Move> listMoves() {
@@ -116,7 +127,7 @@ final class Balancer {
     private Move createMove(int shard, WorkerState source, WorkerState target) {
         // A member fetches the state in any case, and a replay on an idle worker delays no tick.
         boolean isMember = occupancy.getMemberShards(target).contains(shard);
-        double costNanos = policy.moveCostNanos() * (isMember ? 1 : 2)
+        double costNanos = costFactor * policy.moveCostNanos() * (isMember ? 1 : 2)
                 + (isMember && view.holdsTopology(target, shard) ? 0 : score.estimateTransferNanos(target, shard))
                 + (getTerm(target).shards().length == 0 && !view.getSize(shard).isHeavy()
                         ? 0
