@@ -49,7 +49,7 @@ child JVM, behind the unchanged `ShardExecutor` interface. Built-in models stay 
 | Transport | The child's pipes need a multiplexing thread on each side. Shared memory needs its own wake-ups and a way to notice a dead peer | A Unix socket per concurrent call. The child's thread takes the caller's priority and CPU |
 | Graph file | Shared memory gets no huge pages under the default `shmem_enabled=never`, and a mapped file can change | The child copies it, and the worker frees its own copy |
 | Threads | Replacing blocked threads of the shared pool is the old mechanism. Unlimited threads behind a semaphore would count waiting as execution time, which placement reads | A jar's run has its own lanes |
-| CPU of a loop | A timeout would fail slow, correct models | A call that takes over 5 s gets a nice value 10 higher |
+| CPU of a loop | A timeout would fail slow, correct models | A call that uses 5 s of CPU gets a nice value 10 higher. With elapsed time, the first rule, a cold JVM on a saturated machine could qualify; takeovers took 12 to 34 s there |
 | A crash | Reporting it as a fault of its tick would mark committed ticks as suspect when a standby crashes, and a leak never recurs at one tick | The worker restarts the child, and counts crashes itself |
 
 The alternatives were not built.

@@ -36,6 +36,7 @@ final class ConnectionPool implements AutoCloseable {
         private final ThreadScheduling scheduling;
         private final int childThreadId;
         private int busyCheckCount;
+private long startCpuMillis;
         private boolean isOverdue;
 
         private Connection(MessageChannel<Request, Reply> channel, ThreadScheduling scheduling, int childThreadId) {
@@ -49,8 +50,7 @@ final class ConnectionPool implements AutoCloseable {
         this.childInput = new DataOutputStream(childInput);
     }
 
-    Connection acquireConnection() {
-        ThreadScheduling scheduling = ThreadScheduling.getCurrent();
+    Connection acquireConnection(ThreadScheduling scheduling) {
         synchronized (this) {
             // The thread that was used last has its buffers in the CPU's cache.
             for (int index = idleConnections.size() - 1; index >= 0; index--) {
@@ -77,13 +77,17 @@ final class ConnectionPool implements AutoCloseable {
         }
     }
 
-    /**
-     * Lowers the priority of each call that this method has found running {@code maxCheckCount} times. Counting instead of
-     * timing keeps a pause of the worker from making a call overdue.
-     */
-    synchronized void deprioritizeOverdueCalls(int maxCheckCount) {
+    /** Lowers the priority of each call that has used {@code maxCpuMillis}. Elapsed time would also grow on a busy machine. */
+    synchronized void deprioritizeOverdueCalls(long maxCpuMillis) {
         for (Connection connection : busyConnections) {
-            if (++connection.busyCheckCount == maxCheckCount) {
+            // Most calls end before their second check, and need no read under the lock.
+            if (connection.isOverdue || ++connection.busyCheckCount < 2) {
+                continue;
+            }
+            long cpuMillis = readCpuMillis(connection.childThreadId);
+            if (connection.busyCheckCount == 2) {
+                connection.startCpuMillis = cpuMillis;
+            } else if (cpuMillis - connection.startCpuMillis >= maxCpuMillis) {
                 connection.isOverdue = true;
                 ThreadScheduling.lowerPriority(connection.childThreadId, OVERDUE_NICE_INCREMENT);
             }
@@ -107,6 +111,16 @@ final class ConnectionPool implements AutoCloseable {
             }
         } catch (IOException exception) {
             throw new MessageChannel.DisconnectedException(exception);
+        }
+    }
+
+    /** Returns the user time of a thread, or 0 if it has ended or the system is not Linux. */
+    private static long readCpuMillis(int threadId) {
+        try {
+            String stat = Files.readString(Path.of("/proc/" + threadId + "/task/" + threadId + "/stat"));
+            return 10 * Long.parseLong(stat.substring(stat.lastIndexOf(')')).split(" ", -1)[12]);
+        } catch (IOException _) {
+            return 0;
         }
     }
 

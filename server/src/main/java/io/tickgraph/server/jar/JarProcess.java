@@ -1,5 +1,6 @@
 package io.tickgraph.server.jar;
 
+import io.tickgraph.server.transport.ThreadScheduling;
 import io.tickgraph.protocol.worker.heap.HeapBudget;
 import io.tickgraph.protocol.worker.heap.TaskAdmission;
 import java.io.IOException;
@@ -26,6 +27,8 @@ final class JarProcess {
             HeapBudget.computeMaxShardBytes(Runtime.getRuntime().maxMemory());
 
     private static final long MAX_UNRESERVED_REPLY_BYTES = 1 << 20;
+
+    private static final ThreadScheduling DEFAULT_SCHEDULING = new ThreadScheduling(0, -1);
 
     /** 128 plus SIGHUP, SIGINT, SIGKILL or SIGTERM. */
     private static final Set<Integer> EXTERNAL_SIGNAL_STATUSES = Set.of(129, 130, 137, 143);
@@ -62,7 +65,8 @@ final class JarProcess {
      * @throws MessageChannel.DisconnectedException if the process has ended
      */
     Reply executeRequest(Request request, InputStream input, OutputStream target) throws IOException {
-        ConnectionPool.Connection connection = connections.acquireConnection();
+        // Every shard waits for the program, even if a background thread happens to load it.
+        ConnectionPool.Connection connection = connections.acquireConnection(request instanceof Request.LoadProgram ? DEFAULT_SCHEDULING : ThreadScheduling.getCurrent());
         boolean isComplete = false;
         try {
             connection.channel.sendMessage(request);
@@ -129,8 +133,8 @@ final class JarProcess {
         return new Crash(("The model's process " + reason + "\n" + output.readTail()).strip(), isExternal);
     }
 
-    void deprioritizeOverdueCalls(int maxCheckCount) {
-        connections.deprioritizeOverdueCalls(maxCheckCount);
+    void deprioritizeOverdueCalls(long maxCpuMillis) {
+        connections.deprioritizeOverdueCalls(maxCpuMillis);
     }
 
     /** Returns 0 if the process has exited or been killed, or the system is not Linux. */

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 /** Starts the child processes of a worker, and limits their memory and the CPU share of their overdue calls. */
 final class JarSupervisor implements AutoCloseable {
     private static final int CHECK_INTERVAL_MILLIS = 100;
-    private static final int OVERDUE_CALL_MILLIS = 5000;
+    private static final int OVERDUE_CALL_CPU_MILLIS = 5000;
 
     private final List<String> command;
     private final long memoryLimitBytes;
@@ -64,7 +64,7 @@ final class JarSupervisor implements AutoCloseable {
         processes.removeIf(process -> !process.isAlive());
         if (!processes.isEmpty()) {
             scheduleCheck();
-            processes.forEach(process -> process.deprioritizeOverdueCalls(OVERDUE_CALL_MILLIS / CHECK_INTERVAL_MILLIS));
+            processes.forEach(process -> process.deprioritizeOverdueCalls(OVERDUE_CALL_CPU_MILLIS));
             enforceMemoryLimit();
         }
     }
