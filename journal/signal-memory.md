@@ -37,6 +37,18 @@ Single runs on two workers with 2 threads each, on a busy machine. The dense run
 | The same | 128 MiB | 38 s; the earlier rule paused it | 1.0 GB |
 | A jar that sends 96 bytes on each of 9 million edges in one tick | 256 MiB | 18 s | 1.3 GB |
 
+## What failed
+
+The five runs later failed twice, at a load average near 100 and after the young generation had been fixed at 256 MiB. The causes
+are inferred from logs and code, and the changes were measured only together. The table above precedes them.
+
+| Failure | Changes |
+|---|---|
+| `OutOfMemoryError` in the disk threads, with 152 MB queued for the peer | Evicted records were read back for followers without a bound; 8 MiB may now be in progress. Large frames wait while a queue holds 32 MiB. The budget excludes the young generation, and a run's minimum is halved while the others exceed the budget |
+| All five paused. Another trial used 3.5 of the 4 GB of disk | The log of a spilling run leaves free the sum of all runs' largest spills |
+
+A run with any spill file was also charged the whole send queues, which all runs share. It is now charged at most what it spilled.
+
 ## Limits
 
 One shard's inbox or outbox is a single array, so the rule of a twelfth remains for it. A worker refuses one above an eighth of

@@ -39,7 +39,7 @@ class SignalHeapTest {
 
     private final ScriptedEnvironment environment = new ScriptedEnvironment();
     private final OpenResources resources = new OpenResources(environment);
-    private final HeapBudget budget = new HeapBudget(4L * BUDGET_BYTES);
+    private final HeapBudget budget = new HeapBudget(8L * BUDGET_BYTES);
 
     @AfterEach
     void closeFiles() {

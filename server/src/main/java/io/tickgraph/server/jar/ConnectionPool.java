@@ -36,7 +36,7 @@ final class ConnectionPool implements AutoCloseable {
         private final ThreadScheduling scheduling;
         private final int childThreadId;
         private int busyCheckCount;
-private long startCpuMillis;
+        private long startCpuMillis;
         private boolean isOverdue;
 
         private Connection(MessageChannel<Request, Reply> channel, ThreadScheduling scheduling, int childThreadId) {

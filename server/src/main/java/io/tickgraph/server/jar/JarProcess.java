@@ -1,8 +1,8 @@
 package io.tickgraph.server.jar;
 
-import io.tickgraph.server.transport.ThreadScheduling;
 import io.tickgraph.protocol.worker.heap.HeapBudget;
 import io.tickgraph.protocol.worker.heap.TaskAdmission;
+import io.tickgraph.server.transport.ThreadScheduling;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -66,7 +66,8 @@ final class JarProcess {
      */
     Reply executeRequest(Request request, InputStream input, OutputStream target) throws IOException {
         // Every shard waits for the program, even if a background thread happens to load it.
-        ConnectionPool.Connection connection = connections.acquireConnection(request instanceof Request.LoadProgram ? DEFAULT_SCHEDULING : ThreadScheduling.getCurrent());
+        ConnectionPool.Connection connection = connections.acquireConnection(
+                request instanceof Request.LoadProgram ? DEFAULT_SCHEDULING : ThreadScheduling.getCurrent());
         boolean isComplete = false;
         try {
             connection.channel.sendMessage(request);

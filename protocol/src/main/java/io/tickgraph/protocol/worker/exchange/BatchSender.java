@@ -26,6 +26,9 @@ final class BatchSender {
     /** A larger outbox gets frames of its own. */
     private static final int MAX_COMBINED_OUTBOX_BYTES = 512 << 10;
 
+    private static final long MAX_QUEUED_BYTES = 32L << 20;
+    private static final int MAX_UNDEFERRED_FRAME_BYTES = 128 << 10;
+
     private final Environment environment;
     private final RunDescription run;
     private final CoordinatorView coordinator;
@@ -144,9 +147,12 @@ final class BatchSender {
             localReceiver.receiveOutboxes(tick, outboxes, destinations);
             return List.of();
         }
+        // A queued frame keeps its outboxes on the heap, even after they have been spilled.
+        boolean isDeferred = environment.getQueuedBytes(address) > MAX_QUEUED_BYTES
+                && BatchFrames.countBatchBytes(outboxes, destinations) > MAX_UNDEFERRED_FRAME_BYTES;
         var resident = new ArrayList<BatchFrames.Source>(outboxes.size());
         for (BatchFrames.Source source : outboxes) {
-            if (!source.outbox().isSpilled()) {
+            if (!isDeferred && !source.outbox().isSpilled()) {
                 resident.add(source);
             } else if (BatchFrames.countBatchBytes(List.of(source), destinations) > 0) {
                 spilledSender.addTransfer(address, tick, source, destinations);

@@ -113,12 +113,14 @@ public final class SignalHeap {
     private void scanHolders() {
         scanNumber++;
         var resident = new ArrayList<SpillableBytes>();
+        var spilled = new ArrayList<SpillableBytes>();
         var usedFiles = new HashSet<TemporaryFile>();
         holders.visitBuffers(buffer -> {
             if (buffer.scanNumber != scanNumber) {
                 buffer.scanNumber = scanNumber;
                 SpillableBytes.Location location = buffer.findLocation();
                 if (location != null) {
+                    spilled.add(buffer);
                     usedFiles.add(location.owner());
                 } else if (buffer.getSizeBytes() > 0) {
                     resident.add(buffer);
@@ -127,11 +129,15 @@ public final class SignalHeap {
         });
         spillFiles.stream().filter(file -> !usedFiles.contains(file)).forEach(TemporaryFile::discardFile);
         spillFiles.retainAll(usedFiles);
+        long spilledBytes =
+                spilled.stream().mapToLong(SpillableBytes::getSizeBytes).sum();
+        budget.recordSpilledBytes(runId, spilledBytes);
 
         long bufferBytes =
                 resident.stream().mapToLong(SpillableBytes::getSizeBytes).sum();
         // A queued frame shares the array of its outbox, so it adds memory only once that has been spilled.
-        long batchBytes = bufferBytes + (spillFiles.isEmpty() ? 0 : holders.countQueuedBytes());
+        // The rest of the queues belongs to other runs.
+        long batchBytes = bufferBytes + (spilledBytes == 0 ? 0 : Math.min(spilledBytes, holders.countQueuedBytes()));
         long spillThresholdBytes = shareBytes - shareBytes / 4;
         scannedBytes = batchBytes + holders.countRecordBytes();
         if (scannedBytes > spillThresholdBytes) {

@@ -49,6 +49,9 @@ public final class LogSender {
 
     private boolean hasDeferredSend;
 
+    /** The records that are being read from disk, which no send queue counts yet. */
+    private long readingBytes;
+
     private static final class Subscription {
         /** The last position sent. */
         LogPosition position;
@@ -255,6 +258,10 @@ public final class LogSender {
             records.add(record);
             sizeBytes += record.bytes().length;
         }
+        if (sizeBytes == 0 && readingBytes >= MAX_QUEUED_BYTES) {
+            scheduleSend(MIN_SEND_DELAY_NANOS);
+            return 0;
+        }
         if (sizeBytes == 0) {
             return sendFromDisk(address, shard, subscription);
         }
@@ -279,7 +286,10 @@ public final class LogSender {
                 isThrottled ? MAX_THROTTLED_MESSAGE_BYTES : MAX_MESSAGE_BYTES);
         subscription.position = pinned.positions().getLast();
         subscription.isReading = true;
+        long unpacedBytes = isThrottled ? 0 : pinned.sizeBytes();
+        readingBytes += unpacedBytes;
         Runnable finishReading = () -> {
+            readingBytes -= unpacedBytes;
             pinned.release().run();
             subscription.isReading = false;
             subscription.sendNanos = environment.getNanos();
