@@ -24,6 +24,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -51,7 +52,9 @@ final class RunViews {
         return run -> {
             RunStatus status = describeRun.apply(run);
             if (!run.isAwaitingSnapshot()) {
-                return status;
+                return findRecovery(state, run)
+                        .map(recovery -> status.withReason(status.reason() + " " + describeRecovery(describeRun.apply(recovery))))
+                        .orElse(status);
             }
             // The recomputation of a fork's first state is not listed itself.
             String reason = Stream.concat(
@@ -61,6 +64,22 @@ final class RunViews {
                     .collect(Collectors.joining(" "));
             return describeRun(run, reason.strip(), status.queuePosition());
         };
+    }
+
+    /** Returns the recomputation that {@code run} awaits after the loss of all replicas of a shard. */
+    private static Optional<RunRecord> findRecovery(ClusterState state, RunRecord run) {
+        if (run.lifecycle().getState() != RunState.PAUSED) {
+            return Optional.empty();
+        }
+        return state.getRecomputations(run.id()).stream()
+                .filter(other -> other.submission().recomputation().orElseThrow().goal() == Submission.Goal.RECOVERY)
+                .findFirst();
+    }
+
+    /** Rounds down to a multiple of 10%, because {@code tickgraph wait} prints every change of the reason. */
+    private static String describeRecovery(RunStatus recovery) {
+        long percentage = 10 * (10 * (recovery.committedTick() + 1L) / (recovery.finalTick() + 1L));
+        return ("The recomputation is " + percentage + "% complete. " + recovery.reason()).strip();
     }
 
     /** Omits the position and the reason of a queued run. */
