@@ -9,12 +9,23 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
+from pathlib import Path
 
-from local_cluster import LocalCluster, wait_until
+from local_cluster import RECOVERY_TIMEOUT_SECONDS, LocalCluster, wait_until
 
-PROCESS_FAULTS = ["pause", "kill", "empty_disk", "old_disk"]
+PROCESS_FAULTS = ["pause", "kill", "empty_disk", "old_disk", "corrupt_files"]
 VOTING_MESSAGE = re.compile("Joined the voters|starting the stored Raft member")
 JOIN_MESSAGE = re.compile("Joined the voters")
+
+
+def corrupt_files(directory: Path) -> None:
+    """Flips one bit in each of up to three files, which are selected in proportion to their size."""
+    paths = [path for path in directory.rglob("*") if path.is_file()]
+    for path in random.choices(paths, [path.stat().st_size for path in paths], k=3):
+        content = bytearray(path.read_bytes())
+        used_byte_count = max(1, len(content.rstrip(b"\0")))
+        content[random.randrange(used_byte_count)] ^= 1 << random.randrange(8)
+        path.write_bytes(content)
 
 
 class FaultInjector:
@@ -44,22 +55,35 @@ class FaultInjector:
                     self._restart_processes([name])
 
     def _wait_for_commits(self) -> None:
-        """Waits until every admitted run has committed a tick, ended or been pre-empted."""
+        """Waits until every admitted run has committed a tick, ended or been pre-empted.
 
-        def get_admitted_runs() -> set[tuple[int, int]]:
-            runs = self.cluster.get_json("/runs")
-            return {(run["run_id"], run["committed_tick"]) for run in runs if run["state"] in ("RUNNING", "PAUSED")}
+        A recomputation takes time in proportion to the run's length, so each further 10% of it restarts the timeout.
+        """
 
-        stalled_runs = get_admitted_runs()
+        def get_recomputed_percentages() -> dict[tuple[int, int], int]:
+            return {
+                (run["run_id"], run["committed_tick"]): max(
+                    map(int, re.findall(r"(\d+)% complete", run["reason"])), default=0
+                )
+                for run in self.cluster.get_json("/runs")
+                if run["state"] in ("RUNNING", "PAUSED")
+            }
 
-        def have_all_advanced() -> bool:
-            stalled_runs.intersection_update(get_admitted_runs())
-            return not stalled_runs
-
-        try:
-            wait_until("a commit of each run", have_all_advanced)
-        except TimeoutError as error:
-            raise TimeoutError(f"{error}; (run_id, committed_tick): {stalled_runs}") from error
+        percentages = get_recomputed_percentages()
+        deadlines = dict.fromkeys(percentages, time.monotonic() + RECOVERY_TIMEOUT_SECONDS)
+        while deadlines:
+            time.sleep(0.2)
+            current_percentages = get_recomputed_percentages()
+            for run in list(deadlines):
+                if run not in current_percentages:
+                    del deadlines[run]
+                elif current_percentages[run] > percentages[run]:
+                    percentages[run] = current_percentages[run]
+                    deadlines[run] = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+                elif time.monotonic() > deadlines[run]:
+                    raise TimeoutError(
+                        f"No progress for {RECOVERY_TIMEOUT_SECONDS} s at (run_id, committed_tick)={run}"
+                    )
 
     def _inject_overlapping_faults(self) -> None:
         leader = self.cluster.get_json("/cluster")["leader"]
@@ -114,7 +138,9 @@ class FaultInjector:
             if kind == "kill" or not (backup_directory / name).exists():
                 shutil.rmtree(backup_directory / name, ignore_errors=True)
                 shutil.copytree(data_directory / name, backup_directory / name)
-            if kind != "kill":
+            if kind == "corrupt_files":
+                corrupt_files(data_directory / name)
+            elif kind != "kill":
                 shutil.rmtree(data_directory / name)
             if kind == "old_disk":
                 shutil.copytree(backup_directory / name, data_directory / name)

@@ -43,7 +43,12 @@ class HistoryChecker:
         for request in self.records["request"]:
             self._check_request(request)
         for index, launcher in enumerate(reference_launchers):
-            self._check_results(launcher, self.directory / f"reference-{index}")
+            results = [
+                result
+                for result in self.records["results"]
+                if index == 0 or result["workload"]["is_supported_by_release"]
+            ]
+            self._check_results(results, launcher, self.directory / f"reference-{index}")
         for error in self.records["error"]:
             self._check_condition("no timeout, failed command or process exit", False, error["message"])
         return {
@@ -134,7 +139,7 @@ class HistoryChecker:
         if rows:
             self._record_commit(run_id, request["time"], rows[-1]["tick"])
 
-    def _check_results(self, launcher: Path, reference_directory: Path) -> None:
+    def _check_results(self, results: list[Record], launcher: Path, reference_directory: Path) -> None:
         def run_reference(result: Record) -> None:
             workload = Workload(**result["workload"])
             output_directory = reference_directory / workload.name
@@ -142,7 +147,6 @@ class HistoryChecker:
             if not (output_directory / "manifest.json").exists():
                 run_command(launcher, "reference", *workload.get_arguments(), *exports, "--output", output_directory)
 
-        results = self.records["results"]
         with ThreadPoolExecutor(3) as executor:
             list(executor.map(run_reference, {result["workload"]["name"]: result for result in results}.values()))
         for result in results:

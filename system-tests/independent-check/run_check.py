@@ -5,6 +5,7 @@ import json
 import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -51,7 +52,9 @@ def create_client_tasks(arguments: argparse.Namespace, clients: WorkloadClients)
     jar = create_workload("jar", EXAMPLES_DIRECTORY / "custom-model/scenario.toml", graph, 400, *jar_overrides)
     verified = create_workload("verified", audit_file, weighted_graph, 300, "verify=all", "model.history_words=3")
     heavy = create_workload("heavy", audit_file, graph, 100, "model.history_words=300")
+    covid = create_workload("covid", EXAMPLES_DIRECTORY / "covid.toml", weighted_graph, 400)
     return [
+        partial(clients.repeat_runs, replace(covid, is_supported_by_release=False), "normal", 10),
         partial(clients.execute_long_run, audit),
         partial(clients.execute_long_run, endemic),
         partial(clients.repeat_forks, realistic),

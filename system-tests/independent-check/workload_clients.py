@@ -19,6 +19,7 @@ class Workload:
     graph: str
     tick_count: int
     overrides: tuple[str, ...] = ()
+    is_supported_by_release: bool = True
 
     def get_arguments(self) -> list[str]:
         settings = [f"--set={override}" for override in (f"ticks={self.tick_count}", *self.overrides)]

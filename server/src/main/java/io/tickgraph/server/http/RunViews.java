@@ -53,7 +53,8 @@ final class RunViews {
             RunStatus status = describeRun.apply(run);
             if (!run.isAwaitingSnapshot()) {
                 return findRecovery(state, run)
-                        .map(recovery -> status.withReason(status.reason() + " " + describeRecovery(describeRun.apply(recovery))))
+                        .map(recovery -> status.withReason(
+                                status.reason() + " " + describeRecovery(describeRun.apply(recovery))))
                         .orElse(status);
             }
             // The recomputation of a fork's first state is not listed itself.
@@ -72,7 +73,8 @@ final class RunViews {
             return Optional.empty();
         }
         return state.getRecomputations(run.id()).stream()
-                .filter(other -> other.submission().recomputation().orElseThrow().goal() == Submission.Goal.RECOVERY)
+                .filter(other ->
+                        other.submission().recomputation().orElseThrow().goal() == Submission.Goal.RECOVERY)
                 .findFirst();
     }
 
