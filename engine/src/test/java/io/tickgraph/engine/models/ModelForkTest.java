@@ -71,6 +71,7 @@ class ModelForkTest extends ModelTestBase {
             outputs.counts.1={by='age'}     | cannot add the gauge S by [age]
             seeds.1={tick=14, state='I', count=1} | cannot add or change a seed of tick 14
             seeds.1={tick=1, every=2, end=9, state='I', ids=[1]} | cannot add or change a seed of tick 9
+            transmissions.0.layers='home'   | recorded only the number of signals
             seeds.0.count=50                | cannot add or change a seed of tick 0
             """)
     void refusesIncompatibleDeclarations(String forkOverride, String expectedMessage) throws IOException {

@@ -1,5 +1,6 @@
 package io.tickgraph.models.epidemic;
 
+import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Vertex;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,15 @@ record Contagion(
         boolean sendsDetailed,
         PersonFactor infectivity,
         @Nullable Variants variants) {
+    /** The result holds for all ticks, since a fork needs individual signals to apply new parameters to them. */
+    static boolean needsDetailed(Stage stage, GraphSchema graph, TransmissionTable table, Restrictions restrictions) {
+        return stage.model().get("outputs").get("transitions").asBooleanOr(false)
+                || table.classCount() > 1
+                || table.dependsOnLayer()
+                || !ContactStrength.parseStrength(stage, graph).isUniform()
+                || restrictions.readsLayer();
+    }
+
     /** Updates the wake flag and the repeating broadcast after a change of state or isolation. */
     void updateSignals(Vertex person, int previousState, int state) {
         if (table.isSusceptible(state) != table.isSusceptible(previousState)) {

@@ -62,13 +62,7 @@ public final class EpidemicModel implements Model {
         Variants variants = Variants.parseVariants(configuration);
         var types = SignalTypes.declareTypes(configuration, table, trial, function, tracing, variants);
 
-        // This holds for the whole run: a fork needs the individual signals of its tick to apply new parameters to
-        // them.
-        boolean sendsDetailed = transitions != null
-                || table.classCount() > 1
-                || table.dependsOnLayer()
-                || !function.strength().isUniform()
-                || restrictions.current().readsLayer();
+        boolean sendsDetailed = Contagion.needsDetailed(stage, builder.getGraph(), table, restrictions.current());
         var contagion = new Contagion(
                 table,
                 restrictions,

@@ -6,6 +6,7 @@ import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Vertex;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** The receiving side of transmission. One draw against the summed hazard decides whether a person is infected. */
 record Infection(
@@ -25,26 +26,45 @@ record Infection(
                 trial.stream(),
                 builder.addRandomStream("infector"),
                 builder.addRandomStream("outcome"),
-                new BySendingTick<>(stage.firstTick(), 0, findInheritedClass(builder, stage, contagion.table())));
+                new BySendingTick<>(stage.firstTick(), 0, findInheritedClass(builder, stage, contagion)));
     }
 
-    /** Returns the contact class of the signals that a fork's parent only counted: that of its first contact state. */
-    private static int findInheritedClass(ModelBuilder builder, Stage stage, TransmissionTable table) {
+    /** Returns the contact class of the signals that a fork's parent only counted. */
+    private static int findInheritedClass(ModelBuilder builder, Stage stage, Contagion contagion) {
         Stage parent = stage.parent();
-        if (parent == null || parent.disease().transmissions().isEmpty()) {
+        if (parent == null || contagion.table().classCount() == 0) {
             return 0;
         }
-        int contactClass = parent.disease().transmissions().stream()
-                .flatMapToInt(transmission -> transmission.contact().stream())
-                .sorted()
-                .flatMap(state -> Arrays.stream(table.contactClasses()[state]))
-                .filter(index -> index != TransmissionTable.NO_CLASS)
-                .findFirst()
-                .orElse(TransmissionTable.NO_CLASS);
-        if (contactClass != 0 && table.classCount() > 0) {
-            builder.requireCorrectedRule("the contact state of the signals in transit at a fork");
+        var parentTable = TransmissionTable.buildTable(parent.model(), parent.disease(), parent.layers());
+        if (parentTable.classCount() == 0
+                || Contagion.needsDetailed(
+                        parent,
+                        builder.getGraph(),
+                        parentTable,
+                        contagion.restrictions().inherited())) {
+            return 0;
         }
-        return contactClass;
+        int[][] classesByState = contagion.table().contactClasses();
+        int[] classes = IntStream.range(
+                        0,
+                        Math.min(
+                                classesByState.length, parent.disease().states().size()))
+                .filter(parentTable::isContagious)
+                .flatMap(state -> classesByState[state].length == 0
+                        ? IntStream.of(TransmissionTable.NO_CLASS)
+                        : Arrays.stream(classesByState[state]))
+                .distinct()
+                .toArray();
+        if (!Arrays.equals(classes, new int[1])
+                && builder.requireCorrectedRule("the contact state of the signals in transit at a fork")
+                && classes.length > 1) {
+            throw stage.model()
+                    .get("transmissions")
+                    .createError(
+                            "the fork distinguishes contact states or layers that are equivalent in its parent, which therefore recorded only the"
+                                    + " number of signals. Run the parent with outputs.transitions = true");
+        }
+        return classes[0];
     }
 
     /** Returns the {@link StateChange} that the signals of the previous tick cause. */
