@@ -29,6 +29,14 @@ class SweepResults:
         """Returns a row per run, with its fork tick and its directory."""
         return read_result_file(self.directory / "sweep.json", "runs.csv")
 
+    def read_table(self, name: str) -> pd.DataFrame:
+        """Returns the rows of an output table from all runs."""
+        return read_result_file(self.directory / "sweep.json", f"sweep-{name}.csv")
+
+    def read_cluster_runs(self) -> pd.DataFrame:
+        """Returns the rows of read_runs() that are on the cluster, with their run_id."""
+        return self.read_runs().merge(pd.read_csv(self.directory / "cluster-runs.csv"), on="directory")
+
     def read_summary(self) -> pd.DataFrame:
         """Returns a row per scenario, counter and outcome, with quantiles and paired differences."""
         return read_result_file(self.directory / "sweep.json", "summary.csv")

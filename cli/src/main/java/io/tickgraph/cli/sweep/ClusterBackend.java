@@ -16,6 +16,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -92,15 +94,25 @@ final class ClusterBackend implements RunBackend {
     }
 
     @Override
+    public Map<String, Long> findRunIds() throws IOException {
+        return mapLatestAttempts(RunStatus::hasSucceeded, RunStatus::runId);
+    }
+
+    @Override
     public Map<String, String> findSuspectTasks() throws IOException {
+        return mapLatestAttempts(RunStatus::hasSuspectTicks, RunWatcher::formatState);
+    }
+
+    private <T> Map<String, T> mapLatestAttempts(Predicate<RunStatus> isSelected, Function<RunStatus, T> mapper)
+            throws IOException {
         var latestAttempts = new TreeMap<String, RunStatus>();
         for (RunStatus run : listOwnRuns()) {
             latestAttempts.put(
                     run.requestId().substring(requestIdPrefix.length()).split("-", 2)[0], run);
         }
         return latestAttempts.entrySet().stream()
-                .filter(entry -> entry.getValue().hasSuspectTicks())
-                .collect(Collectors.toMap(Map.Entry::getKey, entry -> RunWatcher.formatState(entry.getValue())));
+                .filter(entry -> isSelected.test(entry.getValue()))
+                .collect(Collectors.toMap(Map.Entry::getKey, entry -> mapper.apply(entry.getValue())));
     }
 
     /** Deletes every run that was submitted for this output directory. */

@@ -15,4 +15,9 @@ interface RunBackend {
     default Map<String, String> findSuspectTasks() throws IOException {
         return Map.of();
     }
+
+    /** Returns the id of each task's run on a cluster, by the task's hash. */
+    default Map<String, Long> findRunIds() throws IOException {
+        return Map.of();
+    }
 }

@@ -58,7 +58,7 @@ final class SweepColumns {
         return columns;
     }
 
-    private static List<TableColumn> listRunKeyColumns(Sweep sweep) {
+    static List<TableColumn> listRunKeyColumns(Sweep sweep) {
         List<TableColumn> columns = listVariantKeyColumns(sweep);
         columns.addAll(List.of(TableColumn.ofLong("replicate"), TableColumn.ofLong("seed")));
         return columns;

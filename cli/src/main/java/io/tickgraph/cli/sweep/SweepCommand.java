@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -143,7 +144,9 @@ public final class SweepCommand implements Callable<Integer> {
         if (!suspectRuns.isEmpty()) {
             throw new IOException(suspectRuns.iterator().next() + " Repeat the command to execute it again.");
         }
-        List<GroupSummary> summaries = new SweepTables(sweep, models, outputDirectory).writeTables(runs);
+        var tables = new SweepTables(sweep, models, outputDirectory);
+        List<GroupSummary> summaries = tables.writeTables(runs);
+        tables.writeRunIds(deletesRuns ? Map.of() : backend.findRunIds());
         new SweepReport(sweep, models.getReportCounterNames())
                 .writeReport(
                         outputDirectory.resolve("report.html"),

@@ -9,11 +9,13 @@ import io.tickgraph.engine.scenario.Sweep;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Writes {@code sweep.csv}, {@code runs.csv}, {@code summary.csv} and their manifest in one pass over the runs' results. */
 final class SweepTables {
@@ -27,10 +29,12 @@ final class SweepTables {
     private final Path outputDirectory;
     private final List<String> gridKeys;
     private final int[] plottedTicks;
+    private final MergedTables mergedTables;
 
     SweepTables(Sweep sweep, SweepModels models, Path outputDirectory) {
         this.sweep = sweep;
         this.models = models;
+        mergedTables = new MergedTables(SweepColumns.listRunKeyColumns(sweep));
         this.outputDirectory = outputDirectory;
         gridKeys = List.copyOf(sweep.gridKinds().keySet());
         plottedTicks = SweepReport.selectPlottedTicks(
@@ -59,6 +63,7 @@ final class SweepTables {
             manifest.addFile("sweep.csv", ticksFile.getPartialPath(), tickColumns);
             manifest.addFile("runs.csv", runsFile.getPartialPath(), runColumns);
             manifest.addFile("summary.csv", summaryFile.getPartialPath(), summaryColumns);
+            mergedTables.writeTables(outputDirectory.resolve(MANIFEST_FILE_NAME), manifest);
             ticksFile.commitFile();
             runsFile.commitFile();
             summaryFile.commitFile();
@@ -130,8 +135,28 @@ final class SweepTables {
         return samplesByName;
     }
 
-    private static void writeRuns(CsvWriter csv, String keyFields, List<SweepRun> runs) throws IOException {
+    /** Writes {@code cluster-runs.csv}, which is apart from the other tables because those are equal on any backend. */
+    void writeRunIds(Map<String, Long> runIdsByHash) throws IOException {
+        Path path = outputDirectory.resolve("cluster-runs.csv");
+        Files.deleteIfExists(path);
+        if (runIdsByHash.isEmpty()) {
+            return;
+        }
+        try (var file = new PendingFile(path)) {
+            try (var csv = new CsvWriter(file.getPartialPath(), List.of("directory", "run_id"))) {
+                for (var entry : new TreeMap<>(runIdsByHash).entrySet()) {
+                    csv.writeEncoded(RunStore.DIRECTORY_NAME + "/" + entry.getKey());
+                    csv.writeLong(entry.getValue());
+                    csv.endRow();
+                }
+            }
+            file.commitFile();
+        }
+    }
+
+    private void writeRuns(CsvWriter csv, String keyFields, List<SweepRun> runs) throws IOException {
         for (SweepRun run : runs) {
+            mergedTables.addRun(keyFields + "," + run.replicate() + "," + run.seed(), run.directory());
             writeRunKey(csv, keyFields, run);
             csv.writeEncoded(
                     run.forkTick().isPresent() ? Integer.toString(run.forkTick().getAsInt()) : "");

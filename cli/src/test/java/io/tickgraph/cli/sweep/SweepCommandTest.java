@@ -100,6 +100,36 @@ class SweepCommandTest {
     }
 
     @Test
+    void runsEachSampleAndMergesTablesWithDifferentColumns() throws Exception {
+        Files.writeString(
+                directory.resolve("samples.csv"),
+                "\"\",\"model.seeds.0.count\"\r\n\"1\",10\r\n\"2\",30\r\n\"3\",10\r\n");
+        writeSweep("""
+                samples = "samples.csv"
+                set = { ticks = 0 }
+                scenarios = [
+                  { name = "a", set = { "model.outputs.counts" = [{ counters = "I" }] } },
+                  { name = "b", set = { "model.outputs.counts" = [{ counters = "S" }] } },
+                ]
+                """);
+        assertSweepReports("Executed 4 runs", "merged");
+        assertEquals(
+                List.of(
+                        "scenario,sample,model.seeds.0.count,replicate,seed,tick,I,S",
+                        "a,0,10,0,7,0,10,",
+                        "b,0,10,0,7,0,,1990",
+                        "a,1,30,0,7,0,30,",
+                        "b,1,30,0,7,0,,1970",
+                        "a,2,10,0,7,0,10,",
+                        "b,2,10,0,7,0,,1990"),
+                Files.readAllLines(directory.resolve("merged/sweep-counts.csv")));
+
+        writeSweep("set = { ticks = 0 }");
+        runner.assertSuccess(COMMAND + "merged");
+        assertFalse(Files.exists(directory.resolve("merged/sweep-counts.csv")));
+    }
+
+    @Test
     void resumesAfterAKillAndReusesOnlyEqualInputs() throws Exception {
         writeSweep("replicates = 300");
         Process killed = runner.startCommand(COMMAND + "resumed --parallel 1").process();

@@ -119,7 +119,12 @@ public final class ManifestFile {
         return root.has("files");
     }
 
-    Set<String> getFileNames() {
+    public List<TableColumn> getColumns(String fileName) throws IOException {
+        return List.of(MAPPER.treeToValue(
+                Objects.requireNonNull(entriesByFileName.get(fileName)).get("columns"), TableColumn[].class));
+    }
+
+    public Set<String> getFileNames() {
         return Set.copyOf(entriesByFileName.keySet());
     }
 

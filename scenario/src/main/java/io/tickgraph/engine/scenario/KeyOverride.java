@@ -38,7 +38,7 @@ record KeyOverride(List<String> keyPath, Node value) {
     }
 
     /** A shell removes quotes, so text that is no TOML value and does not start like one is a string. */
-    private static Node parseValue(String text, String location) {
+    static Node parseValue(String text, String location) {
         String document = "v=" + text;
         if (text.matches("[^\\[{\"'].*")
                 && (text.contains("#") || Toml.parse(document).hasErrors())) {

@@ -21,6 +21,7 @@ import org.tomlj.Toml;
 public final class SweepFile {
     private static final int MAX_RUN_COUNT = 100_000;
     private static final int MAX_VARIANT_COUNT = 10_000;
+    private static final String SAMPLE_COLUMN = "sample";
     private static final Set<String> SHARED_KEYS = Set.of("seed", "ticks");
     private static final Pattern NUMBER = Pattern.compile("[0-9]{1,9}");
 
@@ -47,7 +48,7 @@ public final class SweepFile {
     private Sweep parseSweep(TrackedParameter root) {
         Scenario base = applySettings(readScenario(root.get("scenario")), root.get("set"), Set.of());
         var groups = new ArrayList<Sweep.Group>();
-        for (GridPoint point : expandGrid(base, root.get("grid"), SHARED_KEYS)) {
+        for (GridPoint point : expandSamples(base, root.get("samples"), root.get("grid"))) {
             groups.add(new Sweep.Group(point.values(), point.scenario(), parseVariants(root.get("scenarios"), point)));
         }
         int replicateCount = root.get("replicates").asIntIn(1, MAX_RUN_COUNT, 1);
@@ -66,8 +67,12 @@ public final class SweepFile {
         if (!path.isPresent()) {
             throw path.createError("the key is missing; a sweep file names its scenario with scenario = \"FILE.toml\"");
         }
+        return Scenario.readFile(resolvePath(path), List.of());
+    }
+
+    private Path resolvePath(Parameter path) {
         try {
-            return Scenario.readFile(directory.resolve(path.asString()), List.of());
+            return directory.resolve(path.asString());
         } catch (InvalidPathException exception) {
             throw path.createError("invalid path: " + exception.getReason());
         }
@@ -104,6 +109,37 @@ public final class SweepFile {
         return scenario;
     }
 
+    /** Returns every combination of a sample and a point of {@code grid}. */
+    private List<GridPoint> expandSamples(Scenario base, Parameter path, Parameter grid) {
+        if (!path.isPresent()) {
+            return expandGrid(base, grid, SHARED_KEYS);
+        }
+        recordKind(SAMPLE_COLUMN, Parameter.Kind.INTEGER);
+        List<Parameter> samples = SampleFile.readSamples(resolvePath(path), MAX_VARIANT_COUNT);
+        var points = new ArrayList<GridPoint>();
+        for (int index = 0; index < samples.size(); index++) {
+            Parameter sample = samples.get(index);
+            var sampleValues = new LinkedHashMap<>(Map.of(SAMPLE_COLUMN, Integer.toString(index)));
+            for (String key : sample.getKeys()) {
+                recordKind(key, sample.get(key).getKind());
+                sampleValues.put(normalizeKey(key), formatLabel(sample.get(key)));
+            }
+            var fixedKeys = new HashSet<>(SHARED_KEYS);
+            fixedKeys.addAll(sampleValues.keySet());
+            for (GridPoint point : expandGrid(applySettings(base, sample, SHARED_KEYS), grid, fixedKeys)) {
+                var values = new LinkedHashMap<>(sampleValues);
+                values.putAll(point.values());
+                points.add(new GridPoint(values, point.scenario()));
+            }
+            checkLimit(path, points.size(), MAX_VARIANT_COUNT, "parameter combinations");
+        }
+        return points;
+    }
+
+    private void recordKind(String key, Parameter.Kind kind) {
+        gridKinds.computeIfAbsent(normalizeKey(key), _ -> new HashSet<>()).add(kind);
+    }
+
     private List<GridPoint> expandGrid(Scenario base, Parameter grid, Set<String> fixedKeys) {
         List<String> keys = listOverrideKeys(grid, fixedKeys);
         long pointCount = 1;
@@ -113,9 +149,7 @@ public final class SweepFile {
                     || values.stream().map(SweepFile::formatLabel).distinct().count() < values.size()) {
                 throw grid.get(key).createError("expected a non-empty array of distinct values");
             }
-            values.forEach(value -> gridKinds
-                    .computeIfAbsent(normalizeKey(key), _ -> new HashSet<>())
-                    .add(value.getKind()));
+            values.forEach(value -> recordKind(key, value.getKind()));
             pointCount *= values.size();
             checkLimit(grid, pointCount, MAX_VARIANT_COUNT, "parameter combinations");
         }
