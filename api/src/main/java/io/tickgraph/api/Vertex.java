@@ -22,6 +22,13 @@ public interface Vertex extends VertexState, TickView {
     void stayActive();
 
     /**
+     * Declares that before {@code dueTick}, an update has no effect if its only cause is that {@link
+     * TriggerRule.Wake#WHILE_ACTIVE} triggers which are active now remain active. An engine may skip such updates, but
+     * need not. The next update of this vertex cancels the declaration.
+     */
+    default void deferTriggerWakes(int dueTick) {}
+
+    /**
      * Sets whether signals of {@code type} wake this vertex from now on; initially they do. Signals that do not wake it
      * are still counted, and are visible if it is updated in their tick of delivery for another reason (unless
      * {@link SignalType#wakingOnly}). They are never kept for a later tick.

@@ -17,7 +17,7 @@ public interface VertexProgram {
      *   <li>a timer of the vertex equals T;
      *   <li>the vertex called {@link Vertex#stayActive} in T-1;
      *   <li>a {@link Selection} selects the vertex for T;
-     *   <li>a trigger wakes all vertices in T ({@link TriggerRule.Wake}).
+     *   <li>a trigger wakes all vertices in T ({@link TriggerRule.Wake}), unless {@link Vertex#deferTriggerWakes} applies.
      * </ul>
      */
     void update(Vertex vertex);

@@ -67,7 +67,7 @@ final class ColumnarExecutor implements ShardExecutor {
         this.shardFile = shardFile;
         graph = topology.getGraph();
         state = new ShardState(graph, model.fields(), arena);
-        schedule = new ShardSchedule(model.timers(), state, graph.getVertexCount());
+        schedule = new ShardSchedule(model, state, graph.getVertexCount(), arena);
         signals = new ShardSignals(program.signalProgram(), topology, state, arena);
         output = new OutputCollector(model, graph);
         updater = new VertexUpdater(

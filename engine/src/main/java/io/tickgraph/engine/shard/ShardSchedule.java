@@ -1,10 +1,12 @@
 package io.tickgraph.engine.shard;
 
+import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.Timer;
 import io.tickgraph.engine.TickResult;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.state.FieldColumn;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.engine.state.TimerIndex;
@@ -14,6 +16,7 @@ import java.util.List;
 final class ShardSchedule {
     private final int vertexCount;
     private final TimerIndex[] timerIndexes;
+    private final TriggerWakes triggerWakes;
 
     /** The vertices that called {@code stayActive} in the last finished tick. */
     private IndexSet requests;
@@ -21,7 +24,8 @@ final class ShardSchedule {
     /** The vertices that have called it in the current tick. */
     private IndexSet newRequests;
 
-    ShardSchedule(List<Timer> timers, ShardState state, int vertexCount) {
+    ShardSchedule(ModelDefinition model, ShardState state, int vertexCount, NativeArena arena) {
+        List<Timer> timers = model.timers();
         this.vertexCount = vertexCount;
         timerIndexes = timers.stream()
                 .map(timer -> new TimerIndex(state.addTimerColumn(timer), vertexCount))
@@ -30,6 +34,11 @@ final class ShardSchedule {
         newRequests = new IndexSet(vertexCount);
         timers.forEach(timer -> state.addCheckedState("index of timer " + timer.name(), timerIndexes[timer.index()]));
         List.of(requests, newRequests).forEach(set -> state.addCheckedState("requested updates", set));
+        triggerWakes = new TriggerWakes(model.triggers(), vertexCount, state, arena);
+    }
+
+    TriggerWakes getTriggerWakes() {
+        return triggerWakes;
     }
 
     FieldColumn getTimerColumn(Timer timer) {

@@ -122,6 +122,10 @@ final class ShardVertex implements Vertex {
         return groupDeltas.drainDeltas(contributions);
     }
 
+    GlobalsView getView() {
+        return view;
+    }
+
     int getVertexIndex() {
         return vertex;
     }
@@ -248,6 +252,13 @@ final class ShardVertex implements Vertex {
     @Override
     public void stayActive() {
         schedule.activateInNextTick(vertex);
+    }
+
+    @Override
+    public void deferTriggerWakes(int dueTick) {
+        if (view.wakesAllVertices()) {
+            schedule.getTriggerWakes().deferWakes(vertex, tick, dueTick);
+        }
     }
 
     @Override

@@ -137,6 +137,7 @@ final class VertexUpdater {
 
     void visitAllVertices(int tick, ShardVertex.Phase phase, Consumer<Vertex> visitor) {
         cursor.setPhase(phase);
+        schedule.getTriggerWakes().discardDeferrals();
         activeVertices.addRange(0, graph.getVertexCount());
         visitVertices(tick, (vertex, count) -> {
             for (int position = 0; position < count; position++) {
@@ -148,9 +149,7 @@ final class VertexUpdater {
 
     /** Executes the updates that were not early. The tick's signals must have been received. */
     void executeUpdates(GlobalsView view) {
-        if (view.wakesAllVertices()) {
-            activeVertices.addRange(0, graph.getVertexCount());
-        }
+        schedule.getTriggerWakes().addWokenVertices(view, activeVertices);
         if (earlyView == null) {
             schedule.addDueVertices(view.tick(), activeVertices);
         }
@@ -250,6 +249,9 @@ final class VertexUpdater {
             }
             // A malformed graph can address the padding of the per-vertex arrays.
             Objects.checkIndex(vertices.getValues()[vertices.getSize() - 1], graph.getVertexCount());
+            if (cursor.getView().wakesAllVertices()) {
+                schedule.getTriggerWakes().resetDeferrals(vertices, tick);
+            }
             try {
                 cursor.visitVertices(vertices.getValues(), vertices.getSize(), loop);
             } catch (Throwable failure) {

@@ -41,6 +41,7 @@ final class CorruptionTest {
                 ReferenceEquivalenceTest.formatEarlyModelTable(2),
                 ReferenceEquivalenceTest.formatEpidemicTable(0),
                 ReferenceEquivalenceTest.formatEpidemicTable(1),
+                TriggerWakesTest.formatRolloutTable(1000),
                 "name = 'signal-audit'\nhistory_words = 3",
                 "name = 'signal-audit'\nperiod = 4\nstride = 29\ncombine = false");
     }

@@ -73,6 +73,9 @@ record EpidemicProgram(
                 && person.getTick() > activations.activitiesByIndex().firstTick()) {
             activations.writeRows(person);
         }
+        if (events.defersWakes()) {
+            events.deferWakes(person);
+        }
     }
 
     @Override

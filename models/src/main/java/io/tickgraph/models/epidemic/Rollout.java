@@ -8,7 +8,7 @@ import io.tickgraph.api.Vertex;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A vaccination that visits everyone in each active tick.
+ * A vaccination that is offered to every eligible member in each active tick.
  *
  * @param recipients the members for whom a dose exists; null if all
  */
@@ -20,9 +20,26 @@ record Rollout(
         Timing timing) implements Vaccination {
     /** Spreads the doses over the active ticks. */
     record Timing(int startTick, int rolloutTicks, long rolloutKey, double probability, RandomStream uptakeStream) {
-        boolean hasReachedEarliestTick(Vertex person) {
+        /** Bounds the draws that every update of an eligible person repeats. */
+        private static final int MAX_LOOKAHEAD_TICKS = 16;
+
+        int computeEarliestTick(Vertex person) {
             double quantile = RandomStream.toUnitInterval(RandomStream.drawWithKey(rolloutKey, person.getId()));
-            return person.getTick() - startTick >= (int) (quantile * rolloutTicks);
+            return PersonFields.addTicks(startTick, (int) (quantile * rolloutTicks));
+        }
+
+        boolean acceptsDose(Vertex person, int tick) {
+            return RandomStream.toUnitInterval(uptakeStream.draw(person.getId(), tick, 0)) < probability;
+        }
+
+        /** Returns a lower bound on the next tick in which {@code person} is due. */
+        int findNextDueTick(Vertex person) {
+            int tick = Math.max(PersonFields.addTicks(person.getTick(), 1), computeEarliestTick(person));
+            int endTick = PersonFields.addTicks(person.getTick(), MAX_LOOKAHEAD_TICKS);
+            while (tick < endTick && !acceptsDose(person, tick)) {
+                tick++;
+            }
+            return tick;
         }
     }
 
@@ -60,13 +77,23 @@ record Rollout(
 
     @Override
     public long vaccinatePerson(Vertex person, int state, long change) {
-        // Everyone is visited, so the conditions that reject most people come first.
-        boolean isDue = dose.hasEffect(person, change)
-                && timing.hasReachedEarliestTick(person)
-                && dose.isEligible(person, change == StateChange.NONE ? state : StateChange.getState(change))
-                && person.drawDouble(timing.uptakeStream) < timing.probability
-                && (recipients == null ? members.test(person) : person.isInSample(recipients))
+        boolean isDue = person.getTick() >= timing.computeEarliestTick(person)
+                && timing.acceptsDose(person, person.getTick())
+                && isCandidate(person, change == StateChange.NONE ? state : StateChange.getState(change), change)
                 && activity.isActiveFor(person);
         return isDue ? dose.giveDose(person, change) : change;
+    }
+
+    @Override
+    public int findNextWakeTick(Vertex person) {
+        return activity.isTriggered(person) && isCandidate(person, person.getInt(dose.fields().state()), StateChange.NONE)
+                ? timing.findNextDueTick(person)
+                : Integer.MAX_VALUE;
+    }
+
+    private boolean isCandidate(Vertex person, int state, long change) {
+        return dose.hasEffect(person, change)
+                && dose.isEligible(person, state)
+                && (recipients == null ? members.test(person) : person.isInSample(recipients));
     }
 }

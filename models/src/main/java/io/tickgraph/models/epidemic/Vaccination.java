@@ -24,4 +24,12 @@ sealed interface Vaccination permits DailyDoses, Rollout {
 
     /** Vaccinates {@code person} if due. Returns {@code change}, or this campaign's change if there was none. */
     long vaccinatePerson(Vertex person, int state, long change);
+
+    /**
+     * Returns a lower bound on the next tick in which the campaign's trigger must wake {@code person}, if the person's
+     * fields keep their values until then.
+     */
+    default int findNextWakeTick(Vertex person) {
+        return Integer.MAX_VALUE;
+    }
 }
