@@ -47,9 +47,12 @@ record Section(MemorySegment segment, long address, long maxOffset) {
                 sum += getIndexedValue(source + (long) lane * GraphShard.TARGET_BYTES, valuesAddress, indexMask);
             }
         }
-        for (; source != end; source += GraphShard.TARGET_BYTES) {
-            sum += getIndexedValue(source, valuesAddress, indexMask);
-        }
+        // Masking the lanes past the end is cheaper than a branch that cannot be predicted.
+        for (int lane = 1; lane < SUM_BLOCK_LENGTH; lane++) {
+                long mask = (source - end) >> (Long.SIZE - 1);
+                sum += getIndexedValue(source, valuesAddress, indexMask & mask) & mask;
+                source += GraphShard.TARGET_BYTES;
+            }
         return sum;
     }
 
