@@ -49,10 +49,10 @@ record Section(MemorySegment segment, long address, long maxOffset) {
         }
         // Masking the lanes past the end is cheaper than a branch that cannot be predicted.
         for (int lane = 1; lane < SUM_BLOCK_LENGTH; lane++) {
-                long mask = (source - end) >> (Long.SIZE - 1);
-                sum += getIndexedValue(source, valuesAddress, indexMask & mask) & mask;
-                source += GraphShard.TARGET_BYTES;
-            }
+            long mask = (source - end) >> (Long.SIZE - 1);
+            sum += getIndexedValue(source, valuesAddress, indexMask & mask) & mask;
+            source += GraphShard.TARGET_BYTES;
+        }
         return sum;
     }
 

@@ -8,7 +8,6 @@ import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.GraphShard;
-import io.tickgraph.graph.Prefetcher;
 import java.util.Objects;
 
 /** Finds the vertices whose wake flag is on and whose draw of a {@link RandomWake} is below their sum of units. */
@@ -105,12 +104,15 @@ final class WakeFilter {
         long tickKey = computeTickKey(tick);
         boolean drawsInBulk = prefersBulkDraws(signalCount);
         int wordCount = nonWaking.getWordCount();
+        IndexSet targets = counts.getTargets();
         for (int word = counts.findNextWord(0); word < wordCount; word = counts.findNextWord(word + BLOCK_WORD_COUNT)) {
             int first = output.getSize();
             int endWord = Math.min(wordCount, word + BLOCK_WORD_COUNT);
-            if (drawsInBulk) {
+            if (targets != null) {
+                listSparseRecipients(targets, word, endWord, output);
+            } else if (drawsInBulk) {
                 drawInBulk(tick, word, endWord, output);
-            } else if (supportsBulkDraws && counts.isDense()) {
+            } else if (supportsBulkDraws) {
                 WakeDraws draws = Workspace.getCurrent().wakeDraws;
                 draws.clearDraws((endWord - word) * Long.BYTES);
                 listCandidates(draws, word, endWord, output);
@@ -130,20 +132,21 @@ final class WakeFilter {
                 && graph.getVertexCount() - nonWaking.countMembers() > minCount;
     }
 
-    private void listRecipients(int firstWord, int endWord, IndexList output) {
-        // The end of the output serves as scratch space for a prefetch of the counts.
+    /** Like {@link #listRecipients}, but reads only the counts of {@code targets}. */
+    private void listSparseRecipients(IndexSet targets, int firstWord, int endWord, IndexList output) {
+        IndexList members = Workspace.getCurrent().positions;
+        targets.listWords(firstWord, endWord, members);
         int size = output.getSize();
-        for (int word = firstWord; word < endWord; word = counts.findNextWord(word + 1)) {
-            output.append(word);
+        int[] values = output.resize(size + members.getSize());
+        for (int index = 0; index < members.getSize(); index++) {
+            int vertex = members.getValues()[index];
+            values[size] = vertex;
+            size += Long.signum(counts.getTargetCount(vertex)) & ~nonWaking.getBit(vertex);
         }
-        Prefetcher.getCurrent()
-                .touchElements(
-                        counts.getAddress(0),
-                        counts.getAddress(Long.SIZE) - counts.getAddress(0),
-                        output.getValues(),
-                        size,
-                        output.getSize());
         output.resize(size);
+    }
+
+    private void listRecipients(int firstWord, int endWord, IndexList output) {
         for (int word = firstWord; word < endWord; word = counts.findNextWord(word + 1)) {
             output.appendBits(word << IndexSet.WORD_SHIFT, counts.findPositive(word) & ~nonWaking.getWord(word));
         }

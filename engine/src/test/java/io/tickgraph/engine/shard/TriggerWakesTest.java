@@ -58,7 +58,8 @@ final class TriggerWakesTest {
                             ReferenceEquivalenceTest.describeTick(deferring.executeNextTick(), true));
                     restored.reloadShard(0, program);
                 }
-                assertArrayEquals(CaptureTest.writeCapture(restored, false), CaptureTest.writeCapture(deferring, false));
+                assertArrayEquals(
+                        CaptureTest.writeCapture(restored, false), CaptureTest.writeCapture(deferring, false));
             }
         }
     }

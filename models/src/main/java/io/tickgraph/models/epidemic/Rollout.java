@@ -86,7 +86,8 @@ record Rollout(
 
     @Override
     public int findNextWakeTick(Vertex person) {
-        return activity.isTriggered(person) && isCandidate(person, person.getInt(dose.fields().state()), StateChange.NONE)
+        return activity.isTriggered(person)
+                        && isCandidate(person, person.getInt(dose.fields().state()), StateChange.NONE)
                 ? timing.findNextDueTick(person)
                 : Integer.MAX_VALUE;
     }

@@ -4,7 +4,8 @@ import io.tickgraph.api.Vertex;
 import java.util.stream.Stream;
 
 /** Seeds and vaccinations: the changes that neither a signal nor a dwell time causes. */
-record ScheduledEvents(Seeding seeding, TickCache<Vaccination[]> vaccinations, boolean occursAfterTickZero, boolean defersWakes) {
+record ScheduledEvents(
+        Seeding seeding, TickCache<Vaccination[]> vaccinations, boolean occursAfterTickZero, boolean defersWakes) {
     static ScheduledEvents declareEvents(Configuration configuration) {
         Seeding seeding = SeedParser.declareSeeding(configuration);
         Vaccination[] vaccinations = InterventionEntry.listEntries(configuration.stage(), "vaccination").stream()
@@ -12,7 +13,8 @@ record ScheduledEvents(Seeding seeding, TickCache<Vaccination[]> vaccinations, b
                 .toArray(Vaccination[]::new);
         Stage stage = configuration.stage();
         boolean seedsInEveryTick = SeedEntry.listEntries(stage).stream()
-                .anyMatch(entry -> entry.isPeriodic() && entry.parseTicks(stage.calendar()).periodTicks() == 1);
+                .anyMatch(entry ->
+                        entry.isPeriodic() && entry.parseTicks(stage.calendar()).periodTicks() == 1);
         return new ScheduledEvents(
                 seeding,
                 TickCache.indexByTick(vaccinations, Vaccination::activity),
