@@ -44,3 +44,25 @@ many vertices send, so a reservation follows the measured use after 64 ticks. do
   progress, and kept them.
 - Runs that are storing their final state cannot be pre-empted, and a sweep of short runs always has some. By reasoning, that could starve a large
   run, so backfilling stops while such runs are all that it waits for.
+
+## Sharing a machine
+
+Reservations were not enough. On 32 machines of 2 cores, a high-priority run beside 20 others committed its first tick after 1.1 to 1.4 s, but the
+main job had 0.02 to 0.03 of its rate beside careless runs (`benchmarks/driver/sharing.py`). The code had three couplings:
+
+| Coupling | Change |
+|---|---|
+| Compute tasks were first in, first out, so each light tick waited for a whole dense tick | Fair queueing by measured time, weighted by memory |
+| A connection sent all batches before any log record, whatever their runs | Equal bytes per run, with the same order within a run |
+| A run sent no log records while 8 MiB of any run were queued | Only its own bytes count |
+
+Only the first was measured by itself: `endemic` beside `dense` with `combine = false`, each with 1 million people, on two compute threads of a busy
+host, over three intervals of 8 s.
+
+| Compute queue | `endemic`, ticks/s | `dense`, ticks/s |
+|---|--:|--:|
+| First in, first out | 2.7 to 2.8 | 2.6 to 2.7 |
+| Fair for tick tasks only | 5.3 to 6.8 | 2.6 to 2.7 |
+| Fair for all of a run's compute tasks | 90 to 91 | 1.2 to 1.6 |
+
+The second row was the first attempt. A shard's other tasks, such as a capture, still waited behind the dense tick and held up the shard.

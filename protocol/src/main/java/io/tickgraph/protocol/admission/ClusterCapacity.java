@@ -23,6 +23,9 @@ final class ClusterCapacity {
     /** After this many ticks a run has shown its traffic, and its use limits its reservation. */
     private static final int MEASURED_TICK_COUNT = 64;
 
+    /** Logs overshoot their limits while checkpoints are paced. */
+    private static final double DISK_SLACK_FACTOR = 1.25;
+
     /** A machine with less disk is not expected to hold a replica. */
     private static final long MIN_USABLE_DISK_BYTES = 1 << 20;
 
@@ -90,7 +93,7 @@ final class ClusterCapacity {
                 Math.max(
                         run.submission().admission().minDiskBytes(),
                         run.getSpec().sumStateBytes()),
-                Math.min(run.getSpec().estimateDiskBytes(), limitBytes));
+                Math.min((long) (DISK_SLACK_FACTOR * run.getSpec().estimateDiskBytes()), limitBytes));
     }
 
     long measureDiskBytes(RunRecord run) {

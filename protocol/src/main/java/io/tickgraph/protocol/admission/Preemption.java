@@ -126,14 +126,25 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) 
         return hasPrecedence(state, run, other)
                 || other.lifecycle().isPausedByUser()
                 || timers.isStalledFor(other, isRecoveryOfOther ? 0 : STALL_TIMEOUT_NANOS)
-                || isOversized(other);
+                || isOversized(other)
+                || yieldsExcessDisk(run, other);
     }
 
     private boolean mayDiscardReplicas(ClusterState state, RunRecord run, RunRecord other) {
         boolean hasFilledDisks = timers.isStalledFor(other, STALL_TIMEOUT_NANOS)
                 && capacity.measureDiskBytes(other) > capacity.getDiskDemand(other) * capacity.getCopyCount(other);
         return isCheapToRecompute(other)
-                && (hasPrecedence(state, run, other) || other.getCommittedTick() < 0 || hasFilledDisks);
+                && (hasPrecedence(state, run, other)
+                        || other.getCommittedTick() < 0
+                        || hasFilledDisks
+                        || yieldsExcessDisk(run, other));
+    }
+
+    /** Runs that were suspended for their disk use would otherwise wait for each other's space. */
+    private static boolean yieldsExcessDisk(RunRecord run, RunRecord other) {
+        return other.lifecycle().isSuspended()
+                && other.submission().admission().minDiskBytes() > 0
+                && (run.submission().admission().minDiskBytes() == 0 || run.id() < other.id());
     }
 
     private boolean isOversized(RunRecord run) {

@@ -4,6 +4,7 @@ import io.tickgraph.protocol.directory.WorkerSelector;
 import io.tickgraph.protocol.state.Activity;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.GraphRecord;
+import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.Submission;
@@ -142,8 +143,10 @@ final class Reservations {
     /** A machine holds at most one copy of each shard. */
     private long sumUsableDiskBytes(RunRecord run, int[] machineIndexes) {
         long copyBytes = getDiskDemand(run);
+        boolean areFilesCounted = run.lifecycle().suspension() == Lifecycle.Suspension.REPLICAS;
         return Arrays.stream(machineIndexes)
-                .mapToLong(index -> Math.clamp(getFreeDiskBytes(index, run), 0, copyBytes))
+                .mapToLong(index ->
+                        Math.clamp(areFilesCounted ? freeDiskBytes[index] : getFreeDiskBytes(index, run), 0, copyBytes))
                 .sum();
     }
 

@@ -164,8 +164,14 @@ final class RunSlot {
                 scope,
                 new OpenResources(environment),
                 new CoordinatorSession(scope, order.spec(), settings.identity(), order.run(), coordinatorAddress));
-        var directory =
-                new RunDirectory(scope, services.disk(), generation.resources(), services.freeDiskBytes(), runId);
+        var directory = new RunDirectory(
+                scope,
+                services.disk(),
+                generation.resources(),
+                () -> Math.max(
+                        0,
+                        services.freeDiskBytes().getAsLong() - services.heap().getSpillReserveBytes(runId)),
+                runId);
         state = new Recovering(generation);
         scope.submit(
                 Environment.Lane.DISK,

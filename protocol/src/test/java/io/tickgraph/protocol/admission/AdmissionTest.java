@@ -143,7 +143,7 @@ class AdmissionTest {
 
     @Test
     void reservesDiskThatRunsHaveNotWrittenYet() {
-        IntStream.range(0, 3).forEach(_ -> submitRun("", Priority.NORMAL, 1, 150));
+        IntStream.range(0, 3).forEach(_ -> submitRun("", Priority.NORMAL, 1, 120));
         assertReason(scheduleRuns(), 3, "disk");
         assertActiveRuns(1, 2);
         diskBytesByRun.putAll(Map.of(1L, 300 * MIB, 2L, 300 * MIB));
@@ -214,6 +214,19 @@ class AdmissionTest {
         fixture.applyCommand(new Command.DeleteRun(2));
         scheduleRuns();
         assertActiveRuns(1);
+    }
+
+    @Test
+    void runsThatWereSuspendedForDiskDoNotDeadlockBesideAnEndlessRun() {
+        IntStream.range(0, 2).forEach(_ -> submitRun(1));
+        submitRun("", Priority.NORMAL, 1, 20);
+        scheduleRuns();
+        diskBytesByRun.putAll(Map.of(1L, 490 * MIB, 2L, 490 * MIB));
+        IntStream.range(0, 3).forEach(_ -> resolveOvercommitAfter(20));
+        assertActiveRuns(3);
+        scheduleRuns();
+        assertActiveRuns(1, 3);
+        assertEquals(Lifecycle.Suspension.REPLICAS, getSuspension(2));
     }
 
     @Test
