@@ -1,5 +1,8 @@
 # Deferred edge functions
 
+The cache described here, and its handling of exceptions, were replaced; see `incremental-signals.md` and
+`edge-function-failures.md`.
+
 `realistic` should cost at most twice as much per signal as `endemic`. It cost 4.7 times as much, and 7 times after `endemic`
 had become faster. Two thirds of its tick were delivery: for each shard it loaded the rows, weights and layers of 37,000
 sources, evaluated the edge function for about 100,000 susceptible recipients and stored those signals. Few of them were ever

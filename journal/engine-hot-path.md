@@ -1,5 +1,7 @@
 # The engine's hot path
 
+The incremental counts that are rejected here later replaced the target cache; see `incremental-signals.md`.
+
 The goal was a tick no slower than a hand-written Java kernel that has no digest, no model API and no batches. The
 first correct engine needed about three times the kernel's time. This round brought it to 1.3 to 1.6 times;
 `engine-memory-traffic.md` continues from there.

@@ -1,5 +1,7 @@
 # Halving the executor's cost
 
+The target caches described here were replaced; see `incremental-signals.md`.
+
 The main job was bound by its executors: about 900 core-ms per tick on one large machine and 1,500 on the 2-vCPU machines
 of the cluster. The goal was half of that, which would also beat the Java kernel. The result is 0.70 on an idle machine and
 0.60 on a saturated one, or 1.1 times the kernel: both goals are missed. Digests and `endemic`'s batches are unchanged.
