@@ -127,24 +127,24 @@ class UserModelTest extends SystemTestBase {
     @Test
     void continuesOtherRunsBesideModelWithInfiniteLoop() throws Exception {
         TestRun healthy = startAuditRun(1, 3);
-        // A shard verifies its ticks, which lets them commit, while it waits for another. The delays ensure that for
-        // tick 29.
-        String updateStatement = """
-                if (vertex.getId() == (vertex.getTick() == 29 ? 0 : vertex.getTick() == 30 ? 3999 : -1)) {
-                    try { Thread.sleep(2000); } catch (InterruptedException _) {}
-                }
-                if (vertex.getTick() == 31) { %s }
-                """.formatted(INFINITE_LOOP);
-        TestRun looping = submitRun(createJarWorkload(buildFaultyJar("", updateStatement), "FaultyModel"));
+        Path jar = buildFaultyJar(
+                "long loopTick = builder.getParameters().get(\"loop_tick\").asLong();",
+                "if (vertex.getTick() == loopTick) {" + INFINITE_LOOP + "}");
+        // A looping executor cannot verify its last ticks, so only a fork has a known committed tick when the loop
+        // starts.
+        TestRun parent =
+                submitRun(createJarWorkload(jar, "FaultyModel").withOverrides("model.loop_tick=-1", "ticks=29"));
+        parent.waitForState(RunState.COMPLETED);
+        long loopingId = Long.parseLong(cluster.runCommand(
+                        "fork", parent.id(), "--tick", 29, "--set", "model.loop_tick=30", "--set", "ticks=100")
+                .strip());
         Polling.waitUntil(
                 "the awaited shard in the status",
-                () -> cluster.getClient().getRun(looping.id()).reason(),
-                reason -> reason.matches("Tick 31 .*shard.*"));
+                () -> cluster.getClient().getRun(loopingId).reason(),
+                reason -> reason.matches("Tick 30 .*shard.*"));
 
         healthy.waitForProgress();
-        looping.waitForTick(29);
-        assertTrue(List.of(29, 30)
-                .contains(cluster.getClient().cancelRun(looping.id()).committedTick()));
+        assertEquals(29, cluster.getClient().cancelRun(loopingId).committedTick());
         assertRunContinues(healthy);
         Polling.waitUntil(
                 "the exit of the model processes", () -> listModelProcesses().isEmpty());
