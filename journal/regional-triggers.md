@@ -38,3 +38,15 @@ Commit 41ca181 also only counted the signals before the first closure and after 
 closures free. It was reverted. A fork cannot apply new layer factors or contact states to counted signals, so 10 of 16
 random forks in an outside check differed from 0.1.0, which was right. The differential test had missed it, because its
 forks change only seeds and interventions. A scenario's first closure therefore still makes all its signals individual.
+
+CPU ms per tick of `endemic`, engine alone: one thread, 2 million people, ticks 201 to 350, three rounds of concurrent
+runs on a loaded machine.
+
+| Future closures | CPU ms per tick |
+|--:|--:|
+| 0 | 17.3, 19.3, 26.1 |
+| 1 | 48.4, 38.5, 44.1 |
+| 2,500 | 52.3, 45.4, 46.2 |
+
+The reverted design took 16.2, 19.4 and 20.2 with 2,500 closures, against 18.6, 19.8 and 19.9 with none, on an earlier
+engine.

@@ -29,7 +29,6 @@ the same engine.
 | Scenario | Signals per tick | Before | After |
 |---|--:|--:|--:|
 | `endemic`, weights ignored | 3.8 M | 17.6, 19.1, 18.1, 17.3, 17.0, 19.5 | 18.6, 19.8, 19.9, 19.4, 15.7, 19.7 |
-| The same with 2,500 future closures, with the reverted counting of `regional-triggers.md` | 3.8 M | | 16.2, 19.4, 20.2 |
 | `realistic` | 3.8 M | 93, 90, 81 | 84, 93, 80 |
 | `covid`, ticks 270 to 345, capacities doubled | 4.6 M | | 212, 232, 192 |
 
