@@ -76,40 +76,46 @@ final class ReverseIndex {
     private void buildIndex(EdgeBatch batch) {
         starts.allocateElements();
         sources.allocateElements();
+        int[] positions = countEdges(batch);
+        int start = 0;
+        for (int vertex = 0; vertex < positions.length; vertex++) {
+            int count = positions[vertex];
+            positions[vertex] = start;
+            starts.set(vertex, start);
+            start += count;
+        }
+        starts.set(positions.length, Objects.checkIndex(start, edgeCount + 1));
         int sourceCount = remote ? graph.getGroupCount() : graph.getVertexCount();
         for (int first = 0; first < sourceCount; first += batch.rowCount) {
             batch.selectRange(remote, first, sourceCount);
             batch.loadEdges(graph);
-            countEdges(batch.targets, batch.targetCount);
+            insertEdges(batch.targets, batch.findTargetRows(), batch.targetCount, first, positions);
         }
-        int end = 0;
-        for (int vertex = 0; vertex <= graph.getVertexCount(); vertex++) {
-            end += starts.get(vertex);
-            starts.set(vertex, end);
+    }
+
+    /** Returns the number of edges into each vertex. */
+    private int[] countEdges(EdgeBatch batch) {
+        int[] counts = new int[graph.getVertexCount()];
+        for (int edge = 0; remote && edge < edgeCount; edge++) {
+            counts[graph.getIncomingTarget(graph.getLocalEdgeCount() + edge)]++;
         }
-        Objects.checkIndex(end, edgeCount + 1);
-        for (int first = 0; first < sourceCount; first += batch.rowCount) {
-            batch.selectRange(remote, first, sourceCount);
+        for (int first = 0; !remote && first < counts.length; first += batch.rowCount) {
+            batch.selectRange(false, first, counts.length);
             batch.loadEdges(graph);
-            insertEdges(batch.targets, batch.findTargetRows(), batch.targetCount, first);
+            for (int position = 0; position < batch.targetCount; position++) {
+                counts[batch.targets[position]]++;
+            }
         }
+        return counts;
     }
 
-    private void countEdges(int[] targets, int count) {
-        for (int position = 0; position < count; position++) {
-            int target = Objects.checkIndex(targets[position], graph.getVertexCount());
-            starts.set(target, starts.get(target) + 1);
+    /** Stores the source of each edge at its target's element of {@code positions}, which it increments. */
+    private void insertEdges(int[] targets, int[] rows, int count, int firstSource, int[] positions) {
+        for (int index = 0; index < count; index++) {
+            targets[index] = positions[targets[index]]++;
         }
-    }
-
-    private void insertEdges(int[] targets, int[] rows, int count, int firstSource) {
-        for (int position = 0; position < count; position++) {
-            int index = starts.get(targets[position]) - 1;
-            starts.set(targets[position], index);
-            targets[position] = index;
-        }
-        for (int position = 0; position < count; position++) {
-            sources.set(Objects.checkIndex(targets[position], edgeCount), firstSource + rows[position]);
+        for (int index = 0; index < count; index++) {
+            sources.set(Objects.checkIndex(targets[index], edgeCount), firstSource + rows[index]);
         }
     }
 
