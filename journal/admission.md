@@ -37,6 +37,8 @@ many vertices send, so a reservation follows the measured use after 64 ticks. do
 - A suspended run reports no shortage, and a run without a shortage cancels its recovery. A recovery that pre-empted its own target was therefore
   cancelled and restarted forever, in 5 of 400 simulation seeds.
 - A run that had completed, and lost its replicas before its final snapshot, could not be pre-empted by its own recovery (1 of 3,000 seeds).
+- A recovery that pre-empted its target counted as backfilled, so three runs pre-empted each other in a cycle (3 of 30,000 seeds). Now only a run
+  that takes free capacity does.
 - With one dense run at a time, two of three completed. The third did not fit: each final snapshot holds the last outbox, 204 MB per copy, and stayed.
   It also paused the small run for 6 s before it was evicted. Hence two more rules: recomputable snapshots are dropped under pressure, and a worker
   refuses a large run's writes while a sixteenth of its size is still free.

@@ -8,6 +8,7 @@ import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.protocol.state.Submission;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -144,10 +145,13 @@ public final class AdmissionPlanner {
     /** Returns false if the run must wait for a graph transfer. */
     private boolean startRun(RunRecord run, List<Command> suspensions) {
         var commands = new ArrayList<>(suspensions);
+        // Only a run that takes free capacity is backfilled. Otherwise runs could pre-empt each other in a cycle.
+        long overtakenRunId =
+                suspensions.isEmpty() && !run.submission().hasGoal(Submission.Goal.RECOVERY) ? firstBlockedRunId : 0;
         commands.add(new Command.SetAdmission(
                 run.id(),
                 run.ownership().epoch(),
-                new Admission(firstBlockedRunId, run.submission().admission().minDiskBytes())));
+                new Admission(overtakenRunId, run.submission().admission().minDiskBytes())));
         if (run.lifecycle().isSuspended()) {
             commands.add(preemption.createSuspension(run, Lifecycle.Suspension.NONE, ""));
         } else {

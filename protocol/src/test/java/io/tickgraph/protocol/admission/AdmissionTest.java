@@ -182,6 +182,21 @@ class AdmissionTest {
     }
 
     @Test
+    void recoveryIsNotPreemptedByTheRunThatItOvertook() {
+        long targetId = submitRun(60);
+        scheduleRuns();
+        fixture.updateRun(targetId, StateFixture.createCommit(0, 3));
+        stallRun(targetId, Stall.Resource.REPLICA);
+        fixture.applyCommand(Command.Recompute.createForSnapshot(targetId, 2));
+        fixture.applyCommand(
+                new Command.Recompute(new Submission.Recomputation(targetId, Submission.Goal.RECOVERY, 0), 3));
+        for (int round = 0; round < 3; round++) {
+            scheduleRuns();
+            assertActiveRuns(3);
+        }
+    }
+
+    @Test
     void completedRunYieldsMemoryToItsRecovery() {
         long runId = submitRun(60);
         scheduleRuns();
