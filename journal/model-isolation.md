@@ -63,6 +63,12 @@ processes, alternating. All digests were equal.
 |---|---|---|---|
 | Load average 34 to 44 on 32 cores | Elapsed | 10.4, 13.3, 12.2 | 10.7, 12.1, 11.0 |
 | | CPU | 21.0, 21.8, 22.3 | 23.6, 23.5, 22.0 |
+| Load average 39 to 130; the faster engine of commit 78f15ca, ticks 2,500 to 4,700 | Elapsed | 7.3, 7.7, 9.6 | 9.8, 12.0, 14.6 |
+| | CPU | 17.6, 16.5, 18.6 | 22.1, 18.4, 21.0 |
+
+The second series misses the target of 10%: by the medians, a jar takes 19% more CPU and 55% more time. Each call wakes two
+threads, which wait for a CPU on an overloaded machine, and these threads were not pinned. An idle machine has not been measured.
+If the cost remains there, the next step is to send a tick, its early work and its verification as one call.
 
 ### What failed
 
