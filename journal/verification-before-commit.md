@@ -21,6 +21,26 @@ A failed check discards the uncommitted ticks of all shards, because other shard
 The existing change for that counts a second fault as a recurrence and fails the run. Its rule could not be altered, since
 stored commit logs are applied again at a restart, so corruption got a change of its own.
 
+## Globals from an unverified result
+
+"Durable implies verified" holds for a shard's own state, not for its inputs. A random seed showed this. After a flip, shard 1
+reported wrong counters for tick 65. The other shards executed tick 66 with the resulting globals, verified their state and
+logged it. The worker was killed before the fault was reported, and the coordinator changed. The new epoch executed tick 65
+correctly, and accepted the replayed reports of tick 66, because the barrier compared signals but not globals. That model
+did not read the counters, so only the committed positions were wrong, and a recomputation failed the run at tick 111. A
+model that reads them would have committed a wrong state. The first guess, a position that depends on a restore from a
+checkpoint, was wrong; printing the terms of every position's hash found the tick.
+
+| Option | Verdict |
+|---|---|
+| Log a tick only when all shards have verified the one before | Not built. Another round trip before every commit |
+| The worker compares each release with its logged inputs | Not built. A second place that decides what continues the history |
+| **A report carries the hash of its globals, which the barrier compares** | Chosen. 8 bytes per report; a difference discards the uncommitted ticks |
+
+Setup rounds had a similar gap, found by reading the code. Selections made their terms depend on the state, and no replay
+recomputes a term. A worker now verifies the state before it sends one. The cost, one verification per shard and round, was
+not measured.
+
 ## Graph copies
 
 A copy of 28 MB cannot be read ten times a second, so some ticks are committed before a flip in it is found.

@@ -5,7 +5,7 @@ import java.io.InputStream;
 
 /** The state of one shard and the code that advances it. Calls may come from any thread, but never concurrently. */
 public interface ShardExecutor extends AutoCloseable {
-    /** Returns this shard's term of one setup round. Depends on topology, scenario and {@code globals} only. */
+    /** Returns this shard's term of one setup round. Selections read the state; see {@link #verifyState}. */
     long[] computeSetup(long[] globals);
 
     /**

@@ -1,5 +1,6 @@
 package io.tickgraph.simulation;
 
+import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.GlobalPlan;
 import io.tickgraph.engine.ShardExecutor;
@@ -11,12 +12,20 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Registers each open executor in {@code closers}, because a simulated kill does not free a process's memory. */
 final class TrackingEngine implements Engine {
     /** The shard whose next tick, on any executor, gets a wrong digest as from a faulty CPU; or -1. */
     int miscalculatingShard = -1;
 
+    /** The shard whose next tick or setup round reports a wrong first count, as after a bit flip; or -1. */
+    int miscountingShard = -1;
+
+    /** Whether {@code verifyState} has failed on the executor that reported the wrong count. */
+    boolean hasDetectedMiscount;
+
+    private @Nullable ShardExecutor miscountingExecutor;
     private final Engine engine;
     private final Set<Runnable> closers;
     private final List<OpenExecutor> openExecutors = new ArrayList<>();
@@ -66,17 +75,34 @@ final class TrackingEngine implements Engine {
                 closers.remove(open.closer());
             } else if (result instanceof TickResult tick && shard == miscalculatingShard) {
                 miscalculatingShard = -1;
-                return new TickResult(
-                        tick.outbox(),
-                        tick.digest() ^ 1,
-                        tick.contributions(),
-                        tick.nextWakeTick(),
-                        tick.signalsSent(),
-                        tick.signalsApplied(),
-                        tick.output());
+                return copyResult(tick, tick.digest() ^ 1, tick.contributions());
+            } else if (result instanceof TickResult tick && shard == miscountingShard) {
+                miscountingShard = -1;
+                miscountingExecutor = executor;
+                long[] contributions = tick.contributions().clone();
+                contributions[0]++;
+                return copyResult(tick, tick.digest(), contributions);
+            } else if (methodName.equals("computeSetup") && shard == miscountingShard) {
+                miscountingShard = -1;
+                miscountingExecutor = executor;
+                ((long[]) result)[0]++;
+            } else if (methodName.equals("verifyState") && executor.equals(miscountingExecutor)) {
+                hasDetectedMiscount = true;
+                throw new CorruptStateException("The memory of shard=" + shard + " is corrupt");
             }
             return result;
         });
+    }
+
+    private static TickResult copyResult(TickResult tick, long digest, long[] contributions) {
+        return new TickResult(
+                tick.outbox(),
+                digest,
+                contributions,
+                tick.nextWakeTick(),
+                tick.signalsSent(),
+                tick.signalsApplied(),
+                tick.output());
     }
 
     private static <T> T interceptCalls(Class<T> type, T target, Interceptor interceptor) {

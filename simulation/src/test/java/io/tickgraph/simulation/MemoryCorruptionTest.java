@@ -5,12 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.BitSet;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
@@ -22,6 +24,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MemoryCorruptionTest {
     /** {@code signal-audit} in 2 shards, in which vertex 0 sends a signal in every tick. */
     private static final int AUDIT_VARIANT = 8;
+
+    /** An epidemic in 7 shards. */
+    private static final int EPIDEMIC_VARIANT = 41;
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
@@ -74,6 +79,48 @@ class MemoryCorruptionTest {
             script.finishRuns();
             assertTrue(script.getRun(1).progress().discards().isEmpty());
         }
+    }
+
+    /** A position hashes the globals of all earlier ticks, so the final positions reveal any wrong input. */
+    @Test
+    void discardsTicksLoggedWithGlobalsOfUnverifiedResult() {
+        List<Frontier.Shard> expectedShards;
+        try (var script = new ScriptedRun(0, EPIDEMIC_VARIANT, 1)) {
+            expectedShards = computeFinalShards(script);
+        }
+        int discardCount = 0;
+        for (long seed = 0; seed < 8; seed++) {
+            try (var script = new ScriptedRun(seed, EPIDEMIC_VARIANT, 1)) {
+                script.runUntilTick(20);
+                script.cluster.engine.miscountingShard = 1;
+                script.runUntil("the failed verification", () -> script.cluster.engine.hasDetectedMiscount);
+                // The restart loses the fault before it is reported. Other shards may have logged later ticks.
+                script.cluster.getHosts().forEach(Host::kill);
+                script.cluster.getHosts().forEach(Host::start);
+
+                assertEquals(expectedShards, computeFinalShards(script), "seed=" + seed);
+                script.finishRuns();
+                discardCount += script.getRun(1).progress().discards().size();
+            }
+        }
+        assertTrue(discardCount > 0, "No seed logged a tick with wrong globals");
+    }
+
+    @Test
+    void usesNoSetupTermOfCorruptExecutor() {
+        try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
+            script.cluster.engine.miscountingShard = 1;
+            script.runUntil("the failed verification", () -> script.cluster.engine.hasDetectedMiscount);
+            script.cluster.workers.forEach(Host::kill);
+            script.cluster.workers.forEach(Host::start);
+            script.finishRuns();
+            assertEquals(RunState.COMPLETED, script.getRun(1).lifecycle().phase());
+        }
+    }
+
+    private static List<Frontier.Shard> computeFinalShards(ScriptedRun script) {
+        script.runUntilTick(script.cluster.workload.spec.finalTick());
+        return script.getRun(1).progress().frontier().orElseThrow().shards();
     }
 
     /** Returns whether a wrong tick was committed before the next checkpoint revealed the flip. */

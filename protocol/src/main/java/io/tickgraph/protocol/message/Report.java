@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.message;
 
+import io.tickgraph.api.Hashing;
 import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.storage.BlobRef;
@@ -26,6 +27,7 @@ public sealed interface Report extends Message {
      * The result of one tick of one shard.
      *
      * @param previousHash the hash of the position from which the tick was executed
+     * @param globalsHash {@link #hashGlobals} of the globals with which the tick was executed
      * @param logBytes the size of the log record
      * @param workUnits a machine-independent measure of the tick's work
      * @param earlyNanos the time of the work that was done before the inbox was complete
@@ -34,6 +36,7 @@ public sealed interface Report extends Message {
     record ShardReport(
             int shard,
             long previousHash,
+            long globalsHash,
             Frontier.Shard result,
             long[] contributions,
             Flow sent,
@@ -44,6 +47,14 @@ public sealed interface Report extends Message {
             long workUnits,
             long earlyNanos,
             long lateNanos) {
+        public static long hashGlobals(long[] globals) {
+            long hash = 0;
+            for (int index = 0; index < globals.length; index++) {
+                hash += Hashing.mix64((index + 1) * Hashing.GAMMA + globals[index]);
+            }
+            return hash;
+        }
+
         public long getBusyNanos() {
             return earlyNanos + lateNanos;
         }

@@ -28,10 +28,18 @@ public final class TestReports {
         return createShardReport(shard, new Frontier.Shard(getPosition(tick), 0, tick + 1, new BitSet()), 0);
     }
 
+    /** Assumes that two shards have each contributed 1 in every earlier tick. */
     public static Report.ShardReport createShardReport(int shard, Frontier.Shard result, long sentCount) {
+        return createShardReport(
+                shard, result, sentCount, new long[] {2L * result.position().tick()});
+    }
+
+    public static Report.ShardReport createShardReport(
+            int shard, Frontier.Shard result, long sentCount, long[] globals) {
         return new Report.ShardReport(
                 shard,
                 getPosition(result.position().tick() - 1).hash(),
+                Report.ShardReport.hashGlobals(globals),
                 result,
                 new long[] {1},
                 new Report.Flow(sentCount, 0),

@@ -160,7 +160,19 @@ final class PlacementReplay {
             coreNanos[0] += busyNanos;
             Arrays.sort(coreNanos);
             reports.add(new Report.ShardReport(
-                    shard, 0, result, new long[0], flow, flow, 0, 0, 0, (long) load.shardNanos()[shard], 0, busyNanos));
+                    shard,
+                    0,
+                    0,
+                    result,
+                    new long[0],
+                    flow,
+                    flow,
+                    0,
+                    0,
+                    0,
+                    (long) load.shardNanos()[shard],
+                    0,
+                    busyNanos));
         }
         long computeNanos = coreNanos[coreNanos.length - 1];
         var report = new Report.TickReport(

@@ -82,7 +82,11 @@ public final class Barrier {
                     results -> finishSetup(next, results));
             return;
         }
-        var open = new OpenTick(next, plan.wakesAllShards(next.tick() + 1, next.globals()), environment.getNanos());
+        var open = new OpenTick(
+                next,
+                plan.selectShardGlobals(next.globals()),
+                plan.wakesAllShards(next.tick() + 1, next.globals()),
+                environment.getNanos());
         state = open;
         if (open.pendingShards.isEmpty()) {
             completeTick(open);

@@ -20,16 +20,18 @@ final class OpenTick implements Barrier.State {
     final Manifests manifests;
     final BitSet pendingShards;
 
+    private final long globalsHash;
     private final long releaseNanos;
     private final Report.@Nullable ShardReport[] reports;
     private final List<TickMeasurement.Arrival> arrivals = new ArrayList<>();
     private boolean isRerouted;
 
-    OpenTick(Frontier before, boolean wakesAll, long nowNanos) {
+    OpenTick(Frontier before, long[] shardGlobals, boolean wakesAll, long nowNanos) {
         this.before = before;
         tick = before.tick() + 1;
         manifests = new Manifests(before);
         pendingShards = manifests.findAwakeShards(wakesAll);
+        globalsHash = Report.ShardReport.hashGlobals(shardGlobals);
         releaseNanos = nowNanos;
         reports = new Report.ShardReport[before.shards().size()];
     }
@@ -47,13 +49,16 @@ final class OpenTick implements Barrier.State {
         return OptionalInt.empty();
     }
 
-    /** Returns false if the report does not continue the shard's history, or differs from an earlier report. */
+    /**
+     * Returns false if {@code report} does not follow from {@link #before}, or differs from an earlier report. It may
+     * answer the release of an earlier epoch, whose globals came from a result that was never verified.
+     */
     private boolean addShardReport(Report.ShardReport report) {
         int shard = report.shard();
         if (pendingShards.get(shard)) {
             pendingShards.clear(shard);
             reports[shard] = report;
-            return report.previousHash() == before.getPosition(shard).hash();
+            return report.previousHash() == before.getPosition(shard).hash() && report.globalsHash() == globalsHash;
         }
         Report.ShardReport earlier = reports[shard];
         return earlier != null

@@ -56,6 +56,7 @@ record ExecutedTick(Report.ShardReport report, BatchSet outbox, RetainedRows out
         var report = new Report.ShardReport(
                 shard,
                 request.previous().hash(),
+                Report.ShardReport.hashGlobals(inputs.getGlobals()),
                 new Frontier.Shard(position, result.digest(), result.nextWakeTick(), destinations),
                 result.contributions(),
                 sent,

@@ -113,7 +113,7 @@ public final class JobRunner {
         Runnable forget = () -> results.remove(key);
         switch (request.job()) {
             case Job.Setup(long[] globals) ->
-                runner.runExclusively(loaded -> () -> loaded.executor.computeSetup(globals), sendValues, forget);
+                runner.runExclusively(loaded -> () -> computeVerifiedSetup(loaded, globals), sendValues, forget);
             case Job.VerifyState _ ->
                 runner.runExclusively(
                         loaded -> () -> {
@@ -129,6 +129,16 @@ public final class JobRunner {
                 storeSnapshot(key, runner, request.positionTicks().getFirst());
             case Job.StoreOutputs range -> storeOutputs(key, executors, range);
         }
+    }
+
+    /**
+     * The term enters the globals, and no replay recomputes it. A later verification would not suffice, because the
+     * worker may crash before it.
+     */
+    private static long[] computeVerifiedSetup(LoadedShard loaded, long[] globals) {
+        long[] term = loaded.executor.computeSetup(globals);
+        loaded.executor.verifyState();
+        return term;
     }
 
     /** The first request discards the executor. A repeated one arrives here once the new executor has caught up. */

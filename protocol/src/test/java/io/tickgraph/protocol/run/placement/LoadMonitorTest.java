@@ -71,7 +71,7 @@ class LoadMonitorTest {
             int worker, long busyNanos, long exchangeNanos, long stallNanos) {
         var flow = new Report.Flow(0, 0);
         var result = new Frontier.Shard(LogPosition.INITIAL, 0, 0, new BitSet());
-        var shard = new Report.ShardReport(worker, 0, result, new long[0], flow, flow, 0, 0, 0, 1000, 0, busyNanos);
+        var shard = new Report.ShardReport(worker, 0, 0, result, new long[0], flow, flow, 0, 0, 0, 1000, 0, busyNanos);
         var sender = new Report.Sender(TestReports.EPOCH, String.valueOf(worker), 1);
         return new TickMeasurement.Arrival(
                 new Report.TickReport(sender, 0, List.of(shard), exchangeNanos, busyNanos + stallNanos, 0),

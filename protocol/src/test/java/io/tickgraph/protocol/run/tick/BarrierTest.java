@@ -93,6 +93,17 @@ class BarrierTest implements Barrier.Host {
     }
 
     @Test
+    void detectsReportExecutedWithOtherGlobals() {
+        completeTickAndReleaseNext(0);
+        reportTick("b", 1, 1);
+        var result = new Frontier.Shard(getPosition(1), 0, 2, new BitSet());
+        barrier.handleReport(createTickReport("a", createShardReport(0, result, 0, new long[] {3})));
+
+        assertEquals(List.of("a shard=0 tick=1"), mismatches);
+        assertEquals(List.of(0), completedTicks);
+    }
+
+    @Test
     void refusesTickThatLosesSignal() {
         barrier.handleReport(
                 createTickReport("a", createShardReport(0, new Frontier.Shard(getPosition(0), 0, 1, new BitSet()), 1)));
