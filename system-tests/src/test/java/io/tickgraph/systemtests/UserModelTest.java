@@ -92,6 +92,17 @@ class UserModelTest extends SystemTestBase {
         assertEquals(List.of(), Directories.listFiles(results, ".cluster-"));
     }
 
+    @Test
+    void failsLocalSweepOfIrreproducibleModel() throws Exception {
+        Workload workload = createJarWorkload(buildFaultyJar("", STATIC_STATE_READ), "FaultyModel");
+        Path sweep = Files.writeString(createPath("sweep.toml"), "scenario = '" + workload.scenario() + "'");
+
+        Cli.Invocation command =
+                cli.startCommand("sweep", sweep, "--graph", workload.graph(), "--output", createPath("study"));
+
+        assertMatches("the model is not deterministic", command.waitForExit(1).stderr());
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"vertex.setLong(value, new long[1_000_000_000].hashCode());", HEAP_EXHAUSTION})
     void failsOnlyRunWhoseModelExhaustsHeap(String statement) throws Exception {

@@ -72,6 +72,7 @@ class ModelForkTest extends ModelTestBase {
             seeds.1={tick=14, state='I', count=1} | cannot add or change a seed of tick 14
             seeds.1={tick=1, every=2, end=9, state='I', ids=[1]} | cannot add or change a seed of tick 9
             transmissions.0.layers='home'   | recorded only the number of signals
+            layer_factors=[{layers='home', factor=5}] | recorded only the number of signals
             seeds.0.count=50                | cannot add or change a seed of tick 0
             """)
     void refusesIncompatibleDeclarations(String forkOverride, String expectedMessage) throws IOException {
@@ -124,6 +125,7 @@ class ModelForkTest extends ModelTestBase {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             interventions=[{type='closure', start=25, end=30}] | layer_factors=[{layers='home', factor=5}]
             `` | transmissions.2={from='S', to='R', contact='E', probability=0}
+            `` | weight_scale=3.3
             """)
     void appliesChangedTransmissionAsWithIndividualSignals(String parentOverride, String forkOverride)
             throws IOException {

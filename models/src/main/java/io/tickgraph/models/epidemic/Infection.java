@@ -5,8 +5,6 @@ import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Vertex;
-import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /** The receiving side of transmission. One draw against the summed hazard decides whether a person is infected. */
 record Infection(
@@ -16,7 +14,7 @@ record Infection(
         RandomStream infectionStream,
         RandomStream infectorStream,
         RandomStream outcomeStream,
-        BySendingTick<Integer> countedClass) {
+        BySendingTick<CountedSignals> countedSignals) {
     static Infection declareInfection(
             ModelBuilder builder, Stage stage, Contagion contagion, PersonFields fields, InfectionTrial trial) {
         return new Infection(
@@ -26,45 +24,7 @@ record Infection(
                 trial.stream(),
                 builder.addRandomStream("infector"),
                 builder.addRandomStream("outcome"),
-                new BySendingTick<>(stage.firstTick(), 0, findInheritedClass(builder, stage, contagion)));
-    }
-
-    /** Returns the contact class of the signals that a fork's parent only counted. */
-    private static int findInheritedClass(ModelBuilder builder, Stage stage, Contagion contagion) {
-        Stage parent = stage.parent();
-        if (parent == null || contagion.table().classCount() == 0) {
-            return 0;
-        }
-        var parentTable = TransmissionTable.buildTable(parent.model(), parent.disease(), parent.layers());
-        if (parentTable.classCount() == 0
-                || Contagion.needsDetailed(
-                        parent,
-                        builder.getGraph(),
-                        parentTable,
-                        contagion.restrictions().inherited())) {
-            return 0;
-        }
-        int[][] classesByState = contagion.table().contactClasses();
-        int[] classes = IntStream.range(
-                        0,
-                        Math.min(
-                                classesByState.length, parent.disease().states().size()))
-                .filter(parentTable::isContagious)
-                .flatMap(state -> classesByState[state].length == 0
-                        ? IntStream.of(TransmissionTable.NO_CLASS)
-                        : Arrays.stream(classesByState[state]))
-                .distinct()
-                .toArray();
-        if (!Arrays.equals(classes, new int[1])
-                && builder.requireCorrectedRule("the contact state of the signals in transit at a fork")
-                && classes.length > 1) {
-            throw stage.model()
-                    .get("transmissions")
-                    .createError(
-                            "the fork distinguishes contact states or layers that are equivalent in its parent, which therefore recorded only the"
-                                    + " number of signals. Run the parent with outputs.transitions = true");
-        }
-        return classes[0];
+                CountedSignals.declareRules(builder, stage, contagion));
     }
 
     /** Returns the {@link StateChange} that the signals of the previous tick cause. */
@@ -75,10 +35,10 @@ record Infection(
         }
         int signalCount = person.getSignalCount(contagion.counted());
         if (signalCount > 0) {
-            int contactClass = countedClass.getRules(person.getTick() - 1);
-            return contactClass == TransmissionTable.NO_CLASS
+            CountedSignals signals = countedSignals.getRules(person.getTick() - 1);
+            return signals.contactClass() == TransmissionTable.NO_CLASS
                     ? StateChange.NONE
-                    : drawFromCounted(person, outcomes[contactClass], signalCount);
+                    : drawFromCounted(person, outcomes[signals.contactClass()], signals.strength(), signalCount);
         }
         signalCount = person.getSignalCount(getDetailedType(person));
         return signalCount > 0 ? drawFromDetailed(person, outcomes, signalCount) : StateChange.NONE;
@@ -94,11 +54,12 @@ record Infection(
         };
     }
 
-    private long drawFromCounted(Vertex person, TransmissionTable.Outcomes outcomes, int signalCount) {
+    private long drawFromCounted(Vertex person, TransmissionTable.Outcomes outcomes, double strength, int signalCount) {
         double multiplier = computeSusceptibility(person)
                 * (contagion.variants() == null ? 1 : contagion.variants().computeSusceptibility(person, 0));
-        long unitHazard =
-                multiplier == 1 ? outcomes.unitHazard() : Hazard.quantizeRate(outcomes.totalRate() * multiplier);
+        long unitHazard = multiplier == 1 && strength == 1
+                ? outcomes.unitHazard()
+                : Hazard.quantizeRate(outcomes.totalRate() * strength * multiplier);
         if (!Hazard.causesEvent(Hazard.multiplySaturating(unitHazard, signalCount), person.drawLong(infectionStream))) {
             return StateChange.NONE;
         }

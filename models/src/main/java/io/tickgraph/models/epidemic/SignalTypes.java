@@ -49,14 +49,18 @@ record SignalTypes(SignalType counted, BySendingTick<SignalType> detailed, BySen
             return (scale == null ? type : type.scaleWakeBy(scale)).buildUncombined(countWords(sizeBytes));
         });
         var tracing = new ArrayList<>(List.of(declareTracing.apply(1)));
+        // A fork applies its weight_scale to the signals that its parent counted.
+        double countedStrength = ContactStrength.parseStrength(configuration.stage(), builder.getGraph())
+                .layerFactors()[0];
         SignalType counted = builder.addSignalType("contact", 0)
                 .deliverToWakingOnly()
                 .wakeWithProbability(
                         trial.stream(),
-                        IntStream.range(0, table.classCount())
-                                .mapToDouble(contactClass -> trial.computeHazardBound(table, contactClass))
-                                .max()
-                                .orElse(0))
+                        countedStrength
+                                * IntStream.range(0, table.classCount())
+                                        .mapToDouble(contactClass -> trial.computeHazardBound(table, contactClass))
+                                        .max()
+                                        .orElse(0))
                 .buildCombined();
         var detailed = new ArrayList<>(List.of(declareDetailed.apply(Exposure.PAYLOAD_BYTES)));
         for (Stage stage : configuration.stage().listLineage()) {
