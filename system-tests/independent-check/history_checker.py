@@ -158,7 +158,7 @@ class HistoryChecker:
                 is_equal = actual.exists() and expected.exists() and filecmp.cmp(actual, expected, shallow=False)
                 self._check_condition(f"P1: files equal {reference_directory.name}", is_equal, str(actual))
             with (expected_directory / "ticks.csv").open() as file:
-                expected_rows = list(csv.DictReader(file))
+                expected_rows = [{key: row[key] for key in row if key != "date"} for row in csv.DictReader(file)]
             for tick, row in self.ticks[result["run_id"]].items():
                 values = {"tick": tick, "digest": row["digest"], **row["counters"]}
                 is_equal = [{key: str(value) for key, value in values.items()}] == expected_rows[tick : tick + 1]
