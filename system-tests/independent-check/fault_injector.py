@@ -15,6 +15,7 @@ from local_cluster import RECOVERY_TIMEOUT_SECONDS, LocalCluster, wait_until
 
 PROCESS_FAULTS = ["pause", "kill", "empty_disk", "old_disk", "corrupt_files"]
 VOTING_MESSAGE = re.compile("Joined the voters|starting the stored Raft member")
+WORKER_MESSAGE = re.compile("Started worker")
 JOIN_MESSAGE = re.compile("Joined the voters")
 
 
@@ -157,13 +158,14 @@ class FaultInjector:
         wait_until(f"the exit of {names}", lambda: not any(map(self.cluster.is_running, names)))
 
     def _restart_processes(self, names: list[str], message: re.Pattern[str] = VOTING_MESSAGE) -> None:
-        coordinators = set(names) & set(self.cluster.coordinators)
-        offsets = {name: len(self.cluster.read_log(name)) for name in coordinators}
+        offsets = {name: len(self.cluster.read_log(name)) for name in names}
+
+        def is_ready(name: str) -> bool:
+            pattern = message if name in self.cluster.coordinators else WORKER_MESSAGE
+            return bool(pattern.search(self.cluster.read_log(name), offsets[name]))
+
         self.cluster.start_processes(names)
-        wait_until(
-            f"{coordinators} to vote",
-            lambda: all(message.search(self.cluster.read_log(name), offset) for name, offset in offsets.items()),
-        )
+        wait_until(f"{names} to rejoin the cluster", lambda: all(map(is_ready, names)))
 
     def _flip_bit(self) -> None:
         status, body = self.cluster.send_request("GET", "/runs")
