@@ -68,3 +68,11 @@ host, over three intervals of 8 s.
 | Fair for all of a run's compute tasks | 90 to 91 | 1.2 to 1.6 |
 
 The second row was the first attempt. A shard's other tasks, such as a capture, still waited behind the dense tick and held up the shard.
+
+**On the real machines these changes gained nothing**: 0.3 ticks/s beside the careless runs, against 0.2 before, 9.4 and 17.4 beside the well-behaved ones
+and 16.8 alone. The three couplings came from reading the code, and the dense runs were blamed without an experiment that isolated them. On three
+local machines, the dense runs alone left the main job 138 of its 206 ticks/s.
+
+The best remaining guess, untested, is the commit log. Five runs of 2,000 counters propose entries of megabytes, each coordinator sends its proposals in
+order, and a run repeats a proposal that is slow. A few committed ticks in 20 s would fit commits that stop almost entirely. Shared disk bandwidth
+and the machines' network tunnels are the other candidates. `--neighbours sweep counters` against `--neighbours dense disk` would tell them apart.
