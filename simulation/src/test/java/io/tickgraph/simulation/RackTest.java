@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tickgraph.protocol.state.Activity;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.Submission;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RackTest {
@@ -18,8 +19,8 @@ class RackTest {
 
     @Test
     void losesRackWithoutPause() {
-        for (int seed = 0; seed < 4; seed++) {
-            var world = new World(seed);
+        for (int lostRack = 0; lostRack < RACK_COUNT; lostRack++) {
+            var world = new World(lostRack);
             try (var cluster = new SimulatedCluster(world, Workload.getVariant(DENSE_VARIANT))) {
                 cluster.addMachines(RACK_COUNT * MACHINES_PER_RACK);
                 cluster.workers.forEach(
@@ -39,24 +40,15 @@ class RackTest {
                     assertTrue(rackCount >= Submission.FULL_REPLICA_COUNT, shard::toString);
                 }
 
-                String primaryName = client.findRun()
-                        .orElseThrow()
-                        .activity()
-                        .shards()
-                        .get(seed)
-                        .worker();
-                String lostRack = cluster.workers.stream()
-                        .filter(host -> host.name.equals(primaryName))
-                        .findFirst()
-                        .orElseThrow()
-                        .rack;
-                cluster.workers.stream()
-                        .filter(host -> host.rack.equals(lostRack))
-                        .forEach(Host::cutPower);
+                List<Host> lostHosts =
+                        cluster.workers.subList(lostRack * MACHINES_PER_RACK, (lostRack + 1) * MACHINES_PER_RACK);
+                boolean losesPrimary = client.findRun().orElseThrow().activity().shards().stream()
+                        .anyMatch(shard -> lostHosts.stream().anyMatch(host -> host.name.equals(shard.worker())));
+                lostHosts.forEach(Host::cutPower);
 
                 assertTrue(world.queue.runUntil(
                         () -> client.findRun().orElseThrow().getCommittedTick() >= 100, 20 * SECOND_NANOS));
-                assertTrue(world.pathCounts.containsKey("event: TAKEOVER"));
+                assertTrue(!losesPrimary || world.pathCounts.containsKey("event: TAKEOVER"));
                 assertFalse(world.pathCounts.containsKey("event: PAUSE"));
             }
         }

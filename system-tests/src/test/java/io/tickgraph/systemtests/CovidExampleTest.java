@@ -30,6 +30,7 @@ class CovidExampleTest extends SystemTestBase {
         cluster.killProcesses(List.of(run.getShards().getFirst().worker()));
         run.waitForTick(320);
         Path results = assertRunContinues(run);
+        assertEquals(List.of(), run.getEvents("divergence"));
         assertWeeklySums(results);
         assertEquals(
                 "tick,intervention,region,active,date",
