@@ -44,6 +44,10 @@ A restore and the first tick take 7.7, 7.6 and 7.9 ms per shard for `endemic`, a
 **23.8, 24.6 and 22.7 against 20.5, 16.2 and 16.5**, because the first pull builds the reverse index. Indexing only the current
 senders in the first tick would merely move that cost to the second. Directed graphs index all edges and were not timed.
 
+12b9bf6 builds that index with plain counters. On 6.25 million people and a busier host, the two steps then took 27.8, 30.8 and
+26.6 ms against 21.6, 21.2 and 21.3, a ratio of 1.3. In the same runs, ticks 51 to 80 of `dense` took 1,162, 1,160 and 1,265
+CPU ms against 1,127, 1,174 and 1,130, a ratio of 1.03.
+
 Through the CLI, once each, in seconds for the release and the new build: 400 ticks of `endemic` 22.8 and 24.6; 2,500 ticks of
 1 million people in 16 shards 16.7 and 14.6, and in 256 shards 25.9 and 29.1. `realistic` exceeded my timeout of about 100 s
 in both.
