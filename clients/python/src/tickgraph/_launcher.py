@@ -15,16 +15,13 @@ INVALID_INPUT_EXIT_STATUS = 2
 
 def run_command(arguments: list[str], *, shows_progress: bool = False) -> str:
     """Returns stdout. The cluster is only ever the one in arguments, never that of $TICKGRAPH_CLUSTER."""
-    launcher = shutil.which(os.environ.get("TICKGRAPH_LAUNCHER") or "tickgraph")
-    if launcher is None:
-        raise TickgraphError("Found no tickgraph command. Add its directory to PATH, or set TICKGRAPH_LAUNCHER.")
     error_lines = []
     with subprocess.Popen(
-        [launcher, *arguments],
+        [find_launcher(), *arguments],
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
         stderr=subprocess.PIPE,
-        env={**os.environ, "TICKGRAPH_CLUSTER": ""},
+        env=create_environment(),
         text=True,
         errors="replace",
     ) as process:
@@ -38,10 +35,25 @@ def run_command(arguments: list[str], *, shows_progress: bool = False) -> str:
         finally:
             process.terminate()
     if process.returncode != 0:
-        message = "".join(["\n", *error_lines]).split("\nerror: ", 1)[-1].strip()
-        error_type = InvalidInputError if process.returncode == INVALID_INPUT_EXIT_STATUS else TickgraphError
-        raise error_type(message or f"tickgraph {arguments[0]} exited with status {process.returncode}")
+        raise create_command_error(arguments[0], process.returncode, "".join(error_lines))
     return output.strip()
+
+
+def find_launcher() -> str:
+    launcher = shutil.which(os.environ.get("TICKGRAPH_LAUNCHER") or "tickgraph")
+    if launcher is None:
+        raise TickgraphError("Found no tickgraph command. Add its directory to PATH, or set TICKGRAPH_LAUNCHER.")
+    return launcher
+
+
+def create_environment() -> dict[str, str]:
+    return {**os.environ, "TICKGRAPH_CLUSTER": ""}
+
+
+def create_command_error(command_name: str, exit_status: int, error_output: str) -> TickgraphError:
+    message = ("\n" + error_output).split("\nerror: ", 1)[-1].strip()
+    error_type = InvalidInputError if exit_status == INVALID_INPUT_EXIT_STATUS else TickgraphError
+    return error_type(message or f"tickgraph {command_name} exited with status {exit_status}")
 
 
 def resolve_path(path: PathArgument) -> Path:

@@ -12,6 +12,7 @@ from typing import Any
 from urllib.parse import SplitResult, quote, urlsplit
 
 from tickgraph._labels import get_login_name
+from tickgraph._table_reader import TableReader
 from tickgraph.errors import ClusterUnavailableError, InvalidInputError, TickgraphError
 
 INITIAL_SOCKET_TIMEOUT_SECONDS = 2.0
@@ -27,6 +28,7 @@ class Session:
         self._retry_timeout_seconds = retry_timeout_seconds
         self._preferred_index = 0
         self.command_options = (f"--cluster={cluster_path}", f"--retry-timeout={math.ceil(retry_timeout_seconds)}")
+        self.table_reader = TableReader(self.command_options)
         try:
             cluster = json.loads(cluster_path.read_bytes())
             self._urls = [_parse_secure_url(url) for url in cluster["api_urls"]]

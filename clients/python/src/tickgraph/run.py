@@ -17,7 +17,7 @@ from tickgraph._labels import Labels, Priority
 from tickgraph._launcher import PathArgument, resolve_path, run_command
 from tickgraph._overrides import Overrides, format_overrides
 from tickgraph._session import Session
-from tickgraph._tables import read_csv_table, read_result_file
+from tickgraph._tables import read_csv_table
 from tickgraph.errors import ClusterUnavailableError, RunFailedError
 
 POLL_INTERVAL_SECONDS = 0.2
@@ -77,6 +77,7 @@ class Run:
 
     def wait_for_completion(self, *, timeout_seconds: float = math.inf, shows_progress: bool = True) -> "Run":
         """Returns this run once it is COMPLETED, outlasting any outage. Raises RunFailedError or TimeoutError."""
+        self._session.table_reader.prestart_process()
         deadline = time.monotonic() + timeout_seconds
         with tqdm(desc=f"run {self.run_id}", unit="tick", disable=not shows_progress) as progress_bar:
             while True:
@@ -158,10 +159,8 @@ class Run:
         self._run_command("results", f"--output={resolve_path(output_directory)}")
 
     def read_table(self, name: str) -> pd.DataFrame:
-        """Returns an output table, such as "transitions" or "rt". To read several, use download_results."""
-        with tempfile.TemporaryDirectory(prefix="tickgraph-") as directory:
-            self._run_command("results", f"--table={name}", f"--output={directory}")
-            return read_result_file(Path(directory, "manifest.json"), f"{name}.csv")
+        """Returns an output table, such as "transitions" or "rt"."""
+        return self._session.table_reader.read_table(self.run_id, name)
 
     def read_state(self, tick: int) -> pd.DataFrame:
         """Returns the state of every vertex after a committed tick."""

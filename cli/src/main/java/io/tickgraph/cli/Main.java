@@ -47,11 +47,19 @@ public final class Main {
         try {
             System.exit(createCommandLine(arguments).execute(arguments));
         } catch (OutOfMemoryError error) {
+            exitWithError(error);
+        }
+    }
+
+    static void exitWithError(Throwable error) {
+        if (error instanceof OutOfMemoryError) {
             System.err.println("error: out of memory (" + error.getMessage() + "). The heap limit is "
                     + (Runtime.getRuntime().maxMemory() >> 20)
                     + " MiB; raise it with TICKGRAPH_JAVA_OPTIONS=-XmxSIZE.");
-            System.exit(ExitCode.SOFTWARE);
+        } else {
+            error.printStackTrace(System.err);
         }
+        System.exit(ExitCode.SOFTWARE);
     }
 
     /** Creates the parser for {@code arguments}. To start quickly, it omits the subcommands that they do not name. */
@@ -80,7 +88,7 @@ public final class Main {
     }
 
     /** Prints a stack trace only for a defect; invalid input and I/O failures get a message. */
-    private static int reportFailure(Exception exception, PrintWriter errorOutput) {
+    static int reportFailure(Exception exception, PrintWriter errorOutput) {
         Throwable failure =
                 exception instanceof UncheckedIOException ? Objects.requireNonNull(exception.getCause()) : exception;
         String invalidInputMessage = switch (failure) {

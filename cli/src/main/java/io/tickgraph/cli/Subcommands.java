@@ -52,7 +52,8 @@ final class Subcommands {
                 WorkerCommand.class,
                 DrainCommand.class,
                 AuditLogCommand.class,
-                // Shell integration
+                // Python and shell integration
+                ServeTablesCommand.class,
                 CompletionCommand.class);
     }
 }

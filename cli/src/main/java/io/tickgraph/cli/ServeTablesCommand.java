@@ -1,0 +1,79 @@
+package io.tickgraph.cli;
+
+import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.cli.client.RunResults;
+import io.tickgraph.cli.run.ClusterOptions;
+import io.tickgraph.server.api.ApiJson;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinPool;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+
+/**
+ * The Python client's child process, which executes many {@code results --table} requests in one JVM. Each line of
+ * stdin is a JSON request and gets one line of JSON on stdout. The parent has at most one pending request.
+ */
+@Command(name = "serve-tables", hidden = true, description = "Write output tables for the Python client.")
+final class ServeTablesCommand implements Callable<Integer> {
+    @Mixin
+    private ClusterOptions cluster;
+
+    record Request(long runId, String tableName, String outputDirectory) {}
+
+    /** What {@code tickgraph results} would have returned, and printed about a failure. */
+    record Response(int exitStatus, String errorOutput) {}
+
+    @Override
+    public Integer call() throws IOException {
+        var responses = new PrintStream(System.out, true, StandardCharsets.UTF_8);
+        System.setOut(System.err); // A model jar may print while it is configured.
+        try (ClusterClient client = cluster.openClient();
+                var requests = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))) {
+            preloadLibraries(client);
+            for (String line = requests.readLine(); line != null; line = requests.readLine()) {
+                Request request = ApiJson.MAPPER.readValue(line, Request.class);
+                // This thread keeps reading, so that the end of stdin also ends a request that is blocked.
+                Thread.ofPlatform()
+                        .daemon()
+                        .uncaughtExceptionHandler((_, error) -> Main.exitWithError(error))
+                        .start(() -> responses.println(ApiJson.MAPPER
+                                .valueToTree(executeRequest(client, request))
+                                .toString()));
+            }
+        }
+        return ExitCode.OK;
+    }
+
+    /** Loads the HTTP client and DuckDB in parallel. A failure recurs in the first request, which reports it. */
+    private static void preloadLibraries(ClusterClient client) {
+        var _ = ForkJoinPool.commonPool().submit(client::getClusterStatus);
+        var _ = ForkJoinPool.commonPool().submit(() -> {
+            try (var connection = DriverManager.getConnection("jdbc:duckdb:")) {
+                return connection.isValid(0);
+            }
+        });
+    }
+
+    private static Response executeRequest(ClusterClient client, Request request) {
+        try {
+            new RunResults(client, request.runId())
+                    .selectTable(request.tableName())
+                    .writeResults(Path.of(request.outputDirectory()), (_, _) -> {}, _ -> {});
+            return new Response(ExitCode.OK, "");
+        } catch (IOException | RuntimeException exception) {
+            var errorOutput = new StringWriter();
+            int exitStatus = Main.reportFailure(exception, new PrintWriter(errorOutput));
+            return new Response(exitStatus, errorOutput.toString());
+        }
+    }
+}

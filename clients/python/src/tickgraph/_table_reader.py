@@ -1,0 +1,100 @@
+"""Reads output tables through one long-lived 'tickgraph serve-tables' process."""
+
+import json
+import os
+import subprocess
+import tempfile
+import threading
+import weakref
+from collections.abc import Sequence
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import pandas as pd
+
+from tickgraph._launcher import create_command_error, create_environment, find_launcher
+from tickgraph._tables import read_result_file
+from tickgraph.errors import TickgraphError
+
+COMMAND_NAME = "serve-tables"
+
+
+class TableProcess:
+    """A child process, killed when this object is collected. It also exits at the end of its stdin. Not thread-safe."""
+
+    def __init__(self, command_options: Sequence[str]) -> None:
+        with ExitStack() as resources:
+            self._error_file = resources.enter_context(tempfile.TemporaryFile("w+", errors="replace"))
+            self._process = resources.enter_context(
+                subprocess.Popen(
+                    [find_launcher(), COMMAND_NAME, *command_options],
+                    stdin=subprocess.PIPE,
+                    stdout=subprocess.PIPE,
+                    stderr=self._error_file,
+                    env=create_environment(),
+                    start_new_session=True,  # SIGINT for an unrelated notebook cell must not reach it.
+                )
+            )
+            # After os.fork, Popen considers the process exited and sends no signal.
+            resources.callback(self._process.kill)
+            self._finalizer = weakref.finalize(self, resources.pop_all().close)
+
+    def is_running(self) -> bool:
+        return self._finalizer.alive and self._process.poll() is None
+
+    def write_table(self, run_id: int, table_name: str, output_directory: str) -> None:
+        request = {"run_id": run_id, "table_name": table_name, "output_directory": output_directory}
+        try:
+            response = json.loads(self._exchange_line(json.dumps(request).encode()))
+        except BaseException:
+            # Otherwise the next request would receive the response to this one.
+            with suppress(BrokenPipeError):
+                self._finalizer()
+            raise
+        if response["exit_status"] != 0:
+            raise create_command_error(COMMAND_NAME, response["exit_status"], response["error_output"])
+
+    def _exchange_line(self, request: bytes) -> bytes:
+        assert self._process.stdin
+        assert self._process.stdout
+        with suppress(BrokenPipeError):
+            self._process.stdin.write(request + b"\n")
+            self._process.stdin.flush()
+        for line in self._process.stdout:
+            # JVM options such as -Xlog:gc add other lines.
+            if line.startswith(b"{") and line.endswith(b"\n"):
+                return line
+        exit_status = self._process.wait()
+        self._error_file.seek(0)
+        raise create_command_error(COMMAND_NAME, exit_status, self._error_file.read())
+
+
+class TableReader:
+    """Starts the child process on demand, and again after it has exited. Thread-safe; requests are serialized."""
+
+    def __init__(self, command_options: Sequence[str]) -> None:
+        self._command_options = command_options
+        # After os.fork, the parent's lock may be held and its pipes are in use.
+        self._locks_by_parent_pid: dict[int, threading.Lock] = {}
+        self._processes_by_parent_pid: dict[int, TableProcess] = {}
+
+    def prestart_process(self) -> None:
+        """Overlaps the first JVM startup with other work. A failure recurs in read_table, which reports it."""
+        if os.getpid() not in self._locks_by_parent_pid:
+            with self._get_lock(), suppress(TickgraphError, OSError):
+                self._get_process()
+
+    def read_table(self, run_id: int, table_name: str) -> pd.DataFrame:
+        with tempfile.TemporaryDirectory(prefix="tickgraph-") as directory:
+            with self._get_lock():
+                self._get_process().write_table(run_id, table_name, directory)
+            return read_result_file(Path(directory, "manifest.json"), f"{table_name}.csv")
+
+    def _get_lock(self) -> threading.Lock:
+        return self._locks_by_parent_pid.setdefault(os.getpid(), threading.Lock())
+
+    def _get_process(self) -> TableProcess:
+        process = self._processes_by_parent_pid.get(os.getpid())
+        if process is None or not process.is_running():
+            process = self._processes_by_parent_pid[os.getpid()] = TableProcess(self._command_options)
+        return process
