@@ -63,7 +63,7 @@ class TableProcess:
         for line in self._process.stdout:
             # JVM options such as -Xlog:gc add other lines.
             if line.startswith(b"{") and line.endswith(b"\n"):
-                return line
+                return bytes(line)
         exit_status = self._process.wait()
         self._error_file.seek(0)
         raise create_command_error(COMMAND_NAME, exit_status, self._error_file.read())

@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.apache.commons.codec.digest.DigestUtils;
@@ -128,8 +129,20 @@ final class BlobTransfers {
                 var _ = completions.submit(createTask.apply(index));
             }
             for (int index = 0; index < taskCount; index++) {
-                completions.take().get();
+                awaitResult(completions.take());
             }
+        } catch (InterruptedException exception) {
+            throw Backoff.convertInterrupt(exception);
+        } finally {
+            executor.shutdownNow();
+            executor.close();
+        }
+    }
+
+    /** Returns the result of {@code task}, or rethrows its exception. */
+    static <T> T awaitResult(Future<T> task) throws IOException {
+        try {
+            return task.get();
         } catch (InterruptedException exception) {
             throw Backoff.convertInterrupt(exception);
         } catch (ExecutionException exception) {
@@ -137,9 +150,6 @@ final class BlobTransfers {
                 throw cause;
             }
             throw exception.getCause() instanceof IOException cause ? cause : new IOException(exception);
-        } finally {
-            executor.shutdownNow();
-            executor.close();
         }
     }
 

@@ -36,6 +36,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +86,10 @@ public final class RunResults {
 
     /** Returns the last committed tick; throws if there is none. */
     public int readCommittedTick() throws IOException {
-        RunStatus status = client.getRun(runId);
+        return getCommittedTick(client.getRun(runId));
+    }
+
+    private int getCommittedTick(RunStatus status) throws IOException {
         if (status.committedTick() < 0) {
             throw new IOException("Run " + runId + " is " + status.state() + " and has no committed tick");
         }
@@ -99,8 +104,8 @@ public final class RunResults {
      */
     public Extent writeResults(Path outputDirectory, TransferListener listener, Consumer<String> waitListener)
             throws IOException {
-        int lastTick = readCommittedTick();
         RunStatus status = client.getRun(runId);
+        int lastTick = getCommittedTick(status);
         if (status.firstSuspectTick() < 0) {
             return writeFiles(outputDirectory, lastTick, listener, waitListener);
         }
@@ -128,21 +133,26 @@ public final class RunResults {
                 var ticks = new TicksWriter(outputDirectory, model);
                 var downloads = new DownloadDirectory(client, outputDirectory, listener);
                 var ids = new DownloadedIds();
-                var tables = new OutputTables(
-                        results.getStagingDirectory(),
-                        model,
-                        formats,
-                        writesIds ? ids.downloadDictionary(graph, downloads) : IdDictionary.EMPTY)) {
-            modelsByFirstTick.headMap(modelsByFirstTick.lastKey()).values().forEach(tables::addAncestor);
-            if (selectedTable != null) {
-                tables.selectTable(selectedTable);
+                var parts = new DownloadDirectory(client, results.getStagingDirectory(), listener);
+                var executor = Executors.newSingleThreadExecutor()) {
+            IdDictionary dictionary = writesIds ? ids.downloadDictionary(graph, downloads) : IdDictionary.EMPTY;
+            // The download overlaps with opening the database and reading the ticks.
+            Future<OutputStatus> outputs =
+                    fileNames.isEmpty() ? null : executor.submit(() -> downloadOutputs(parts, waitListener));
+            try (var tables = new OutputTables(results.getStagingDirectory(), model, formats, dictionary)) {
+                modelsByFirstTick.headMap(modelsByFirstTick.lastKey()).values().forEach(tables::addAncestor);
+                if (selectedTable != null) {
+                    tables.selectTable(selectedTable);
+                }
+                writeTicks(ticks, listCounterNames(model), lastTick);
+                int lastOutputTick = outputs == null
+                        ? lastTick
+                        : readOutputParts(tables, BlobTransfers.awaitResult(outputs), parts, lastTick);
+                results.commitResults(ticks, tables.commitFiles(lastOutputTick));
+                return new Extent(lastTick, lastOutputTick);
+            } finally {
+                executor.shutdownNow();
             }
-            writeTicks(ticks, listCounterNames(model), lastTick);
-            int lastOutputTick = fileNames.isEmpty()
-                    ? lastTick
-                    : readOutputParts(tables, results.getStagingDirectory(), lastTick, listener, waitListener);
-            results.commitResults(ticks, tables.commitFiles(lastOutputTick));
-            return new Extent(lastTick, lastOutputTick);
         }
     }
 
@@ -221,24 +231,16 @@ public final class RunResults {
     }
 
     /** Returns the last tick in the tables, which is at most {@code lastTick}. */
-    private int readOutputParts(
-            OutputTables tables,
-            Path scratchDirectory,
-            int lastTick,
-            TransferListener listener,
-            Consumer<String> waitListener)
+    private int readOutputParts(OutputTables tables, OutputStatus outputs, DownloadDirectory downloads, int lastTick)
             throws IOException {
-        try (var downloads = new DownloadDirectory(client, scratchDirectory, listener)) {
-            OutputStatus outputs = downloadOutputs(downloads, waitListener);
-            int lastOutputTick = Math.min(lastTick, outputs.outputTick());
-            var reader = new OutputParts(tables);
-            for (Archive.OutputPart part : outputs.parts()) {
-                try (InputStream content = downloads.openBlob(part.blob())) {
-                    reader.readPart(content, getModelAt(part.firstTick()), Math.min(lastOutputTick, part.lastTick()));
-                }
+        int lastOutputTick = Math.min(lastTick, outputs.outputTick());
+        var reader = new OutputParts(tables);
+        for (Archive.OutputPart part : outputs.parts()) {
+            try (InputStream content = downloads.openBlob(part.blob())) {
+                reader.readPart(content, getModelAt(part.firstTick()), Math.min(lastOutputTick, part.lastTick()));
             }
-            return lastOutputTick;
         }
+        return lastOutputTick;
     }
 
     private OutputStatus downloadOutputs(DownloadDirectory downloads, Consumer<String> waitListener)
