@@ -76,6 +76,11 @@ public class CheckedArray extends NativeArray implements CheckedState {
         long address = getAddress(0);
         int sizeShift = getSizeShift();
         long valueMask = getValueMask();
+        if (indexes[count - 1] - indexes[0] == count - 1) {
+            getAll(indexes[0], count, values);
+            markAccessed(indexes[0], indexes[0] + count);
+            return;
+        }
         long spanBytes = (long) (indexes[count - 1] - indexes[0]) << sizeShift;
         if (spanBytes < (long) count * MAX_STREAMED_BYTES_PER_ELEMENT) {
             Prefetcher.getCurrent().touchRange(getAddress(indexes[0]) & -Long.BYTES, (int) spanBytes);
