@@ -1,5 +1,6 @@
 package io.tickgraph.graph;
 
+import java.util.Objects;
 import org.agrona.UnsafeApi;
 
 /** A read-only array of 64-bit values, each stored as {@code base + (packed << shift)} in {@code bitWidth} bits. */
@@ -7,11 +8,17 @@ public final class Column {
     /** The number of elements that {@link #unpackRows} may write after the last row. */
     public static final int UNPACKED_SURPLUS = 8;
 
+    private static final long LOW_LANE_BITS = 0x0001_0001_0001_0001L;
+    private static final long CHAR_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(char[].class);
+
     private final Section data;
     private final long base;
     private final int bitWidth;
     private final int shift;
     private final long mask;
+
+    /** {@link #mask} in the first and third of four 16-bit lanes. */
+    private final long evenLaneMask;
 
     Column(Section data, long base, int bitWidth, int shift) {
         this.data = data;
@@ -19,6 +26,7 @@ public final class Column {
         this.bitWidth = bitWidth;
         this.shift = shift;
         this.mask = bitWidth == Long.SIZE ? -1L : (1L << bitWidth) - 1;
+        evenLaneMask = mask | (mask << Integer.SIZE);
     }
 
     /** Returns an integer, a category code or the bits of a floating-point value. {@code index} must be valid. */
@@ -84,29 +92,28 @@ public final class Column {
     }
 
     /** Stores the packed value, of at most 14 bits, of each edge of {@code batch}, plus one of {@code offsets} per row. */
-    public void unpackRows(RowBatch batch, int[] offsets, int[] output) {
+    public void unpackRows(RowBatch batch, int[] offsets, char[] output) {
+        Objects.checkFromIndexSize(batch.targetCount, UNPACKED_SURPLUS, output.length);
         for (int row = 0; row < batch.rowCount; row++) {
-            long bitOffset = (long) batch.firstEdges[row] * bitWidth;
-            int position = batch.rowStarts[row];
+            long bitOffset = Integer.toUnsignedLong(batch.firstEdges[row]) * bitWidth;
+            long laneOffsets = offsets[row] * LOW_LANE_BITS;
+            long outputOffset = CHAR_ARRAY_OFFSET + (long) batch.rowStarts[row] * Character.BYTES;
+            long endOffset = CHAR_ARRAY_OFFSET + (long) batch.rowStarts[row + 1] * Character.BYTES;
             do {
-                unpackFour(bitOffset, offsets[row], output, position);
-                unpackFour(bitOffset + 4L * bitWidth, offsets[row], output, position + 4);
+                UnsafeApi.putLong(output, outputOffset, laneOffsets + unpackFour(bitOffset));
+                UnsafeApi.putLong(output, outputOffset + Long.BYTES, laneOffsets + unpackFour(bitOffset + 4L * bitWidth));
                 bitOffset += (long) UNPACKED_SURPLUS * bitWidth;
-                position += UNPACKED_SURPLUS;
-            } while (RowBatch.isBefore(position, batch.rowStarts[row + 1]));
+                outputOffset += UNPACKED_SURPLUS * Character.BYTES;
+            } while (RowBatch.isBefore(outputOffset, endOffset));
         }
     }
 
-    private void unpackFour(long bitOffset, int offset, int[] output, int position) {
+    /** Returns four packed values in 16-bit lanes. */
+    private long unpackFour(long bitOffset) {
         // A surplus block may start after the end of the column.
-        long bits = data.getLong(Math.min(data.maxOffset(), bitOffset >>> 3)) >>> (bitOffset & 7);
-        int valueMask = (int) mask;
-        output[position] = offset + ((int) bits & valueMask);
-        bits >>>= bitWidth;
-        output[position + 1] = offset + ((int) bits & valueMask);
-        bits >>>= bitWidth;
-        output[position + 2] = offset + ((int) bits & valueMask);
-        output[position + 3] = offset + ((int) (bits >>> bitWidth) & valueMask);
+        long bits = UnsafeApi.getLong(data.address() + Math.min(data.maxOffset(), bitOffset >>> 3)) >>> (bitOffset & 7);
+        long pairs = Integer.toUnsignedLong((int) bits) | (bits >>> (2 * bitWidth) << Integer.SIZE);
+        return (pairs & evenLaneMask) | (((pairs >>> bitWidth) & evenLaneMask) << Character.SIZE);
     }
 
     boolean isConstant() {

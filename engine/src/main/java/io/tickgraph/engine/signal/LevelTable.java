@@ -3,6 +3,7 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.graph.Column;
 import io.tickgraph.graph.GraphShard;
+import it.unimi.dsi.fastutil.chars.CharArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -12,8 +13,20 @@ import java.util.Arrays;
  * a few payloads. For any other function, the table disables itself.
  */
 final class LevelTable implements CheckedState {
+    // Together, these limit an index into the table to 16 bits.
     private static final int MAX_KEY_BITS = 12;
     private static final int MAX_PAYLOAD_COUNT = 16;
+
+    /** Per-edge values of the current batch. They belong to the thread's workspace. */
+    static final class Buffers {
+        private char[] keys = CharArrays.EMPTY_ARRAY;
+        private char[] values = CharArrays.EMPTY_ARRAY;
+
+        private void reserveEdges(int edgeCount) {
+            keys = CharArrays.grow(keys, edgeCount + Column.UNPACKED_SURPLUS, 0);
+            values = CharArrays.grow(values, edgeCount + Column.UNPACKED_SURPLUS, 0);
+        }
+    }
 
     private final GraphShard graph;
     private final int payloadWordCount;
@@ -38,9 +51,9 @@ final class LevelTable implements CheckedState {
 
     /** Like {@link EdgeEvaluator#computeLevels}, which it calls unless it knows all levels of {@code batch}. */
     void computeLevels(EdgeBatch batch, int sign, int[] output, EdgeEvaluator evaluator, Workspace workspace) {
-        int[] keys = workspace.boundaryEntries.resize(batch.targetCount + Column.UNPACKED_SURPLUS);
         // For short rows, finding each payload would cost as much as the function.
-        boolean hasKeys = !disabled && attributeMask != 0 && !batch.remote && computeKeys(batch, keys, workspace);
+        boolean hasKeys = !disabled && attributeMask != 0 && !batch.remote && computeKeys(batch, workspace);
+        char[] keys = workspace.levelBuffers.keys;
         if (hasKeys && lookUpLevels(keys, batch.targetCount, sign, output)) {
             return;
         }
@@ -80,7 +93,7 @@ final class LevelTable implements CheckedState {
     }
 
     /** Stores each edge's index into {@link #levels}, or returns false if there are too many payloads. */
-    private boolean computeKeys(EdgeBatch batch, int[] keys, Workspace workspace) {
+    private boolean computeKeys(EdgeBatch batch, Workspace workspace) {
         int[] rowOffsets = workspace.senderWeights.resize(batch.rowCount);
         for (int row = 0; row < batch.rowCount && !disabled; row++) {
             rowOffsets[row] = findPayload(payloadWordCount == 0 ? 0 : batch.words[row * payloadWordCount]) << keyBits;
@@ -88,10 +101,12 @@ final class LevelTable implements CheckedState {
         if (disabled) {
             return false;
         }
+        workspace.levelBuffers.reserveEdges(batch.targetCount);
+        char[] keys = workspace.levelBuffers.keys;
         batch.touchEdgeValues(graph, attributeMask);
         getColumn(attributeMask).unpackRows(batch, rowOffsets, keys);
         int shift = getColumn(attributeMask).getBitWidth();
-        int[] values = workspace.boundarySenders.resize(batch.targetCount + Column.UNPACKED_SURPLUS);
+        char[] values = workspace.levelBuffers.values;
         Arrays.fill(rowOffsets, 0, batch.rowCount, 0);
         for (long bits = attributeMask & (attributeMask - 1); bits != 0; bits &= bits - 1) {
             getColumn(bits).unpackRows(batch, rowOffsets, values);
@@ -101,9 +116,10 @@ final class LevelTable implements CheckedState {
         return true;
     }
 
-    private static void addShifted(int[] values, int shift, int[] keys, int count) {
+    private static void addShifted(char[] values, int shift, char[] keys, int count) {
+        int factor = 1 << shift; // Unlike a variable shift, a 16-bit multiplication is vectorized.
         for (int position = 0; position < count; position++) {
-            keys[position] += values[position] << shift;
+            keys[position] = (char) (keys[position] + values[position] * factor);
         }
     }
 
@@ -120,7 +136,7 @@ final class LevelTable implements CheckedState {
     }
 
     /** Returns whether all levels are known. */
-    private boolean lookUpLevels(int[] keys, int count, int sign, int[] output) {
+    private boolean lookUpLevels(char[] keys, int count, int sign, int[] output) {
         int[] table = levels;
         for (int position = 0; position < count; position++) {
             output[position] = table[keys[position]];
@@ -133,7 +149,7 @@ final class LevelTable implements CheckedState {
         return unknownBits >= 0;
     }
 
-    private void recordLevels(int[] keys, int count, int sign, int[] output) {
+    private void recordLevels(char[] keys, int count, int sign, int[] output) {
         for (int position = 0; position < count; position++) {
             int level = sign * output[position];
             // The highest level may stand for an exception, which need not recur.

@@ -28,6 +28,7 @@ final class Workspace {
     final EdgeBatch neighbors = new EdgeBatch();
     final SignalCursor.Buffers cursorBuffers = new SignalCursor.Buffers();
     final long[] gatheredWords = new long[CombinedWords.GATHER_BLOCK_LENGTH];
+    final LevelTable.Buffers levelBuffers = new LevelTable.Buffers();
     final WakeDraws wakeDraws = new WakeDraws();
     final ByteWriter outbox = new ByteWriter();
 
