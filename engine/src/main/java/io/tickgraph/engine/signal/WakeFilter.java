@@ -8,6 +8,7 @@ import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.GraphShard;
+import io.tickgraph.graph.Prefetcher;
 import java.util.Objects;
 
 /** Finds the vertices whose wake flag is on and whose draw of a {@link RandomWake} is below their sum of units. */
@@ -136,6 +137,7 @@ final class WakeFilter {
     private void listSparseRecipients(IndexSet targets, int firstWord, int endWord, IndexList output) {
         IndexList members = Workspace.getCurrent().positions;
         targets.listWords(firstWord, endWord, members);
+        Prefetcher.getCurrent().touchElements(counts.getAddress(0), counts.getAddress(1) - counts.getAddress(0), members.getValues(), 0, members.getSize());
         int size = output.getSize();
         int[] values = output.resize(size + members.getSize());
         for (int index = 0; index < members.getSize(); index++) {
