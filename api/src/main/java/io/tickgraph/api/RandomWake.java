@@ -19,18 +19,19 @@ public record RandomWake(
     public static final int UNIT_COUNT = 1 << UNIT_BITS;
 
     /**
-     * Returns whether a sum of {@code units} wakes {@code recipient}, given that it would without the scale. A scale that
-     * fails is ignored, since engines evaluate it for different vertices.
+     * Returns the smallest sum of units that wakes {@code recipient}, given that it would without the scale. A scale
+     * that fails or is NaN is ignored, since engines evaluate it for different vertices.
      */
-    public boolean passesScale(VertexState recipient, int tick, long units) {
-        if (scale == null || units >= UNIT_COUNT) {
-            return true;
+    public int computeMinUnits(VertexState recipient, int tick) {
+        if (scale == null) {
+            return 0;
         }
         double draw = RandomStream.toUnitInterval(stream.draw(recipient.getId(), tick, 0));
         try {
-            return !(draw * UNIT_COUNT >= (double) units * scale.computeScale(recipient, tick));
+            double factor = Math.max(0, scale.computeScale(recipient, tick));
+            return Math.min(UNIT_COUNT, (int) Math.ceil(draw * UNIT_COUNT / factor));
         } catch (RuntimeException _) {
-            return true;
+            return 0;
         }
     }
 

@@ -30,6 +30,9 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         private final IndexList signalCounts = new IndexList();
         private final IndexList wakeUnits = new IndexList();
 
+        /** With a wake scale, the smallest sum of units that wakes each slot. */
+        private final IndexList minUnits = new IndexList();
+
         private int findSlot(int vertex) {
             int slot = slotsByVertex[vertex];
             return Integer.compareUnsigned(slot, vertices.getSize()) < 0 && vertices.getValues()[slot] == vertex
@@ -163,27 +166,17 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
                     wake,
                     tick,
                     slots.vertices,
-                    vertex -> counts.getCount(vertex) * (RandomWake.UNIT_COUNT / MAX_LEVEL));
+                    vertex -> counts.getCount(vertex) * (RandomWake.UNIT_COUNT / MAX_LEVEL),
+                    slots.minUnits);
         }
         slots.assignSlots(graph.getVertexCount());
         pullSignals(0, workspace);
         long tickKey = filter.computeTickKey(tick);
-        IndexList candidates = slots.vertices;
-        if (scaleFilter != null) {
-            candidates = new IndexList();
-            System.arraycopy(
-                    slots.vertices.getValues(),
-                    0,
-                    candidates.resize(slots.vertices.getSize()),
-                    0,
-                    slots.vertices.getSize());
-            scaleFilter.retainVertices(
-                    wake, tick, candidates, vertex -> slots.wakeUnits.getValues()[getSlot(vertex)]);
-        }
         int[] vertices = slots.vertices.getValues();
-        for (int index = 0; index < candidates.getSize(); index++) {
-            int slot = scaleFilter == null ? index : getSlot(candidates.getValues()[index]);
-            if (filter.drawUnits(tickKey, vertices[slot]) < slots.wakeUnits.getValues()[slot]) {
+        for (int slot = 0; slot < slots.vertices.getSize(); slot++) {
+            int units = slots.wakeUnits.getValues()[slot];
+            if ((scaleFilter == null || units >= slots.minUnits.getValues()[slot])
+                    && filter.drawUnits(tickKey, vertices[slot]) < units) {
                 checkFailure(slot);
                 active.add(vertices[slot]);
             }

@@ -7,6 +7,9 @@ import java.util.function.IntToLongFunction;
 /** Evaluates a {@link io.tickgraph.api.WakeScale}, for which the signals have no access to the fields. */
 @FunctionalInterface
 public interface ScaleFilter {
-    /** Retains the distinct {@code vertices} that pass the scale with their {@code units}, in ascending order. */
-    void retainVertices(RandomWake wake, int tick, IndexList vertices, IntToLongFunction units);
+    /**
+     * Retains the distinct {@code vertices} that pass the scale with their {@code units}, in ascending order, and stores
+     * {@link RandomWake#computeMinUnits} of each in {@code minUnits}.
+     */
+    void retainVertices(RandomWake wake, int tick, IndexList vertices, IntToLongFunction units, IndexList minUnits);
 }
