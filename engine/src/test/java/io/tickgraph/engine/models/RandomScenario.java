@@ -92,7 +92,7 @@ record RandomScenario(SplittableRandom random, String groupAttribute, boolean ha
                     selectOption("", "where=" + selectOption(FILTERS)),
                     selectRarely("from='S'", "from=['S', 'R']"),
                     hasVariants ? selectOption("", "variant='b'") : "",
-                    selector.startsWith("count") ? "" : selectRarely("every=5", "every=2, end=20")));
+                    selector.startsWith("count") ? "" : selectRarely("every=5", "every=2, end=20", "every=1, end=20")));
         }
         return seeds;
     }

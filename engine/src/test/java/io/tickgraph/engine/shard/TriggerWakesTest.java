@@ -35,7 +35,9 @@ final class TriggerWakesTest {
                 transitions = [
                   {from = 'I', to = 'S', dwell = {distribution = 'geometric', mean = 4}},
                   {from = 'W', to = 'S', dwell = {distribution = 'geometric', mean = 9}}]
-                seeds = [{tick = 1, every = %d, state = 'I', fraction = 0.02}]
+                seeds = [
+                  {tick = 1, every = %d, state = 'I', fraction = 0.2},
+                  {tick = 3, every = 1, end = 60, state = 'W', fraction = 0.02}]
                 interventions = [
                   {type = 'vaccination', from = 'S', efficacy = 0.5, rollout = 290, compliance = 0.9},
                   {type = 'vaccination', from = 'V', to = 'W', start = 2, repeat = true},

@@ -49,6 +49,19 @@ record RepeatedFraction(Parameter table, Share share, RandomStream stream, Field
         return seed;
     }
 
+    /** Returns a lower bound on the next tick in which the seed selects {@code person}, if no field changes. */
+    int findNextWakeTick(Vertex person) {
+        if (!share.from.get(person.getInt(state)) || !share.filter.test(person)) {
+            return Integer.MAX_VALUE;
+        }
+        double maxPrecedingSum = 0;
+        for (Share other : precedingShares) {
+            maxPrecedingSum += other.fraction;
+        }
+        double maxProbability = maxPrecedingSum < 1 ? Math.nextUp(share.fraction / (1 - maxPrecedingSum)) : 1;
+        return DrawLookahead.findSuccessTick(person, stream, maxProbability, 0);
+    }
+
     @Override
     public boolean test(Vertex person) {
         if (!share.filter.test(person)) {

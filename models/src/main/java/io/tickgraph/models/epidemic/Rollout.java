@@ -20,26 +20,9 @@ record Rollout(
         Timing timing) implements Vaccination {
     /** Spreads the doses over the active ticks. */
     record Timing(int startTick, int rolloutTicks, long rolloutKey, double probability, RandomStream uptakeStream) {
-        /** Bounds the draws that every update of an eligible person repeats. */
-        private static final int MAX_LOOKAHEAD_TICKS = 16;
-
         int computeEarliestTick(Vertex person) {
             double quantile = RandomStream.toUnitInterval(RandomStream.drawWithKey(rolloutKey, person.getId()));
             return PersonFields.addTicks(startTick, (int) (quantile * rolloutTicks));
-        }
-
-        boolean acceptsDose(Vertex person, int tick) {
-            return RandomStream.toUnitInterval(uptakeStream.draw(person.getId(), tick, 0)) < probability;
-        }
-
-        /** Returns a lower bound on the next tick in which {@code person} is due. */
-        int findNextDueTick(Vertex person) {
-            int tick = Math.max(PersonFields.addTicks(person.getTick(), 1), computeEarliestTick(person));
-            int endTick = PersonFields.addTicks(person.getTick(), MAX_LOOKAHEAD_TICKS);
-            while (tick < endTick && !acceptsDose(person, tick)) {
-                tick++;
-            }
-            return tick;
         }
     }
 
@@ -78,7 +61,7 @@ record Rollout(
     @Override
     public long vaccinatePerson(Vertex person, int state, long change) {
         boolean isDue = person.getTick() >= timing.computeEarliestTick(person)
-                && timing.acceptsDose(person, person.getTick())
+                && person.drawDouble(timing.uptakeStream) < timing.probability
                 && isCandidate(person, change == StateChange.NONE ? state : StateChange.getState(change), change)
                 && activity.isActiveFor(person);
         return isDue ? dose.giveDose(person, change) : change;
@@ -88,7 +71,7 @@ record Rollout(
     public int findNextWakeTick(Vertex person) {
         return activity.isTriggered(person)
                         && isCandidate(person, person.getInt(dose.fields().state()), StateChange.NONE)
-                ? timing.findNextDueTick(person)
+                ? DrawLookahead.findSuccessTick(person, timing.uptakeStream, timing.probability, timing.computeEarliestTick(person))
                 : Integer.MAX_VALUE;
     }
 

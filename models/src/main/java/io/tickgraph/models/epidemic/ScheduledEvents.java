@@ -11,20 +11,16 @@ record ScheduledEvents(
         Vaccination[] vaccinations = InterventionEntry.listEntries(configuration.stage(), "vaccination").stream()
                 .map(entry -> Vaccination.declareVaccination(configuration, entry))
                 .toArray(Vaccination[]::new);
-        Stage stage = configuration.stage();
-        boolean seedsInEveryTick = SeedEntry.listEntries(stage).stream()
-                .anyMatch(entry ->
-                        entry.isPeriodic() && entry.parseTicks(stage.calendar()).periodTicks() == 1);
         return new ScheduledEvents(
                 seeding,
                 TickCache.indexByTick(vaccinations, Vaccination::activity),
                 seeding.hasImports() || vaccinations.length > 0,
-                !seedsInEveryTick && Stream.of(vaccinations).anyMatch(Rollout.class::isInstance));
+                !seeding.wakeTickBounds().isEmpty() || Stream.of(vaccinations).anyMatch(Rollout.class::isInstance));
     }
 
-    /** Skips the ticks of rollouts in which {@code person} cannot get a dose. Must follow an update's last write. */
+    /** Skips the ticks in which no seed or rollout can select {@code person}. Must follow an update's last write. */
     void deferWakes(Vertex person) {
-        int nextTick = Integer.MAX_VALUE;
+        int nextTick = seeding.findNextWakeTick(person);
         for (Vaccination vaccination : vaccinations.getValue(person.getTick())) {
             nextTick = Math.min(nextTick, vaccination.findNextWakeTick(person));
         }

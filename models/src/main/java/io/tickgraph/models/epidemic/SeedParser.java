@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -52,13 +53,14 @@ final class SeedParser {
     static Seeding declareSeeding(Configuration configuration) {
         var entriesByTick = new TreeMap<Integer, List<SeedEntry>>();
         var periodicSeeds = new ArrayList<Seeding.Seed>();
+        var wakeTickBounds = new ArrayList<ToIntFunction<Vertex>>();
         List<SeedEntry> allEntries = SeedEntry.listEntries(configuration.stage());
         for (SeedEntry entry : allEntries) {
             checkTick(configuration, entry);
             if (entry.table().get("among").isPresent()) {
                 periodicSeeds.add(AmongSeeds.declareSeed(configuration, entry, allEntries));
             } else if (entry.isPeriodic()) {
-                periodicSeeds.add(declarePeriodic(configuration, entry, allEntries));
+                periodicSeeds.add(declarePeriodic(configuration, entry, allEntries, wakeTickBounds));
             } else {
                 entriesByTick
                         .computeIfAbsent(entry.tick(), _ -> new ArrayList<>())
@@ -81,7 +83,7 @@ final class SeedParser {
                 entriesByTick.keySet().stream().mapToInt(Integer::intValue).toArray(),
                 seedsByTick.toArray(Seeding.Seed[][]::new),
                 periodicSeeds.toArray(Seeding.Seed[]::new),
-                List.copyOf(checks));
+                List.copyOf(checks), List.copyOf(wakeTickBounds));
     }
 
     private static void checkTick(Configuration configuration, SeedEntry entry) {
@@ -110,7 +112,7 @@ final class SeedParser {
     }
 
     private static Seeding.Seed declarePeriodic(
-            Configuration configuration, SeedEntry entry, List<SeedEntry> allEntries) {
+            Configuration configuration, SeedEntry entry, List<SeedEntry> allEntries, List<ToIntFunction<Vertex>> wakeTickBounds) {
         Parameter table = entry.table();
         if (entry.parseSelector().equals("count")) {
             throw table.get("every").createError("'every' requires 'fraction' or 'ids', or 'count' with 'among'");
@@ -123,6 +125,13 @@ final class SeedParser {
                         .seeds
                         .getFirst()
                         .selected();
+        if (trigger.rule().periodTicks() == 1) {
+            ToIntFunction<Vertex> bound =
+                    selected instanceof RepeatedFraction fraction
+                            ? fraction::findNextWakeTick
+                            : person -> selected.test(person) ? 0 : Integer.MAX_VALUE;
+            wakeTickBounds.add(person -> person.isActive(trigger) ? bound.applyAsInt(person) : Integer.MAX_VALUE);
+        }
         return entry.createSeed(configuration.stage(), person -> person.isActive(trigger) && selected.test(person));
     }
 

@@ -6,14 +6,16 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
 /**
  * Initial and imported cases.
  *
  * @param ticks the ascending ticks that have seeds which occur once
  * @param seedsByTick for each of {@code ticks}, the seeds in order of precedence
+ * @param wakeTickBounds for each seed whose trigger wakes in consecutive ticks, a lower bound on a person's next selection
  */
-record Seeding(int[] ticks, Seed[][] seedsByTick, Seed[] periodicSeeds, List<Consumer<Vertex>> checks) {
+record Seeding(int[] ticks, Seed[][] seedsByTick, Seed[] periodicSeeds, List<Consumer<Vertex>> checks, List<ToIntFunction<Vertex>> wakeTickBounds) {
     /** Moves the {@code selected} people who are in one of the states {@code from} by the {@link StateChange} {@code change}. */
     record Seed(Predicate<Vertex> selected, BitSet from, int change) {}
 
@@ -22,6 +24,14 @@ record Seeding(int[] ticks, Seed[][] seedsByTick, Seed[] periodicSeeds, List<Con
         for (Consumer<Vertex> check : checks) {
             check.accept(person);
         }
+    }
+
+    int findNextWakeTick(Vertex person) {
+        int nextTick = Integer.MAX_VALUE;
+        for (ToIntFunction<Vertex> bound : wakeTickBounds) {
+            nextTick = Math.min(nextTick, bound.applyAsInt(person));
+        }
+        return nextTick;
     }
 
     boolean hasImports() {
