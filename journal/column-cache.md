@@ -43,10 +43,10 @@ C2 compiles a model's methods before the loop, and then refuses to inline them b
 model's package and so also serves jars. Forced inlining still stops at C2's node limit, as it does for `realistic`. A
 directive that kept the phases of a tick apart did not lower C2's time (5.5 s without, 6.0 s with), and is not used.
 
-A tick in which a vaccination wakes everyone and changes almost nothing is 1.35 times slower than at 5bd9ed4. Loading
+A tick in which a vaccination wakes everyone and changes almost nothing was 1.35 times slower than at 5bd9ed4. Loading
 and writing back the cache are 12% of it, and the model's vaccination code, which has gained features, grew from 21% to 38%.
  Finding the changed values with `Arrays.mismatch` and loading consecutive vertices
-without their indexes gave 0.99, and were not kept.
+without their indexes gave 0.99, and were not kept at first. Most such updates are now skipped (`deferred-trigger-wakes.md`).
 
 ## Output
 
@@ -71,3 +71,35 @@ Reading every id is 24,000 lines per shard and tick; the cached bytes make it 9,
 - That dwell draws and logarithms mattered. The dwell was already a table lookup, at 2% of a tick.
 - That a branch-free write through the aligned word would be short. The arithmetic was; finding its operands was not.
 - That comparing four timers per word in scalar code would beat copying them for a vectorized loop. It took as long.
+
+## Workloads that had become slower
+
+Each change against the version before it, in one run unless several are listed. `hub` has 1.5 million people in 64 shards,
+`dense` 4 shards and the others 8. The sparse workload has 0.1% of the people cycling through the disease.
+
+| Change | Kept | Ratio |
+|---|---|--:|
+| A masked tail instead of a loop in a gathered row (6e88dfc) | Yes | `hub` 0.95, `dense` 0.98 |
+| Consecutive elements of any column, payloads included, read without indexes or prefetch | Yes | `hub` 0.96, `dense` 0.98 |
+| A branch-free partition of a hub's fan-in | Not committed | `hub` 1.00 |
+| Sparse wake draws list the recorded targets instead of testing 64 counts per word (1cc40a7) | Yes | Sparse 0.82, 0.92, 0.93 |
+| A prefetch of those targets' counts | Yes | Sparse 1.01, 0.96 |
+| Rebuilding the targets when half are stale, instead of three quarters | Not committed | Sparse 0.99 |
+
+Relative to 5bd9ed4, `hub` is now at 0.94, 0.93 and 0.94, `dense` at 0.97, 1.00 and 0.97, and the sparse workload at 0.95,
+0.98 and 0.96. A verification after every fifth tick adds 0.02 to 0.03 to `hub`, and 0.27 to 0.29 to the sparse workload,
+which therefore remains slower in total. Bit sets, pages of columns and signal counts have about a third of that each.
+
+## `realistic`
+
+The profile is flat: 24% for pulling signals, 24% for adding and removing wake levels, and 30% for updates.
+
+| Change | Kept | Ratio |
+|---|---|--:|
+| Keys of wake levels unpacked four at a time into 16-bit lanes | Yes | 0.99; that function fell from 6.6% to 5.1% |
+| A wake scale for a stratified susceptibility too, so that fewer candidates pull | Yes | 0.97, 0.96, measured together with the consecutive reads |
+| The scale evaluated once, as a minimum sum of units, and candidates sorted by merging | Yes | 0.96 |
+| Forced inlining into the cloned edge loop | Not committed | 0.99, also for weighted `endemic` |
+
+Together they take it to 0.64, 0.64 and 0.65 of 5bd9ed4, against a target of 0.30. I had expected 4% from the keys, and more
+from the inlining, since the edge function was compiled apart from its loop.

@@ -101,7 +101,8 @@ public final class Column {
             long endOffset = CHAR_ARRAY_OFFSET + (long) batch.rowStarts[row + 1] * Character.BYTES;
             do {
                 UnsafeApi.putLong(output, outputOffset, laneOffsets + unpackFour(bitOffset));
-                UnsafeApi.putLong(output, outputOffset + Long.BYTES, laneOffsets + unpackFour(bitOffset + 4L * bitWidth));
+                UnsafeApi.putLong(
+                        output, outputOffset + Long.BYTES, laneOffsets + unpackFour(bitOffset + 4L * bitWidth));
                 bitOffset += (long) UNPACKED_SURPLUS * bitWidth;
                 outputOffset += UNPACKED_SURPLUS * Character.BYTES;
             } while (RowBatch.isBefore(outputOffset, endOffset));

@@ -11,7 +11,8 @@ import java.util.function.IntToLongFunction;
 /** Evaluates a wake scale on batches of vertices, so that the cache misses on their fields overlap. */
 record CursorScaleFilter(ShardVertex cursor, int vertexCount) implements ScaleFilter {
     @Override
-    public void retainVertices(RandomWake wake, int tick, IndexList vertices, IntToLongFunction units, IndexList minUnits) {
+    public void retainVertices(
+            RandomWake wake, int tick, IndexList vertices, IntToLongFunction units, IndexList minUnits) {
         int[] candidates = Arrays.copyOf(vertices.getValues(), vertices.getSize());
         // Most candidates form one ascending run, which a merge sort exploits.
         IntArrays.mergeSort(candidates, 0, candidates.length, vertices.getValues());

@@ -137,7 +137,13 @@ final class WakeFilter {
     private void listSparseRecipients(IndexSet targets, int firstWord, int endWord, IndexList output) {
         IndexList members = Workspace.getCurrent().positions;
         targets.listWords(firstWord, endWord, members);
-        Prefetcher.getCurrent().touchElements(counts.getAddress(0), counts.getAddress(1) - counts.getAddress(0), members.getValues(), 0, members.getSize());
+        Prefetcher.getCurrent()
+                .touchElements(
+                        counts.getAddress(0),
+                        counts.getAddress(1) - counts.getAddress(0),
+                        members.getValues(),
+                        0,
+                        members.getSize());
         int size = output.getSize();
         int[] values = output.resize(size + members.getSize());
         for (int index = 0; index < members.getSize(); index++) {

@@ -71,7 +71,8 @@ record Rollout(
     public int findNextWakeTick(Vertex person) {
         return activity.isTriggered(person)
                         && isCandidate(person, person.getInt(dose.fields().state()), StateChange.NONE)
-                ? DrawLookahead.findSuccessTick(person, timing.uptakeStream, timing.probability, timing.computeEarliestTick(person))
+                ? DrawLookahead.findSuccessTick(
+                        person, timing.uptakeStream, timing.probability, timing.computeEarliestTick(person))
                 : Integer.MAX_VALUE;
     }
 

@@ -83,7 +83,8 @@ final class SeedParser {
                 entriesByTick.keySet().stream().mapToInt(Integer::intValue).toArray(),
                 seedsByTick.toArray(Seeding.Seed[][]::new),
                 periodicSeeds.toArray(Seeding.Seed[]::new),
-                List.copyOf(checks), List.copyOf(wakeTickBounds));
+                List.copyOf(checks),
+                List.copyOf(wakeTickBounds));
     }
 
     private static void checkTick(Configuration configuration, SeedEntry entry) {
@@ -112,7 +113,10 @@ final class SeedParser {
     }
 
     private static Seeding.Seed declarePeriodic(
-            Configuration configuration, SeedEntry entry, List<SeedEntry> allEntries, List<ToIntFunction<Vertex>> wakeTickBounds) {
+            Configuration configuration,
+            SeedEntry entry,
+            List<SeedEntry> allEntries,
+            List<ToIntFunction<Vertex>> wakeTickBounds) {
         Parameter table = entry.table();
         if (entry.parseSelector().equals("count")) {
             throw table.get("every").createError("'every' requires 'fraction' or 'ids', or 'count' with 'among'");
@@ -126,10 +130,9 @@ final class SeedParser {
                         .getFirst()
                         .selected();
         if (trigger.rule().periodTicks() == 1) {
-            ToIntFunction<Vertex> bound =
-                    selected instanceof RepeatedFraction fraction
-                            ? fraction::findNextWakeTick
-                            : person -> selected.test(person) ? 0 : Integer.MAX_VALUE;
+            ToIntFunction<Vertex> bound = selected instanceof RepeatedFraction fraction
+                    ? fraction::findNextWakeTick
+                    : person -> selected.test(person) ? 0 : Integer.MAX_VALUE;
             wakeTickBounds.add(person -> person.isActive(trigger) ? bound.applyAsInt(person) : Integer.MAX_VALUE);
         }
         return entry.createSeed(configuration.stage(), person -> person.isActive(trigger) && selected.test(person));

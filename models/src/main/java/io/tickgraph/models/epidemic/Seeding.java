@@ -15,7 +15,12 @@ import java.util.function.ToIntFunction;
  * @param seedsByTick for each of {@code ticks}, the seeds in order of precedence
  * @param wakeTickBounds for each seed whose trigger wakes in consecutive ticks, a lower bound on a person's next selection
  */
-record Seeding(int[] ticks, Seed[][] seedsByTick, Seed[] periodicSeeds, List<Consumer<Vertex>> checks, List<ToIntFunction<Vertex>> wakeTickBounds) {
+record Seeding(
+        int[] ticks,
+        Seed[][] seedsByTick,
+        Seed[] periodicSeeds,
+        List<Consumer<Vertex>> checks,
+        List<ToIntFunction<Vertex>> wakeTickBounds) {
     /** Moves the {@code selected} people who are in one of the states {@code from} by the {@link StateChange} {@code change}. */
     record Seed(Predicate<Vertex> selected, BitSet from, int change) {}
 

@@ -84,7 +84,8 @@ final class Channel {
                         ? inbox.getWakeUnits(vertex)
                         : inbox.getCount(vertex) * unitsPerSignal;
                 double draw = RandomStream.toUnitInterval(randomWake.stream().draw(cursor.getId(), tick, 0));
-                if (draw < (double) units / RandomWake.UNIT_COUNT && units >= randomWake.computeMinUnits(cursor, tick)) {
+                if (draw < (double) units / RandomWake.UNIT_COUNT
+                        && units >= randomWake.computeMinUnits(cursor, tick)) {
                     throwIfSignalFailed(vertex);
                     awake[vertex - start] = 1;
                 }
