@@ -292,32 +292,32 @@ final class ShardVertex implements Vertex {
 
     @Override
     public void broadcast(SignalType type) {
-        getBroadcastSender(type).setBroadcast(vertex, false, 0);
+        getBroadcastSender(type).setBroadcast(vertex, false);
     }
 
     @Override
     public void broadcast(SignalType type, long payload) {
-        setBroadcast(type, false, payload);
+        getBroadcastSender(type).setBroadcast(vertex, false, payload);
     }
 
     @Override
     public void broadcast(SignalType type, long[] payload) {
-        setBroadcast(type, false, payload);
+        getBroadcastSender(type).setBroadcast(vertex, false, payload);
     }
 
     @Override
     public void startBroadcast(SignalType type) {
-        getBroadcastSender(type).setBroadcast(vertex, true, 0);
+        getBroadcastSender(type).setBroadcast(vertex, true);
     }
 
     @Override
     public void startBroadcast(SignalType type, long payload) {
-        setBroadcast(type, true, payload);
+        getBroadcastSender(type).setBroadcast(vertex, true, payload);
     }
 
     @Override
     public void startBroadcast(SignalType type, long[] payload) {
-        setBroadcast(type, true, payload);
+        getBroadcastSender(type).setBroadcast(vertex, true, payload);
     }
 
     @Override
@@ -332,20 +332,17 @@ final class ShardVertex implements Vertex {
 
     @Override
     public void send(SignalType type, int edgeIndex) {
-        beginSignal(type, edgeIndex, 0);
+        getEdgeSender(type).sendSignal(vertex, edgeIndex);
     }
 
     @Override
     public void send(SignalType type, int edgeIndex, long payload) {
-        beginSignal(type, edgeIndex, 1).appendPayloadWord(0, payload);
+        getEdgeSender(type).sendSignal(vertex, edgeIndex, payload);
     }
 
     @Override
     public void send(SignalType type, int edgeIndex, long[] payload) {
-        EdgeSender sender = beginSignal(type, edgeIndex, payload.length);
-        for (int word = 0; word < payload.length; word++) {
-            sender.appendPayloadWord(word, payload[word]);
-        }
+        getEdgeSender(type).sendSignal(vertex, edgeIndex, payload);
     }
 
     @Override
@@ -432,33 +429,17 @@ final class ShardVertex implements Vertex {
         output.appendRow(table, getId(), values);
     }
 
-    private void setBroadcast(SignalType type, boolean repeating, long payload) {
-        BroadcastSender sender = getBroadcastSender(type);
-        sender.setBroadcast(vertex, repeating, 1);
-        sender.setPayloadWord(vertex, 0, payload);
-    }
-
-    private void setBroadcast(SignalType type, boolean repeating, long[] payload) {
-        BroadcastSender sender = getBroadcastSender(type);
-        sender.setBroadcast(vertex, repeating, payload.length);
-        for (int word = 0; word < payload.length; word++) {
-            sender.setPayloadWord(vertex, word, payload[word]);
-        }
-    }
-
     private BroadcastSender getBroadcastSender(SignalType type) {
         BroadcastSender sender = broadcastSenders[type.index()];
         return sender != null ? sender : signals.getBroadcastSender(type);
     }
 
-    private EdgeSender beginSignal(SignalType type, int edgeIndex, int payloadWordCount) {
+    private EdgeSender getEdgeSender(SignalType type) {
         abortIfEarly();
         if (phase == Phase.ADAPTING_TO_FORK) {
             throw new IllegalStateException("adaptToFork must not call send");
         }
-        EdgeSender sender = signals.getEdgeSender(type);
-        sender.beginSignal(vertex, edgeIndex, payloadWordCount);
-        return sender;
+        return signals.getEdgeSender(type);
     }
 
     private long readAttribute(VertexAttribute attribute) {

@@ -76,14 +76,24 @@ public final class BroadcastSender implements Sender {
         hasLocalOnceSignal = parts.addPart(new CheckedLong());
     }
 
-    /** Replaces the broadcast of {@code vertex}. The caller then sets all {@code payloadWordCount} words. */
-    public void setBroadcast(int vertex, boolean repeating, int payloadWordCount) {
-        format.checkWordCount(payloadWordCount);
+    /** Replaces the broadcast of {@code vertex}. If this or an overload throws, nothing has changed. */
+    public void setBroadcast(int vertex, boolean repeating) {
+        format.checkWordCount(0);
         appendCall(vertex, repeating);
     }
 
-    public void setPayloadWord(int vertex, int wordIndex, long value) {
-        calls.appendPayloadWord(format.checkWord(wordIndex, value));
+    public void setBroadcast(int vertex, boolean repeating, long payload) {
+        format.checkPayload(payload);
+        appendCall(vertex, repeating);
+        calls.appendPayloadWord(payload);
+    }
+
+    public void setBroadcast(int vertex, boolean repeating, long[] payload) {
+        format.checkPayload(payload);
+        appendCall(vertex, repeating);
+        for (long word : payload) {
+            calls.appendPayloadWord(word);
+        }
     }
 
     public void stopBroadcast(int vertex) {

@@ -39,9 +39,27 @@ public final class EdgeSender implements Sender {
         recordCounts = new int[graph.getShardCount()];
     }
 
-    /** Starts a signal. The caller then appends all {@code payloadWordCount} words in order. */
-    public void beginSignal(int vertex, int edgeIndex, int payloadWordCount) {
-        format.checkWordCount(payloadWordCount);
+    /** If this or an overload throws, nothing has changed. */
+    public void sendSignal(int vertex, int edgeIndex) {
+        format.checkWordCount(0);
+        beginSignal(vertex, edgeIndex);
+    }
+
+    public void sendSignal(int vertex, int edgeIndex, long payload) {
+        format.checkPayload(payload);
+        beginSignal(vertex, edgeIndex);
+        currentRecords.writeFixed(payload, format.getWordBytes(0));
+    }
+
+    public void sendSignal(int vertex, int edgeIndex, long[] payload) {
+        format.checkPayload(payload);
+        beginSignal(vertex, edgeIndex);
+        for (int word = 0; word < payload.length; word++) {
+            currentRecords.writeFixed(payload[word], format.getWordBytes(word));
+        }
+    }
+
+    private void beginSignal(int vertex, int edgeIndex) {
         int edge = outEdges.findEdge(vertex, edgeIndex);
         markEdgeUsed(vertex, edgeIndex);
         signalCount++;
@@ -54,10 +72,6 @@ public final class EdgeSender implements Sender {
                     graph.getBoundaryIndex(entry),
                     graph.getOutgoingGroupOffset(edge));
         }
-    }
-
-    public void appendPayloadWord(int wordIndex, long value) {
-        currentRecords.writeFixed(format.checkWord(wordIndex, value), format.getWordBytes(wordIndex));
     }
 
     @Override
@@ -135,7 +149,9 @@ public final class EdgeSender implements Sender {
         for (int remaining = input.readCount(); remaining > 0; remaining--) {
             beginRecord(graph.getShardIndex(), input.readCount(), input.readCount());
             for (int word = 0; word < format.getWordCount(); word++) {
-                appendPayloadWord(word, input.readFixed(format.getWordBytes(word)));
+                long value = input.readFixed(format.getWordBytes(word));
+                format.checkWord(word, value);
+                currentRecords.writeFixed(value, format.getWordBytes(word));
             }
         }
         finishTick(workspace);

@@ -95,11 +95,22 @@ final class PayloadFormat {
         }
     }
 
-    long checkWord(int wordIndex, long value) {
+    void checkPayload(long payload) {
+        checkWordCount(1);
+        checkWord(0, payload);
+    }
+
+    void checkPayload(long[] payload) {
+        checkWordCount(payload.length);
+        for (int word = 0; word < payload.length; word++) {
+            checkWord(word, payload[word]);
+        }
+    }
+
+    void checkWord(int wordIndex, long value) {
         if (Long.compareUnsigned(value, maxValues[wordIndex]) > 0) {
             throw createRangeError(wordIndex, value);
         }
-        return value;
     }
 
     private IllegalArgumentException createRangeError(int wordIndex, long value) {
