@@ -31,7 +31,7 @@
       <outputDirectory>lib</outputDirectory>
       <excludes>
         <!-- Jars with a version in their name remain from a build of an earlier release. -->
-        <exclude>*.*.jar</exclude>
+        <exclude>%regex[.*-[0-9]+[.][0-9].*[.]jar]</exclude>
       </excludes>
     </fileSet>
     <fileSet>
@@ -57,6 +57,7 @@
       <includes>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
+        <include>CONTRIBUTING.md</include>
         <include>LICENSE</include>
         <include>clients/python/pyproject.toml</include>
         <include>clients/python/src/tickgraph/*</include>
