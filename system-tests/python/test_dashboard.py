@@ -1,5 +1,6 @@
 """The dashboard in headless Chromium, against real processes."""
 
+import json
 import os
 import re
 import shutil
@@ -37,13 +38,13 @@ const pixels = new Uint32Array(canvas.getContext("2d").getImageData(0, 0, canvas
 return pixels.filter((pixel) => pixel === 0xff4444ef).length;
 """
 
-# Makes the page see every run as suspect from tick 3.
-MARK_SUSPECT_SCRIPT = """
-const fetchOriginal = window.fetch;
+# Passes the JSON responses for the API path arguments[0] through the function that replaces TRANSFORM.
+TRANSFORM_RESPONSES_SCRIPT = """
+const [fetchOriginal, path] = [window.fetch, arguments[0]];
 window.fetch = async (url, options) => {
   const response = await fetchOriginal(url, options);
-  const markRun = (run) => ({ ...run, first_suspect_tick: 3 });
-  return url.endsWith("/runs") ? Response.json((await response.json()).map(markRun)) : response;
+  const isMatch = response.ok && url.split("?")[0].endsWith(path);
+  return isMatch ? Response.json((TRANSFORM)(await response.json())) : response;
 };
 """
 
@@ -62,6 +63,16 @@ class Page:
 
     def wait_for_text(self, element_id: str, pattern: str) -> None:
         wait_until(lambda: re.search(pattern, self.read_text(element_id)))
+
+    def transform_responses(self, path: str, function_source: str) -> None:
+        self.browser.execute_script(TRANSFORM_RESPONSES_SCRIPT.replace("TRANSFORM", function_source), path)
+
+    def select_run(self, run: Run) -> None:
+        self.browser.execute_script("location.hash = arguments[0]", run.run_id)
+
+    def list_properties(self, selector: str, name: str) -> list[str]:
+        script = "return [...document.querySelectorAll(arguments[0])].map((element) => element[arguments[1]])"
+        return list(self.browser.execute_script(script, selector, name))
 
     def count_elements(self, selector: str) -> int:
         return len(self.browser.find_elements(By.CSS_SELECTOR, selector))
@@ -88,7 +99,7 @@ def anonymous_page(local_cluster: LocalCluster) -> Iterator[Page]:
 @pytest.fixture
 def page(anonymous_page: Page, local_cluster: LocalCluster) -> Page:
     anonymous_page.submit_token(local_cluster.read_file()["token"])
-    anonymous_page.wait_for_text("cluster-summary", "3 of 3 workers live")
+    anonymous_page.wait_for_text("cluster-summary", "3 live workers")
     return anonymous_page
 
 
@@ -114,7 +125,7 @@ def test_page_has_no_cluster_data_without_the_token(anonymous_page: Page, local_
 def test_page_follows_a_run_through_a_takeover_and_a_pause(
     page: Page, local_cluster: LocalCluster, active_run: Run
 ) -> None:
-    page.browser.execute_script("location.hash = arguments[0]", active_run.run_id)
+    page.select_run(active_run)
     page.wait_for_text("run-summary", r"[\d,]+ / 1,000,000\s+Time left\s+\d+ (s|min|h)")
     page.wait_for_text("timing-note", r"mean [\d.]+ ms")
     assert page.count_elements("#shard-map > *") == 6
@@ -125,6 +136,8 @@ def test_page_follows_a_run_through_a_takeover_and_a_pause(
         page.wait_for_text("workers", r"worker-2\s+unreachable")
         page.wait_for_text("shard-legend", r"replaying 0\s+lost 0\s+recovered [1-6]")
         assert page.count_elements("#timeline .takeover") > 0
+        page.wait_for_text("run-summary", "2 live replicas of 3")
+        page.wait_for_text("cluster-summary", "2 live workers · 1 unreachable")
 
     paused_tick = active_run.pause_run().committed_tick
     infectious_count = active_run.read_ticks()["I"].iloc[-1]
@@ -133,16 +146,16 @@ def test_page_follows_a_run_through_a_takeover_and_a_pause(
 
 
 def test_page_removes_ticks_that_become_suspect(page: Page, active_run: Run) -> None:
-    page.browser.execute_script("location.hash = arguments[0]", active_run.run_id)
+    page.select_run(active_run)
     page.wait_for_text("curves", r"tick\s*\d[\d,]+\s")
-    page.browser.execute_script(MARK_SUSPECT_SCRIPT)
+    page.transform_responses("/runs", "(runs) => runs.map((run) => ({ ...run, first_suspect_tick: 3 }))")
     page.wait_for_text("run-reason", "Ticks from 3 on may be wrong")
     page.wait_for_text("run-summary", "(?i)suspect")
     page.wait_for_text("curves", r"tick\s*2\s")
 
 
 def test_page_shows_lost_shards_and_a_lost_quorum(page: Page, local_cluster: LocalCluster, active_run: Run) -> None:
-    page.browser.execute_script("location.hash = arguments[0]", active_run.run_id)
+    page.select_run(active_run)
     with local_cluster.interrupt_processes(["worker-1", "worker-2", "worker-3"], signal.SIGSTOP):
         page.wait_for_text("shard-legend", "lost 6")
         wait_until(lambda: page.read_text("run-reason") == active_run.get_status().reason != "")
@@ -163,3 +176,108 @@ def test_counter_names_are_shown_as_text(page: Page, cluster: Cluster, graph_dir
 
     page.wait_for_text("curves", markup)
     assert page.count_elements("em") == 0
+
+
+def test_stalled_run_has_no_rate_or_time_left(page: Page, active_run: Run) -> None:
+    page.select_run(active_run)
+    page.wait_for_text("run-list", " left")
+    page.transform_responses("/runs", "(runs) => (window.stalledRuns ??= runs)")
+    page.transform_responses("/runs", "(runs) => runs.map((run) => ({ ...run, state: 'RUNNING', reason: '' }))")
+
+    page.wait_for_text("run-reason", r"No tick has been committed for at least \d+ s")
+    assert not any(page.list_properties(".estimate", "textContent"))
+
+
+def test_paused_coordinator_shows_a_banner_before_the_request_timeout(
+    page: Page, local_cluster: LocalCluster, active_run: Run
+) -> None:
+    page.select_run(active_run)
+    page.wait_for_text("run-list", " left")
+    page.browser.execute_script("AbortSignal.timeout = () => { window.hasNoTimeout = true; }")
+    wait_until(lambda: page.browser.execute_script("return window.hasNoTimeout"))
+
+    with local_cluster.interrupt_processes(["coordinator-1"], signal.SIGSTOP):
+        page.wait_for_text("connection-error", "out of date .the coordinator has not responded")
+        assert page.list_properties("#connection-error a", "origin") == local_cluster.read_file()["api_urls"][1:]
+        assert " left" not in page.read_text("run-list")
+        assert page.read_text("cluster-summary") == ""
+        page.browser.execute_script("document.body.style.height = '5000px'; scrollTo(0, 2000)")
+        script = "return document.getElementById('connection-error').getBoundingClientRect().top"
+        assert page.browser.execute_script(script) == 0
+    page.wait_for_text("connection-error", "^$")
+
+
+def test_failed_coordinator_has_an_event_row(page: Page, local_cluster: LocalCluster, active_run: Run) -> None:
+    page.select_run(active_run)
+    with local_cluster.interrupt_processes(["coordinator-2"], signal.SIGSTOP):
+        page.wait_for_text("events", r"unreachable\s+coordinator-2")
+        page.wait_for_text("cluster-summary", "3 of 4 coordinators live")
+
+
+@pytest.mark.usefixtures("active_run")
+def test_summary_reports_machines_that_a_restarted_coordinator_does_not_know(page: Page) -> None:
+    page.transform_responses(
+        "/cluster", "(cluster) => ({ ...cluster, workers: cluster.workers.slice(0, 1), unreachable_workers: [] })"
+    )
+    page.wait_for_text("cluster-summary", "· 1 live worker · at least 2 machines missing$")
+
+
+def test_takeover_has_one_row_with_all_shards_and_the_time_lost(page: Page, active_run: Run) -> None:
+    shared_fields = {"time": "1970-01-01T00:00:01.400Z", "from_tick": 2679, "to_tick": 3166, "worker": "worker-1"}
+    events = [
+        {**shared_fields, "shard": shard, "type": event_type, "detail": detail}
+        for shard in [0, 1, 2, 4, 6, 8, 10, 12]
+        for event_type, detail in [("takeover", "from worker-9"), ("replay", "from a checkpoint")]
+    ]
+    tick_times = [
+        {"tick": tick, "epoch_millis": epoch_millis, "duration_nanos": duration_millis * 1_000_000}
+        for tick, epoch_millis, duration_millis in [(3166, 1000, 100), (3167, 1600, 600), (3168, 1700, 100)]
+    ]
+    page.transform_responses("/tick-times", f"() => {json.dumps(tick_times)}")
+    page.transform_responses("/events", f"() => {json.dumps(events)}")
+    page.select_run(active_run)
+
+    page.wait_for_text(
+        "events",
+        r"from worker-9; replayed up to 488 ticks from a checkpoint\s+0\u20132, 4, 6, 8, 10, 12\s+3,166\s+0\.5 s",
+    )
+    assert page.count_elements("#events .takeover, #events .replay") == 1
+
+
+def test_infectious_curve_is_shown_when_it_is_the_last_state(
+    page: Page, cluster: Cluster, graph_directory: Path
+) -> None:
+    run = cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, {"ticks": 7, "model.states": [*"SERI"]})
+    page.select_run(run)
+    page.wait_for_text("curves", r"tick\s*7\s")
+    assert page.list_properties("#curves .u-series:not(.u-off) .u-label", "textContent") == ["tick", *"ERI"]
+
+
+def test_run_list_describes_and_filters_runs(page: Page, cluster: Cluster, graph_directory: Path) -> None:
+    seed = 2**63 - 1
+    parent = cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, {"ticks": 20}, name="baseline", owner="lab-a")
+    variant = cluster.submit_run(
+        ENDEMIC_SCENARIO, graph_directory, {"ticks": 31, "seed": seed}, name="<em>closure</em>", owner="lab-b"
+    )
+    parent.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS)
+    fork = parent.fork_at_tick(10, {"ticks": 310})
+
+    page.wait_for_text(
+        "run-list", rf"<em>closure</em> · lab-b\s+seed={seed} · duration \d+ \w+\s+Differs from run \d+:[^/]*ticks=31\s"
+    )
+    page.wait_for_text(
+        "run-list", rf"parent={parent.run_id} at tick 10 · seed=42.*\s+Differs from run {parent.run_id}:\s+ticks=310\s"
+    )
+    assert page.count_elements("em") == 0
+    filter_input = page.browser.find_element(By.ID, "run-filter")
+    expected_runs_by_filter = {
+        "BASELINE lab-a": [parent],
+        f"seed={seed}": [variant],
+        "ticks=31": [variant],
+        f"parent={parent.run_id}": [fork],
+        "baseline lab-b": [],
+    }
+    for filter_text, expected_runs in expected_runs_by_filter.items():
+        filter_input.clear()
+        filter_input.send_keys(filter_text)
+        assert page.list_properties("#run-list a", "hash") == [f"#{run.run_id}" for run in expected_runs]

@@ -1,6 +1,7 @@
 package io.tickgraph.server.api;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * The processes of a cluster.
@@ -8,9 +9,14 @@ import java.util.List;
  * @param coordinators the live coordinators
  * @param workers the live workers
  * @param unreachableWorkers the workers whose heartbeats have stopped, with their last reported values
+ * @param coordinatorUrls the API URL of every configured coordinator, live or not, by name
  */
 public record ClusterStatus(
-        String leader, List<Coordinator> coordinators, List<Worker> workers, List<Worker> unreachableWorkers) {
+        String leader,
+        List<Coordinator> coordinators,
+        List<Worker> workers,
+        List<Worker> unreachableWorkers,
+        Map<String, String> coordinatorUrls) {
     /** A coordinator process. */
     public record Coordinator(String name, String machine, String address) {}
 

@@ -25,10 +25,12 @@ final class ClusterRoutes {
 
     private final ClusterGateway cluster;
     private final RunRepository runs;
+    private final Map<String, String> coordinatorUrls;
 
-    ClusterRoutes(ClusterGateway cluster, RunRepository runs) {
+    ClusterRoutes(ClusterGateway cluster, RunRepository runs, Map<String, String> coordinatorUrls) {
         this.cluster = cluster;
         this.runs = runs;
+        this.coordinatorUrls = coordinatorUrls;
     }
 
     void registerRoutes(RoutesConfig routes) {
@@ -109,7 +111,7 @@ final class ClusterRoutes {
                     describeCapacity(view.capacity()));
             (view.isLive() ? liveWorkers : unreachableWorkers).add(worker);
         }
-        return new ClusterStatus(leader, coordinators, liveWorkers, unreachableWorkers);
+        return new ClusterStatus(leader, coordinators, liveWorkers, unreachableWorkers, coordinatorUrls);
     }
 
     private static ClusterStatus.Capacity describeCapacity(WorkerCapacity capacity) {

@@ -18,6 +18,7 @@ import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.security.ClusterCredentials;
 import io.tickgraph.server.security.Tls;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.eclipse.jetty.server.HttpConfiguration;
@@ -54,7 +55,12 @@ public final class HttpApi implements AutoCloseable {
     }
 
     /** Starts serving. {@code eventLoop} runs tasks on the thread that owns {@code service}. */
-    public static HttpApi start(Options options, Executor eventLoop, ClusterService service, Engine engine) {
+    public static HttpApi start(
+            Options options,
+            Executor eventLoop,
+            ClusterService service,
+            Engine engine,
+            Map<String, String> coordinatorUrls) {
         var cluster = new ClusterGateway(eventLoop, service);
         var blobs = new ClusterBlobs(eventLoop, service, cluster);
         var runs = new RunRepository(blobs);
@@ -63,7 +69,7 @@ public final class HttpApi implements AutoCloseable {
             config.routes.before(context -> authenticateRequest(context, options.credentials()));
             registerErrorHandlers(config.routes);
             DashboardRoutes.registerRoutes(config.routes);
-            new ClusterRoutes(cluster, runs).registerRoutes(config.routes);
+            new ClusterRoutes(cluster, runs, coordinatorUrls).registerRoutes(config.routes);
             new BlobRoutes(blobs).registerRoutes(config.routes);
             new GraphRoutes(cluster, runs, blobs).registerRoutes(config.routes);
             new SubmissionRoutes(cluster, runs, blobs, engine).registerRoutes(config.routes);

@@ -10,6 +10,7 @@ import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.worker.Worker;
 import io.tickgraph.protocol.worker.WorkerSettings;
 import io.tickgraph.server.config.ClusterFile;
+import io.tickgraph.server.config.CoordinatorEndpoint;
 import io.tickgraph.server.http.HttpApi;
 import io.tickgraph.server.jar.ChildJvm;
 import io.tickgraph.server.jar.IsolatingEngine;
@@ -25,6 +26,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -130,7 +132,9 @@ public final class ServerProcess {
         commitLog.setJoinCondition(coordinator::hasCaughtUp);
         runtime.start(coordinator);
         var apiOptions = new HttpApi.Options(bindHost, apiPort, Tls.isRequiredFor(options.host()), credentials);
-        addResource(HttpApi.start(apiOptions, runtime, coordinator, engine));
+        var coordinatorUrls = options.config().coordinators().stream()
+                .collect(Collectors.toMap(CoordinatorEndpoint::name, CoordinatorEndpoint::toApiUrl));
+        addResource(HttpApi.start(apiOptions, runtime, coordinator, engine, coordinatorUrls));
     }
 
     private <T extends AutoCloseable> T addResource(T resource) {

@@ -23,9 +23,12 @@ export class Curves {
   #ticks = [];
   #valuesByCounter = new Map();
   #plot;
+  #infectiousStates;
 
-  constructor(runId) {
+  /** `infectiousStates` is empty if they are unknown. */
+  constructor(runId, infectiousStates) {
     this.runId = runId;
+    this.#infectiousStates = infectiousStates;
   }
 
   /** Fetches one page of the ticks up to `committedTick`. */
@@ -87,7 +90,9 @@ export class Curves {
     const names = [...this.#valuesByCounter.keys()];
     // In a compartmental model, the first and the last state are usually far larger than the infected ones.
     const states = names.filter((name) => this.#valuesByCounter.has(`new_${name}`));
-    const shownNames = (states.length > 2 ? states.slice(1, -1) : names).slice(0, COLORS.length);
+    const infectiousStates = states.filter((name) => this.#infectiousStates.includes(name));
+    const shownStates = new Set([...infectiousStates, ...states.slice(1, infectiousStates.length > 0 ? -1 : undefined)]);
+    const shownNames = (states.length > 2 ? [...shownStates] : names).slice(0, COLORS.length);
     // Without a cursor, the legend shows the latest values.
     const formatValue = (plot, _value, seriesIndex, index) => {
       const value = plot.data?.[seriesIndex].at(index ?? -1);

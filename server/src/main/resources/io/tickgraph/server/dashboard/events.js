@@ -1,26 +1,44 @@
 // The timeline and table of a run's events.
 
 import { createBadge, createElement, createTable, renderInto } from "./dom.js";
-import { formatInteger, formatTime } from "./format.js";
+import { fetchLostSeconds, listCoordinatorFailures } from "./faults.js";
+import { formatCount, formatInteger, formatTime } from "./format.js";
 
 const GROUP_INTERVAL_MILLIS = 2000;
 const MAX_GROUP_COUNT = 500;
+const MAX_MEASURED_GROUP_COUNT = 20;
+const HEADINGS = ["Time", "Event", "Detail", "Shards", "Tick", "Time lost", "Workers"];
+
+function areSimultaneous(earlierEvent, laterEvent) {
+  return Date.parse(laterEvent.time) - Date.parse(earlierEvent.time) < GROUP_INTERVAL_MILLIS;
+}
 
 /** Combines the events that one fault causes on many shards, and consecutive migrations. The newest group is first. */
 function groupEvents(events) {
   const groups = [];
   const latestGroupsByCause = new Map();
+  const takeoversByShard = new Map();
   for (const event of events) {
+    const takeover = takeoversByShard.get(event.shard);
+    takeoversByShard.delete(event.shard);
+    // A takeover's replay is the next event of its shard.
+    if (event.type === "replay" && takeover && areSimultaneous(takeover.event, event)) {
+      takeover.group.push(event);
+      continue;
+    }
     const cause = `${event.type} ${event.detail}`;
     const group = latestGroupsByCause.get(cause);
-    const isRecent = group && Date.parse(event.time) - Date.parse(group[0].time) < GROUP_INTERVAL_MILLIS;
+    const isSameFault = group && (areSimultaneous(group[0], event) || group[0].to_tick === event.to_tick);
     if (event.type === "migration" && groups.at(-1)?.[0].type === "migration") {
       groups.at(-1).push(event);
-    } else if (isRecent && event.shard >= 0) {
+    } else if (isSameFault && event.shard >= 0) {
       group.push(event);
     } else {
       groups.push([event]);
       latestGroupsByCause.set(cause, groups.at(-1));
+    }
+    if (event.type === "takeover") {
+      takeoversByShard.set(event.shard, { event, group: latestGroupsByCause.get(cause) });
     }
   }
   return groups.reverse();
@@ -32,15 +50,33 @@ function formatDistinct(values, maxCount) {
   return distinctValues.slice(0, maxCount).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
 }
 
-function createCells(group) {
-  const fromTick = Math.max(0, Math.min(...group.map((event) => event.from_tick)));
-  const toTick = Math.max(0, ...group.map((event) => event.to_tick));
+/** Lists every shard, with consecutive ones as a range. */
+function formatShards(group) {
+  const shards = new Set(group.map((event) => event.shard).sort((first, second) => first - second));
+  const starts = [...shards].filter((shard) => !shards.has(shard - 1));
+  const ends = [...shards].filter((shard) => !shards.has(shard + 1));
+  return starts.map((start, index) => (start === ends[index] ? start : `${start}–${ends[index]}`)).join(", ");
+}
+
+function formatDetail(group) {
+  const replays = group.filter((event) => event.type === "replay");
+  const causes = group.filter((event) => event.type !== "replay").map((event) => event.detail);
+  const tickCount = Math.max(...replays.map((event) => event.to_tick - event.from_tick + 1));
+  const sources = [...new Set(replays.map((event) => event.detail))].join(" or ");
+  const replayText = replays.length > 0 && `replayed up to ${formatCount(tickCount, "tick")} ${sources}`;
+  return [formatDistinct(causes, 1), replayText].filter(Boolean).join("; ");
+}
+
+function createCells(group, lostSeconds) {
+  const ticks = group.map((event) => Math.max(0, event.to_tick));
+  const [firstTick, lastTick] = [Math.min(...ticks), Math.max(...ticks)].map(formatInteger);
   return [
     formatTime(group[0].time),
     createBadge(group[0].type),
-    formatDistinct(group.map((event) => event.detail), 1),
-    group[0].shard < 0 ? "all" : formatDistinct(group.map((event) => event.shard), 5),
-    fromTick < toTick ? `${formatInteger(fromTick)}–${formatInteger(toTick)}` : formatInteger(toTick),
+    formatDetail(group),
+    group[0].shard < 0 ? "all" : formatShards(group),
+    group[0].type === "migration" && firstTick !== lastTick ? `${firstTick}–${lastTick}` : lastTick,
+    typeof lostSeconds === "number" ? `${lostSeconds.toFixed(1)} s` : "–",
     formatDistinct(group.map((event) => event.worker), 3),
   ];
 }
@@ -52,8 +88,13 @@ function createMarker([event], lastTick) {
   return marker;
 }
 
-export function renderEvents(run, events) {
-  const groups = groupEvents(events).slice(0, MAX_GROUP_COUNT);
+export async function renderEvents(run, events) {
+  const groups = [...groupEvents(events), ...listCoordinatorFailures(run).map((event) => [event])]
+    .sort(([first], [second]) => Date.parse(second.time) - Date.parse(first.time))
+    .slice(0, MAX_GROUP_COUNT);
+  const lostSeconds = await Promise.all(
+    groups.slice(0, MAX_MEASURED_GROUP_COUNT).map((group) => group[0].type === "takeover" && fetchLostSeconds(run, group)),
+  );
   const lastTick = Math.max(1, run.committed_tick, ...events.map((event) => event.to_tick));
   renderInto(
     "timeline",
@@ -65,6 +106,6 @@ export function renderEvents(run, events) {
     "events",
     groups.length === 0
       ? createElement("span", "muted", "No events.")
-      : createTable(["Time", "Event", "Detail", "Shards", "Ticks", "Workers"], groups.map(createCells)),
+      : createTable(HEADINGS, groups.map((group, index) => createCells(group, lostSeconds[index]))),
   );
 }

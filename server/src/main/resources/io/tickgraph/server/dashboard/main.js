@@ -1,22 +1,29 @@
 // Sign-in and the polling loop. One refresh runs at a time, so an older response never replaces a newer one.
 
 import { UnauthorizedError, deleteToken, fetchJson, hasToken, storeToken } from "./api.js";
+import { markCurrent, markOutOfDate, recordCoordinatorUrls } from "./connection.js";
 import { Curves } from "./curves.js";
 import { getElement, showMessage } from "./dom.js";
 import { renderEvents } from "./events.js";
-import { recordCommits, renderRunList, renderRunSummary, sortRuns } from "./runs.js";
+import { recordCoordinatorFailures } from "./faults.js";
+import { renderRunList } from "./run-list.js";
+import { recordCommits, renderRunSummary, sortRuns } from "./runs.js";
+import { fetchScenario, listInfectiousStates } from "./scenarios.js";
 import { renderShards } from "./shards.js";
 import { renderTimings } from "./timings.js";
 import { renderCluster } from "./workers.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
 
+/** A slower refresh continues, but the page is marked as out of date until it completes. */
+const OUT_OF_DATE_MILLIS = 2000;
+
 let curves;
 
 async function refreshRun(run, cluster) {
   const lastTrustedTick = run.first_suspect_tick < 0 ? run.committed_tick : run.first_suspect_tick - 1;
   const isReusable = curves?.runId === run.run_id && (curves.lastTick?.tick ?? -1) <= lastTrustedTick;
-  const runCurves = isReusable ? curves : new Curves(run.run_id);
+  const runCurves = isReusable ? curves : new Curves(run.run_id, listInfectiousStates(await fetchScenario(run)));
   const views = ["shards", "events", "timings"].map((view) => fetchJson(`runs/${run.run_id}/${view}`));
   const [shards, events, timings] = await Promise.all(views);
   await runCurves.fetchNewTicks(lastTrustedTick);
@@ -25,11 +32,11 @@ async function refreshRun(run, cluster) {
     curves = runCurves;
   }
   getElement("run").hidden = false;
-  renderRunSummary(run, curves.lastTick, shards);
+  renderRunSummary(run, curves.lastTick, shards, cluster);
   curves.renderChart();
   renderShards(run, shards, events, cluster);
   renderTimings(timings);
-  renderEvents(run, events);
+  await renderEvents(run, events);
 }
 
 /** The fragment of the URL selects a run. Without one, the page stays with the run that it showed first. */
@@ -44,7 +51,9 @@ async function refreshPage() {
   getElement("dashboard").hidden = false;
   getElement("sign-out").hidden = false;
   recordCommits(runs);
-  renderCluster(cluster);
+  recordCoordinatorUrls(cluster);
+  recordCoordinatorFailures(cluster, runs);
+  renderCluster(cluster, runs);
   renderRunList(runs, run);
   if (run) {
     showMessage("no-run", "");
@@ -65,10 +74,11 @@ function waitForNextPoll() {
 async function pollUntilUnauthorized() {
   getElement("sign-in").hidden = true;
   while (hasToken()) {
+    const timer = setTimeout(markOutOfDate, OUT_OF_DATE_MILLIS, "the coordinator has not responded");
     try {
       if (!document.hidden) {
         await refreshPage();
-        showMessage("connection-error", "");
+        markCurrent();
       }
     } catch (error) {
       if (error instanceof UnauthorizedError) {
@@ -76,8 +86,9 @@ async function pollUntilUnauthorized() {
         getElement("sign-in-error").hidden = false;
         break;
       }
-      const advice = "Anything shown is out of date. Retrying; every other coordinator also serves this page.";
-      showMessage("connection-error", `This coordinator gives no current answer (${error.message}). ${advice}`);
+      markOutOfDate(error.message);
+    } finally {
+      clearTimeout(timer);
     }
     await waitForNextPoll();
   }

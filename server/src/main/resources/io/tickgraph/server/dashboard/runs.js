@@ -1,17 +1,23 @@
-// The list of runs, and the progress of the selected one.
+// The progress of runs, and the summary of the selected one.
 
 import { createBadge, createElement, createMeter, renderInto, showMessage } from "./dom.js";
 import { formatCompact, formatCount, formatDuration, formatInteger, formatTime } from "./format.js";
 
 const RATE_WINDOW_MILLIS = 30_000;
-const MAX_LISTED_RUN_COUNT = 200;
+const MIN_STALL_SECONDS = 3;
+const MIN_STALL_TICK_COUNT = 3;
 const NO_VALUE = "–";
 
 /** The recently observed commits of each running run, oldest first. */
 let commitsByRunId = new Map();
+let lastPollMillis;
 
 export function hasEnded(run) {
   return ["COMPLETED", "FAILED", "CANCELLED"].includes(run.state);
+}
+
+export function isPlaced(run) {
+  return !hasEnded(run) && run.state !== "QUEUED";
 }
 
 /** Puts running and paused runs first, then queued ones; within each, the newest first. */
@@ -22,6 +28,7 @@ export function sortRuns(runs) {
 
 export function recordCommits(runs) {
   const millis = performance.now();
+  lastPollMillis = millis;
   const runningRuns = runs.filter((run) => run.state === "RUNNING" && run.committed_tick >= 0);
   commitsByRunId = new Map(runningRuns.map((run) => [run.run_id, commitsByRunId.get(run.run_id) ?? []]));
   for (const run of runningRuns) {
@@ -36,27 +43,39 @@ export function recordCommits(runs) {
 }
 
 /** Returns 0 until two commits have been observed. */
-function computeTicksPerSecond(run) {
+function computeObservedRate(run) {
   const [first, ...later] = commitsByRunId.get(run.run_id) ?? [];
   const last = later.at(-1);
   return last ? (1000 * (last.tick - first.tick)) / (last.millis - first.millis) : 0;
 }
 
-function formatTimeLeft(run) {
+/** Returns the time since the last observed commit if the next one is overdue, and otherwise 0. */
+function computeStallSeconds(run) {
+  const lastCommit = commitsByRunId.get(run.run_id)?.at(-1);
+  const seconds = lastCommit ? (lastPollMillis - lastCommit.millis) / 1000 : 0;
+  const rate = computeObservedRate(run);
+  return seconds >= MIN_STALL_SECONDS && (rate <= 0 || seconds * rate >= MIN_STALL_TICK_COUNT) ? seconds : 0;
+}
+
+function computeTicksPerSecond(run) {
+  return computeStallSeconds(run) > 0 ? 0 : computeObservedRate(run);
+}
+
+export function formatTimeLeft(run) {
   const ticksPerSecond = computeTicksPerSecond(run);
   return ticksPerSecond > 0 ? formatDuration((run.final_tick - run.committed_tick) / ticksPerSecond) : "";
 }
 
-function formatProgress(run) {
+export function formatProgress(run) {
   return `${run.committed_tick < 0 ? NO_VALUE : formatInteger(run.committed_tick)} / ${formatInteger(run.final_tick)}`;
 }
 
 /** A run can become suspect after it has completed. */
-function getStateLabel(run) {
+export function getStateLabel(run) {
   return run.first_suspect_tick >= 0 ? "suspect" : run.state.toLowerCase();
 }
 
-function listLabels(run) {
+export function listLabels(run) {
   return [
     run.name,
     run.owner,
@@ -65,48 +84,36 @@ function listLabels(run) {
   ].filter(Boolean);
 }
 
-function createProgressMeter(run) {
+export function createProgressMeter(run) {
   return createMeter((run.committed_tick + 1) / (run.final_tick + 1), getStateLabel(run));
 }
 
-function createListEntry(run, isSelected) {
-  const timeLeft = formatTimeLeft(run);
-  const link = createElement(
-    "a",
-    isSelected ? "card selected" : "card",
-    createElement("span", "row", createElement("b", "", `Run ${run.run_id}`), createBadge(getStateLabel(run))),
-    createElement("span", "muted", listLabels(run).join(" · ")),
-    createProgressMeter(run),
-    createElement("span", "row muted", formatProgress(run), createElement("span", "", timeLeft && `${timeLeft} left`)),
-  );
-  link.href = `#${run.run_id}`;
-  return link;
-}
-
-export function renderRunList(runs, selectedRun) {
-  const omittedCount = runs.length - MAX_LISTED_RUN_COUNT;
-  renderInto(
-    "run-list",
-    ...runs.slice(0, MAX_LISTED_RUN_COUNT).map((run) => createListEntry(run, run === selectedRun)),
-    createElement("p", "muted", omittedCount > 0 ? `${omittedCount} more. Add #RUN to the URL to open one.` : ""),
-  );
+/** Counts the replicas on live workers, since `replica_count` is only the target. */
+function formatReplicas(run, shards, cluster) {
+  const liveWorkerNames = new Set(cluster.workers.map((worker) => worker.name));
+  const counts = shards.map((shard) => shard.replicas.filter((name) => liveWorkerNames.has(name)).length);
+  const [minCount, maxCount] = [Math.min(...counts), Math.max(...counts)];
+  const text = (minCount < maxCount ? `${minCount}–` : "") + formatCount(maxCount, "live replica");
+  return minCount < run.replica_count ? `${text} of ${run.replica_count}` : text;
 }
 
 /** `lastTick` is undefined before tick 0. */
-export function renderRunSummary(run, lastTick, shards) {
+export function renderRunSummary(run, lastTick, shards, cluster) {
+  const stallSeconds = computeStallSeconds(run);
   const ticksPerSecond = computeTicksPerSecond(run);
   const details = [
     ...listLabels(run),
     `submitted ${formatTime(run.submitted_at)}`,
     run.fork_tick >= 0 && `forked at tick ${run.fork_tick}`,
     run.parent_run_id >= 0 && `parent run ${run.parent_run_id}`,
-    `${formatCount(run.shard_count, "shard")} × ${formatCount(run.replica_count, "replica")}`,
+    formatCount(run.shard_count, "shard") + (isPlaced(run) ? ` × ${formatReplicas(run, shards, cluster)}` : ""),
     run.coordinator,
   ];
+  const createEstimate = (text) => text && createElement("span", "estimate", text);
   const statistics = {
     "Committed tick": formatProgress(run),
-    "Time left": formatTimeLeft(run),
-    "Ticks per second": ticksPerSecond > 0 && formatCompact(ticksPerSecond),
+    "Time left": createEstimate(formatTimeLeft(run)),
+    "Ticks per second": ticksPerSecond > 0 && createEstimate(formatCompact(ticksPerSecond)),
     "Signals in the last tick": lastTick && formatCompact(lastTick.signals_sent),
     "Shard takeovers": formatInteger(shards.reduce((sum, shard) => sum + shard.recovery_count, 0)),
   };
@@ -124,5 +131,6 @@ export function renderRunSummary(run, lastTick, shards) {
     createElement("div", "statistics", ...Object.entries(statistics).map(createStatistic)),
   );
   const warning = `Ticks from ${formatInteger(run.first_suspect_tick)} on may be wrong and are not shown. `;
-  showMessage("run-reason", (run.first_suspect_tick >= 0 ? warning : "") + run.reason);
+  const stallNote = stallSeconds > 0 ? `No tick has been committed for at least ${Math.floor(stallSeconds)} s.` : "";
+  showMessage("run-reason", (run.first_suspect_tick >= 0 ? warning : "") + (run.reason || stallNote));
 }

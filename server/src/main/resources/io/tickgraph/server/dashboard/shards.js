@@ -1,7 +1,7 @@
 // The map of a run's shards.
 
 import { createElement, createLegendEntry, getElement, renderInto } from "./dom.js";
-import { hasEnded } from "./runs.js";
+import { isPlaced } from "./runs.js";
 
 const LEGEND_KINDS = ["active", "sleeping", "replaying", "lost", "recovered"];
 const ASPECT_RATIO = 4;
@@ -9,7 +9,7 @@ const MIN_COLUMN_COUNT = 12;
 
 /** A replay is known to have ended once the run has committed a tick after the replayed ones. */
 function classifyShard(run, shard, liveWorkerNames, replayedTick) {
-  if (hasEnded(run) || run.state === "QUEUED") {
+  if (!isPlaced(run)) {
     return "idle";
   }
   if (shard.worker === "" && run.state === "RUNNING" && run.committed_tick <= run.fork_tick) {

@@ -4,6 +4,10 @@ import { createElement, createLegendEntry, renderInto, showMessage } from "./dom
 
 const PHASES = ["exchange", "compute", "encode", "barrier"];
 
+export function sumTickSeconds(timings) {
+  return PHASES.reduce((sum, phase) => sum + timings[`${phase}_nanos`], 0) / 1e9;
+}
+
 export function renderTimings(timings) {
   const getMillis = (phase) => timings[`${phase}_nanos`] / Math.max(1, timings.tick_count) / 1e6;
   const formatMillis = (millis) => `${millis.toFixed(millis < 100 ? 1 : 0)} ms`;

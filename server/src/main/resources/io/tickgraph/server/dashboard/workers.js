@@ -2,6 +2,7 @@
 
 import { createBadge, createElement, createMeter, createTable, renderInto, showMessage } from "./dom.js";
 import { formatBytes, formatCount } from "./format.js";
+import { hasEnded } from "./runs.js";
 
 const HEADINGS = ["Worker", "Status", "Machine", "Cores", "Shards", "Replicas", "Shard memory", "Free disk"];
 
@@ -20,16 +21,27 @@ function createCells(worker, status) {
   ];
 }
 
-export function renderCluster(cluster) {
+export function listUnreachableCoordinators(cluster) {
+  const liveNames = cluster.coordinators.map((coordinator) => coordinator.name);
+  return Object.keys(cluster.coordinator_urls).filter((name) => !liveNames.includes(name));
+}
+
+/** States no total of workers, because a coordinator knows only those that have reported since its start. */
+export function renderCluster(cluster, runs) {
   const rows = [
     ...cluster.unreachable_workers.map((worker) => createCells(worker, "unreachable")),
     ...cluster.workers.map((worker) => createCells(worker, worker.drained ? "drained" : "live")),
   ];
   renderInto("workers", createTable(HEADINGS, rows));
+  const machineCount = new Set(cluster.workers.map((worker) => worker.machine)).size;
+  const replicaCount = Math.max(0, ...runs.filter((run) => !hasEnded(run)).map((run) => run.replica_count));
+  const coordinatorCount = Object.keys(cluster.coordinator_urls).length;
   const summary = [
-    formatCount(cluster.coordinators.length, "live coordinator"),
+    `${cluster.coordinators.length} of ${formatCount(coordinatorCount, "coordinator")} live`,
     `leader ${cluster.leader}`,
-    `${cluster.workers.length} of ${formatCount(rows.length, "worker")} live`,
+    formatCount(cluster.workers.length, "live worker"),
+    cluster.unreachable_workers.length > 0 && `${cluster.unreachable_workers.length} unreachable`,
+    machineCount < replicaCount && `at least ${formatCount(replicaCount - machineCount, "machine")} missing`,
   ];
-  showMessage("cluster-summary", summary.join(" · "));
+  showMessage("cluster-summary", summary.filter(Boolean).join(" · "));
 }

@@ -26,6 +26,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +74,11 @@ final class ApiFixture implements AutoCloseable {
                         WorkerSettings.DEFAULT_MIN_RELAY_WORKER_COUNT,
                         false)));
         api = HttpApi.start(
-                new HttpApi.Options("127.0.0.1", 0, true, CREDENTIALS), coordinatorRuntime, coordinator, engine);
+                new HttpApi.Options("127.0.0.1", 0, true, CREDENTIALS),
+                coordinatorRuntime,
+                coordinator,
+                engine,
+                Map.of());
     }
 
     MemoryCommitLog getCommitLog() {
