@@ -95,7 +95,8 @@ class UserModelTest extends SystemTestBase {
     @Test
     void failsLocalSweepOfIrreproducibleModel() throws Exception {
         Workload workload = createJarWorkload(buildFaultyJar("", STATIC_STATE_READ), "FaultyModel");
-        Path sweep = Files.writeString(createPath("sweep.toml"), "scenario = '" + workload.scenario() + "'");
+        Path sweep =
+                Files.writeString(createPath("sweep.toml"), "scenario = '" + workload.scenario() + "'\nset.ticks = 5");
 
         Cli.Invocation command =
                 cli.startCommand("sweep", sweep, "--graph", workload.graph(), "--output", createPath("study"));
