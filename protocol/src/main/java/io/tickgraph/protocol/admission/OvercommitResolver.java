@@ -9,6 +9,7 @@ import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.Stall;
+import io.tickgraph.protocol.state.Submission;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -70,6 +71,8 @@ public final class OvercommitResolver {
         return activeRuns.reversed().stream()
                 .filter(run -> run.id() != first.id())
                 .filter(run -> isStalled(run, Stall.Resource.MEMORY)
+                        // Its remaining executors are idle, and may have the memory that its own recovery lacks.
+                        || (isStalled(run, Stall.Resource.REPLICA) && hasRecovery(run))
                         || (!run.lifecycle().phase().isTerminal()
                                 && (run.lifecycle().isPausedByUser() || Preemption.hasPrecedence(state, first, run))))
                 .findFirst()
@@ -131,6 +134,11 @@ public final class OvercommitResolver {
         return capacity.measureDiskBytes(run)
                 + capacity.measureOutputBytes(run)
                 - capacity.getDiskDemand(run) * capacity.getCopyCount(run);
+    }
+
+    private boolean hasRecovery(RunRecord run) {
+        return state.getRecomputations(run.id()).stream()
+                .anyMatch(other -> other.submission().hasGoal(Submission.Goal.RECOVERY));
     }
 
     private boolean isStalled(RunRecord run, Stall.Resource resource) {

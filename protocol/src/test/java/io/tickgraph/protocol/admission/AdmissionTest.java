@@ -197,6 +197,24 @@ class AdmissionTest {
     }
 
     @Test
+    void suspendsTargetOfAdmittedRecoveryThatLacksMemory() {
+        long targetId = submitRun(40);
+        scheduleRuns();
+        fixture.updateRun(targetId, StateFixture.createCommit(0, 3));
+        stallRun(targetId, Stall.Resource.REPLICA);
+        fixture.applyCommand(
+                new Command.Recompute(new Submission.Recomputation(targetId, Submission.Goal.RECOVERY, 0), 3));
+        scheduleRuns();
+        resolveOvercommitAfter(6);
+        assertActiveRuns(1, 2);
+        stallRun(2, Stall.Resource.MEMORY);
+        resolveOvercommitAfter(0);
+        resolveOvercommitAfter(6);
+        scheduleRuns();
+        assertActiveRuns(2);
+    }
+
+    @Test
     void completedRunYieldsMemoryToItsRecovery() {
         long runId = submitRun(60);
         scheduleRuns();
