@@ -116,6 +116,18 @@ final class WorkerPool {
                                     assignment -> assignment.findMemberOn(name).isEmpty()))
                     .forEach(poller::removeWorker);
         }
+        pollWorkersWithExecutors();
+    }
+
+    /** A worker keeps the executors of an earlier epoch until it gets a placement, even if no recorded layout names it. */
+    private void pollWorkersWithExecutors() {
+        long runId = proposer.getRun().id();
+        services.directory().getWorkerViews().stream()
+                .filter(worker -> worker.isLive()
+                        && !poller.containsWorker(worker.identity().name())
+                        && worker.capacity().runs().stream()
+                                .anyMatch(usage -> usage.runId() == runId && usage.memoryBytes() > 0))
+                .forEach(worker -> poller.addWorker(worker.identity().name()));
     }
 
     private boolean isExpired(String name, long nowNanos) {
