@@ -76,3 +76,16 @@ local machines, the dense runs alone left the main job 138 of its 206 ticks/s.
 The best remaining guess, untested, is the commit log. Five runs of 2,000 counters propose entries of megabytes, each coordinator sends its proposals in
 order, and a run repeats a proposal that is slow. A few committed ticks in 20 s would fit commits that stop almost entirely. Shared disk bandwidth
 and the machines' network tunnels are the other candidates. `--neighbours sweep counters` against `--neighbours dense disk` would tell them apart.
+
+## Three stuck runs in 100,000 seeds
+
+Each fix was checked by putting its classes before those of fb99e50, where the seeds failed.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 57676 | A recovery was admitted beside its target and then lacked memory. Only runs that lacked memory themselves were suspended, and the target lacked replicas | A run that waits for its recovery is suspended too |
+| 59207 | The suspension of a run began a new epoch, whose coordinator polled only the workers in the recorded layout. Another worker of the same machine kept its executors | A run polls every worker whose heartbeat reports memory for it |
+| 43951 | All five copies of two history blobs were damaged, so a finished recovery could never be compared | The leader encodes the blob again from the recomputed ticks |
+
+The first two have the same symptom and different causes. For the third, skipping the comparison after a timeout was rejected, because it would
+deliver an unverified state.

@@ -6,13 +6,18 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.RunFiles;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted faults that expose bugs which random seeds once found. Here a seed varies only the timing. */
 class RecoveryRegressionTest {
@@ -131,6 +136,72 @@ class RecoveryRegressionTest {
                     .start();
             script.finishRuns();
             assertEquals(2, script.getRun(1).submission().replicaCount());
+        }
+    }
+
+    @Test
+    void freesExecutorsOnWorkerThatNoLayoutNames() {
+        try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
+            script.runUntilTick(20);
+            script.pauseRun();
+            Host worker = script.cluster.workers.getFirst();
+            script.cluster
+                    .addWorker(worker.machine, SimulatedCluster.AMPLE_MEMORY_BYTES)
+                    .start();
+            script.runUntil("an executor", () -> getUsedMemoryBytes(script, worker) > 0);
+            SimulatedProcess process = Objects.requireNonNull(worker.process);
+            process.setPaused(true);
+            script.runUntil(
+                    "a layout without the worker",
+                    () -> !script.getRun(1).activity().workerNames().contains(worker.name)
+                            && script.getRun(1).activity().shards().stream()
+                                    .noneMatch(shard -> shard.replicas().contains(worker.name)));
+            script.cluster.coordinators.forEach(Host::kill);
+            script.cluster.coordinators.forEach(Host::start);
+            script.runFor(20 * SECOND_NANOS);
+            process.setPaused(false);
+            script.runFor(20 * SECOND_NANOS);
+
+            assertEquals(0, getUsedMemoryBytes(script, worker));
+        }
+    }
+
+    private static long getUsedMemoryBytes(ScriptedRun script, Host worker) {
+        var service = (ClusterService) Objects.requireNonNull(script.cluster.coordinators.getFirst().process).node;
+        return service.getWorkers().stream()
+                .filter(view -> view.identity().name().equals(worker.name))
+                .findFirst()
+                .orElseThrow()
+                .capacity()
+                .getUsedMemoryBytes();
+    }
+
+    /** A recovery after {@link #SNAPSHOT_TICK} starts there, so it cannot restore the blobs with earlier ticks. */
+    @ParameterizedTest
+    @ValueSource(ints = {15, SNAPSHOT_TICK + 20})
+    void recoversAfterLossOfAllReplicasAndHistoryBlobs(int tick) {
+        try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 1)) {
+            script.runUntilTick(tick);
+            script.pauseRun();
+            script.runFor(5 * SECOND_NANOS);
+            List<String> paths = script.getRun(1).getHistory().storedSegments().stream()
+                    .map(segment -> BlobFiles.getPath(segment.blob()))
+                    .toList();
+            assertFalse(paths.isEmpty());
+            for (Host host : script.cluster.getHosts()) {
+                host.kill();
+                NavigableMap<String, Inode> image = host.disk.createCrashImage();
+                image.keySet().removeIf(path -> paths.contains(path) || path.startsWith(RunFiles.getDirectory(1)));
+                host.disk.restoreImage(image);
+                host.start();
+            }
+            script.resumeRun();
+            script.finishRuns();
+
+            Host coordinator = script.cluster.coordinators.getFirst();
+            assertEquals(
+                    tick < SNAPSHOT_TICK,
+                    coordinator.disk.getDurableFiles("blobs").keySet().containsAll(paths));
         }
     }
 

@@ -61,6 +61,15 @@ final class ScriptedRun implements AutoCloseable {
         }
     }
 
+    void pauseRun() {
+        client.pausesRun = true;
+        cluster.commitLog.applyDirectly(new Command.SetPaused(1, true));
+    }
+
+    void resumeRun() {
+        client.pausesRun = false;
+    }
+
     void runUntilTick(int tick) {
         runUntil("tick " + tick, () -> getRun(1).getCommittedTick() >= tick);
     }

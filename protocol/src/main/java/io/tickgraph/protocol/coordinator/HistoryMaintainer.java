@@ -1,18 +1,25 @@
 package io.tickgraph.protocol.coordinator;
 
 import io.tickgraph.protocol.CommitLog;
+import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.HistoryFile;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.TickHistory;
 import io.tickgraph.protocol.state.TickSummary;
+import io.tickgraph.storage.BlobRef;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * On the leader, moves tick summaries out of the commit log as they accumulate. Those of a user's run go to new blobs.
@@ -33,6 +40,9 @@ final class HistoryMaintainer {
     private final long maxResidentBytes;
     private final Set<Long> busyRunIds = new HashSet<>();
 
+    /** For each recomputation, the last lost blob that its ticks did not reproduce. */
+    private final Map<Long, BlobRef> unreproducedBlobsByRun = new HashMap<>();
+
     HistoryMaintainer(CommitLog<ClusterState, Command> commitLog, LogBlobs blobs, long maxResidentBytes) {
         this.commitLog = commitLog;
         this.blobs = blobs;
@@ -40,6 +50,7 @@ final class HistoryMaintainer {
     }
 
     void maintainHistories(ClusterState state) {
+        unreproducedBlobsByRun.keySet().removeIf(runId -> state.findRun(runId).isEmpty());
         // Runs with few segments come first, so that those with the most history cannot occupy all slots.
         List<RunRecord> candidates = state.runs().stream()
                 .filter(run -> run.isInternal() || exceedsResidentSize(run))
@@ -103,8 +114,12 @@ final class HistoryMaintainer {
         TickHistory.Segment segment = target.getHistory().listSegments(firstTick, lastTick).stream()
                 .findFirst()
                 .orElse(null);
-        if (segment == null || segment.lastTick() > run.getCommittedTick() || !blobs.containsBlob(segment.blob())) {
+        if (segment == null || segment.lastTick() > run.getCommittedTick()) {
             finishRun(run, Optional.empty());
+            return;
+        }
+        if (!blobs.containsBlob(segment.blob())) {
+            handleMissingSegment(run, target, segment);
             return;
         }
         blobs.<Command>readBlob(
@@ -115,6 +130,45 @@ final class HistoryMaintainer {
                                 HistoryFile.decode(content).getRange(firstTick, segment.lastTick()),
                                 run.getHistory().getRange(firstTick, segment.lastTick()))),
                 command -> finishRun(run, command));
+    }
+
+    /**
+     * Encodes a lost blob again from the ticks of the recomputation {@code run}. Only the committed summaries give the
+     * same SHA-256, so the next comparison finds the blob only if they were reproduced. That is impossible if the blob also
+     * had ticks that {@code run} does not execute; the hashes of the target's frontier then verify the result instead.
+     */
+    private void handleMissingSegment(RunRecord run, RunRecord target, TickHistory.Segment segment) {
+        int firstTick = run.getHistory().getFirstResidentTick();
+        if (blobs.hasReachableCopy(segment.blob())) {
+            finishRun(run, Optional.empty());
+        } else if (segment.blob().equals(unreproducedBlobsByRun.get(run.id()))) {
+            Command command = new Command.CompareTicks(
+                    new Command.StoreTicks(run.id(), firstTick, List.of(segment)), OptionalInt.empty());
+            finishRun(run, Optional.of(command).filter(_ -> hasSameFrontier(run, target)));
+        } else {
+            blobs.writeBlob(
+                    () -> HistoryFile.encodeTicks(
+                            segment.runId(), run.getHistory().getRange(firstTick, segment.lastTick())),
+                    LogBlobs.DISK_RESERVE_BYTES,
+                    result -> {
+                        if (result.isPresent() && !result.get().equals(segment.blob())) {
+                            unreproducedBlobsByRun.put(run.id(), segment.blob());
+                        }
+                        finishRun(run, Optional.empty());
+                    });
+        }
+    }
+
+    private static boolean hasSameFrontier(RunRecord run, RunRecord target) {
+        Frontier actual = run.archive()
+                .findSnapshot(target.getCommittedTick())
+                .map(Archive.Snapshot::frontier)
+                .orElse(null);
+        Frontier expected = target.progress().frontier().orElse(null);
+        return actual != null
+                && expected != null
+                && IntStream.range(0, run.getSpec().getShardCount())
+                        .allMatch(shard -> actual.getPosition(shard).equals(expected.getPosition(shard)));
     }
 
     private void finishRun(RunRecord run, Optional<Command> command) {

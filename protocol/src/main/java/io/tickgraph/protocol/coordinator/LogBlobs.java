@@ -58,6 +58,10 @@ final class LogBlobs {
         return blobs.containsBlob(blob);
     }
 
+    boolean hasReachableCopy(BlobRef blob) {
+        return !services.blobs().getHolderNames(blob).isEmpty();
+    }
+
     /** Decodes the local copy of {@code blob} outside the event loop. {@code callback} gets no value after a failure. */
     <T> void readBlob(BlobRef blob, Function<byte[], T> decoder, Consumer<Optional<T>> callback) {
         Consumer<Throwable> onFailure = failure -> {
