@@ -4,7 +4,7 @@
 
 `dense` on 50 million people logs 0.96 GB per tick, three times. On a local cluster it had exceeded its timeouts twice at
 50 million and in two of six runs at 5 million. The one large run that finished had 232 takeovers without a fault.
-Current figures are in docs/performance.md; those here come from 16 cores of a shared, busy machine.
+The release's figures are in measurements-0.1.0-one-machine.md; those here come from 16 cores of a shared, busy machine.
 
 ## Diagnosis
 

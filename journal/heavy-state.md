@@ -1,7 +1,7 @@
 # Heavy state and hubs
 
 Unless a section says otherwise, the figures come from 32 virtual machines of 2 cores with tunnelled networking;
-[docs/heavy-workloads.md](../docs/heavy-workloads.md) has the method and the workloads (a) and (b).
+[measurements-0.1.0-heavy.md](measurements-0.1.0-heavy.md) has the method and the workloads (a) and (b).
 
 ## Problem
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Four workers on 16 cores should come within 1.5 times of the Java kernel on `endemic`; they started at 1.9. The final
-figures and the method are in docs/performance.md, `dense` is in dense-traffic.md and pauses are in
+figures and the method are in measurements-0.1.0-one-machine.md, `dense` is in dense-traffic.md and pauses are in
 garbage-collection.md. CPU times come from `/proc/PID/task/*/stat`.
 
 ## `endemic`: the executors dominate

@@ -1,6 +1,6 @@
 # Repairing heavy replicas
 
-All figures are from `heavy` (a) on 32 machines of 2 cores; [docs/heavy-workloads.md](../docs/heavy-workloads.md) has the
+All figures are from `heavy` (a) on 32 machines of 2 cores; [measurements-0.1.0-heavy.md](measurements-0.1.0-heavy.md) has the
 method. A dead machine held about 25 replicas, each with 100 MB of state, a graph file and up to 64 MB of log. All runs
 used one seed, for which the expected digests were known.
 

@@ -1,10 +1,10 @@
-# Performance on one machine
+# Release 0.1.0 on one machine
 
 A local cluster of 4 workers and 4 coordinators with default settings (three replicas, fsync, digests), confined with its
 client to 16 cores of a 32-core AMD EPYC virtual machine. Tick times are those between the commits that a client sees,
 polling ten times a second, after a warm-up of 100 ticks or a quarter of a shorter run. The comparison is a hand-written
 Java kernel with no model API, network or log, timed alternately on the same cores. Each list of figures gives
-consecutive runs. See also [many machines](cluster-performance.md) and [the engine alone](engine.md).
+consecutive runs. See also [many machines](measurements-0.1.0-clusters.md) and [the engine alone](../docs/engine.md).
 
 ```sh
 taskset -c 0-15 benchmarks/driver/local.py endemic --ticks 600 --verified-ticks 20 --seed 60612
@@ -28,7 +28,7 @@ At 50 million people that is 1.7 billion signals per second, with 6% of the peop
 |---|--:|---|
 | Spark GraphX 4.3, `aggregateMessages` | 410 | 48 times (target 35) |
 | Giraph 1.3 | 372 | 43 times (target 35) |
-| The tag `baseline` | 18.3, 16.1, 18.1 | 2.1 times |
+| [a402a2c](baseline.md) | 18.3, 16.1, 18.1 | 2.1 times |
 
 GraphX and Giraph ran once, at the same time on separate sets of 16 cores, and were timed over ticks 101 to 125 only.
 
@@ -43,7 +43,7 @@ pauses come from `-Xlog:gc`. These runs took 49, 55 and 59 ms per tick, and the 
 | | Measured | Target |
 |---|---|---|
 | Peak anonymous resident memory of the workers, JVMs included | 12.1, 12.1, 12.4 GB: 242 to 248 bytes per person | 250 |
-| Longest GC pause, loading included | 67, 19, 33 ms; 17 of 298 pauses exceeded 20 ms | 20 ms: [missed](../journal/garbage-collection.md) |
+| Longest GC pause, loading included | 67, 19, 33 ms; 17 of 298 pauses exceeded 20 ms | 20 ms: [missed](garbage-collection.md) |
 | An idle worker | 131 to 136 MB at its start, 110 MB after 15 s | 150 MB |
 
 A worker with spare memory and at most 128 replicas also keeps its replicas' graph files in memory, which these did not.
@@ -65,15 +65,6 @@ Runs had nine ticks, every digest was checked, and none had a takeover or migrat
 The warm runs meet the target and the cold one misses it. The floor is uncertain, since the disk's bandwidth varied from
 1.0 to 1.9 GB/s; at the highest, only the third run would meet it. The workers held 35 GB. At 5 million people and 32
 shards, 50 ticks took 262, 289 and 295 ms each, with a floor of 290 ms.
-
-[Dense traffic](../journal/dense-traffic.md) has two limits:
-
-- **Disk space.** Checkpoints truncate logs only as fast as the checkpoint budget allows, and ticks slow down as a
-  worker's log approaches the size of its free space. With about 46 GB for logs, the run above has space for only
-  about ten ticks. Add disk space or raise `--checkpoint-budget`.
-- **Heap.** The heap is a quarter of `--memory`, from 2 to 16 GiB, and a worker's runs share up to a quarter of it for signals.
-  A run gets what the others leave, and normally at least an equal part. Beyond that it spills to its data directory, up to about ten
-  times what the worker sends in a tick.
 
 ## `wavefront`
 
@@ -101,11 +92,11 @@ Three runs each, of 300 ticks with 100 digests checked (3,000 and 1,000 at 100,0
 
 | Operation | Cores | Measured | Target |
 |---|--:|---|---|
-| Generate 50 million people | 16 | `uniform` 12 to 19 s; `regional` 28 to 32 s ([loaded machine](../journal/graph-generation.md)) | 60 s |
+| Generate 50 million people | 16 | `uniform` 12 to 19 s; `regional` 28 to 32 s ([loaded machine](graph-generation.md)) | 60 s |
 | Upload that graph, all replicas on one disk | 16 | 19 to 25 s | |
 | Import 75 million CSV rows | 16 | 22 to 26 s | |
-| Import 750 million rows | 16, shared | 954 s with 2.5 cores obtained on average; [not timed on idle cores](../journal/import-pipeline.md) | 600 s |
+| Import 750 million rows | 16, shared | 954 s with 2.5 cores obtained on average; [not timed on idle cores](import-pipeline.md) | 600 s |
 | Reference engine, 50 million people, `uniform` | 32 | 300 ticks in 47 s, loading included: 156 ms per tick | 180 ms |
-| Sweep of 100 runs of 100,000 people | 16 | 8.4 to 10.2 s; through a cluster 13 to 18 s ([loaded machine](../journal/sweep.md)) | 20 s |
+| Sweep of 100 runs of 100,000 people | 16 | 8.4 to 10.2 s; through a cluster 13 to 18 s ([loaded machine](sweep.md)) | 20 s |
 | `cluster start` | 2 | 14.7 s | 20 s |
 | `demo` | 2 | 22.1 s | |

@@ -1,6 +1,6 @@
-# Performance on many machines
+# Release 0.1.0 on many machines
 
-See also [heavy state and hubs](heavy-workloads.md), and [sizing](sizing.md) for 1,000 machines and concurrent runs.
+The commands are those of commit 5bd9ed4.
 
 ## Method
 
@@ -25,7 +25,7 @@ tuned with the seeds above. Figures marked *new seeds* use 731 for the graph and
 tolerance (9.9 ms) plus one all-to-all exchange (10.8 ms), is 20.7 ms per tick. These runs use *new seeds*, and every digest
 equals the reference engine's.
 
-| | First run on a new cluster | Then with faults | Then without faults | The tag `baseline`: first run, with pauses |
+| | First run on a new cluster | Then with faults | Then without faults | [a402a2c](baseline.md): first run, with pauses |
 |---|--:|--:|--:|--:|
 | Ticks | 4,000 | 20,000 | 6,000 | 1,000 |
 | Wall time | 198 s | 763 s | 192 s | 229 s, with the graph's upload |
@@ -45,7 +45,7 @@ A new cluster is slower for about three minutes, while the JVMs compile and the 
 Without faults, the worker that reports last spends 21.2 ms of a tick computing and 3.4 ms waiting for batches; the
 release and the report take 6.1 ms. Commits trail the barrier by 240 ms. `tickgraph status RUN` shows these phases for any
 run. TLS costs 7 to 10% of a tick, and logs, checkpoints and replication together up to 26%
-([measurements](../journal/barrier-tail.md)).
+([measurements](barrier-tail.md)).
 
 Mean and largest use over the 32 workers during the run with faults, in MB:
 
@@ -92,7 +92,7 @@ Machines of 2 cores, in ms per tick. The digests of the runs on 8 and 16 machine
 | 1.56 million people per machine | 25 | | 33 | | 53 |
 
 Since 59 machines are no faster than 32, a run of 50 million people takes 32 however many there are. At 64 machines the
-coordinator's releases and the slowest worker [limit the tick](../journal/frame-relay.md).
+coordinator's releases and the slowest worker [limit the tick](frame-relay.md).
 
 ## 400 million people on 31 machines of 8 cores
 
@@ -107,3 +107,63 @@ The workers generated and replicated the graph of 6 billion edges in 139 s (`gra
 
 The two runs agree in all 1,001 common ticks, and ended with 103 of the 256 shards on different workers. Ticks 0 to 101 equal
 the reference engine's, which needs several seconds per tick at this size.
+
+## Large clusters and concurrent runs
+
+Virtual machines with 4 GiB per core, and default settings. They differ up to threefold in speed, and their network traffic
+passes through tunnels that use their own cores. **Each figure is from one experiment.** Unless stated, every run is
+`endemic` with seed 8101 on the [50-million graph](measurements-0.1.0-clusters.md), and every digest equals the reference engine's.
+
+```sh
+ensemble="benchmarks/driver/ensemble.py --cluster cluster.json --scenario examples/endemic.toml --graph GRAPH
+  --set seed=8101 --reference reference/ticks.csv"
+$ensemble start 31; $ensemble compare 3; $ensemble observe sleep 110; $ensemble stop
+$ensemble --set ticks=120 throughput 30
+$ensemble observe tickgraph drain WORKER
+```
+
+### 1,000 machines
+
+987 machines of 1 core with 2 workers each, 4 voters of 8 cores, 8 non-voting coordinators of 4 cores, and a client.
+31 runs, submitted at once, used all 987 machines and committed 99,760 ticks before they were cancelled. The last run's
+first commit came after 73 s, in which the workers were copying the graph from each other.
+
+| | No faults | 90 machines fail in 60 s | The leader is killed |
+|---|--:|--:|--:|
+| Observed for | 5 times 12 s | 110 s | 32 s |
+| Ticks/s of a run | 6.8 to 15.8 | 9.0 to 13.9 | 9.0 to 13.4 |
+| Longest commit gap of any run | 1.4 s | 3.3 s | 1.4 s |
+| `GET /runs`, median | 21 to 49 ms | 40 ms | 27 ms |
+| `GET /runs`, 99th percentile | 51 to 103 ms | 116 ms | 166 ms |
+
+- Rates rose throughout; the lowest without faults are from the first interval, after about 150 ticks.
+- Three runs had 1.13, 1.04 and 0.92 of their rate with the other 30 paused. A fourth had 1.12 of its rate with the others
+  cancelled.
+- 60 machines were paused for 30 s, 24 had their workers killed for 20 s (half lost their data), and 6 were destroyed.
+  The gaps above 3 s are in runs that lost three or four machines within about 2 s.
+- Over 10 s, the busiest coordinator machine was 66% busy, the busiest event loop used 69% of a core, and the busiest
+  coordinator process 2.0 of its 8 cores.
+- While the graph was being copied, the 99th percentile was 237 ms. For the first two minutes the network dropped the client's
+  connections to one coordinator, and 31 requests timed out.
+
+### 30 runs at once
+
+A further run was cancelled, and another failed in its model. The baseline is the fastest of three runs alone.
+
+| Cluster | Run | Alone | 30 at once | Throughput against running in turn |
+|---|---|--:|--:|--:|
+| 160 machines of 1 core; a run takes 31 | 120 ticks | 27 s | 332 s | 2.4 |
+| 5 workers on one host of 16 cores; a run takes all | 5 million people, seed 42, 400 ticks | 5.1 s | 116 s | 1.3 |
+
+The 332 s include copying the graph to most of the machines.
+
+### Elasticity
+
+| Operation | Cluster | Result |
+|---|---|---|
+| `drain`, 3 times | 32 machines of 2 cores | 2.8 to 3.7 s; longest commit gaps 0.25, 0.13 and 0.22 s |
+| `drain`, 3 times | 160 machines of 1 core, 5 runs | 4 to 20 s; longest gaps 0.38, 0.59 and 1.05 s, against 0.7 to 0.8 s just before |
+| A worker returns from a drain | 32 machines of 2 cores | It has the load of 6.5 shards after 6 s |
+| Restart of all 325 processes, one machine per second | 160 machines of 1 core, 5 runs | No tick lost or changed. Gaps reach 16 s, because several machines of a run are down at once |
+
+For short gaps in a rolling restart, drain each worker first, or wait until it is back before stopping the next.

@@ -1,0 +1,101 @@
+# Journal
+
+One file per design decision, with its options, measurements and wrong guesses. [docs/](../docs) describes the current product.
+
+## Measurements
+
+- [The main job's tick on 32 machines](barrier-tail.md)
+- [The first complete version](baseline.md)
+- [Speed of a local cluster](local-cluster-speed.md)
+- [Release 0.1.0 on many machines](measurements-0.1.0-clusters.md)
+- [Release 0.1.0 with heavy state and hubs](measurements-0.1.0-heavy.md)
+- [Release 0.1.0 on one machine](measurements-0.1.0-one-machine.md)
+- [What breaks first at 10,000 machines and 8 billion people](ten-thousand-machines.md)
+
+## Graphs
+
+- [Generating a graph on the workers](cluster-generation.md)
+- [Cut edges at the sender or the receiver](cut-edges.md)
+- [Layout of a graph shard file](graph-file-layout.md)
+- [Generating one shard alone](graph-generation.md)
+- [The import pipeline](import-pipeline.md)
+- [Partitioning](partitioning.md)
+- [Text ids](text-ids.md)
+
+## Models and results
+
+- [Correcting the epidemic model](epidemic-corrections.md)
+- [Signals of the epidemic model](epidemic-signals.md)
+- [State and random draws of the epidemic model](epidemic-state.md)
+- [A jar that follows the rules and is still not deterministic](model-determinism.md)
+- [A model that exits or fills the heap](model-isolation.md)
+- [Several model classes in one JVM](model-specialization.md)
+- [Regional triggers and any number of closures](regional-triggers.md)
+- [One run per result directory](result-directories.md)
+- [Result files](result-files.md)
+- [Scenario loading](scenario-loading.md)
+- [Selecting exactly N eligible vertices in each tick](selections.md)
+- [Executing a sweep](sweep.md)
+- [Individual factors, variants, immunity and demography](variants-and-demography.md)
+
+## Engine
+
+- [The cost of an update](column-cache.md)
+- [Deferred edge functions](deferred-edge-functions.md)
+- [Work before the release](early-work.md)
+- [When an edge function's exception fails a run](edge-function-failures.md)
+- [Batches and captures](engine-batches-and-captures.md)
+- [The engine's hot path](engine-hot-path.md)
+- [Halving the executor's cost](engine-memory-traffic.md)
+- [Incremental signals](incremental-signals.md)
+- [Push or pull](push-or-pull.md)
+- [Reference engine](reference-engine.md)
+- [Verifying an executor's memory](state-checksums.md)
+- [One shard with ten times the load](uneven-shards.md)
+
+## Processes and network
+
+- [When logs and checkpoints are sent](background-traffic.md)
+- [Client failover and safe retries](client-failover.md)
+- [Start-up time of commands](command-startup.md)
+- [Control traffic on 1,000 machines](control-traffic.md)
+- [Two-hop routing of frames](frame-relay.md)
+- [Garbage collection on workers](garbage-collection.md)
+- [Start-up time and memory of the processes](process-footprint.md)
+- [One codec for messages and stored commands](record-codec.md)
+- [Compute threads run at nice 5](thread-priorities.md)
+- [The order and size of a worker's tasks](tick-tasks.md)
+- [The transport runs on the node's event loop](transport.md)
+- [The start of a run on new processes](warm-up.md)
+
+## Testing
+
+- [Independent check](independent-check.md)
+- [What the simulation checks, and what it found](simulation.md)
+- [Testing from outside, with real processes](system-tests.md)
+
+## Protocol and storage
+
+- [Admission, fair sharing and pre-emption](admission.md)
+- [Deleting blobs with soft state only](blob-deletion.md)
+- [Placing and transferring blobs](blob-transfer.md)
+- [The commit log on Ratis](commit-log.md)
+- [Coordinators with outdated or empty disks](coordinator-membership.md)
+- [Dense traffic](dense-traffic.md)
+- [Stragglers: detection, takeover and balancing](failure-detection.md)
+- [Changing the state machine's rules](fences-and-suspect-ticks.md)
+- [What finished runs cost the coordinators](finished-runs.md)
+- [Heavy state and hubs](heavy-state.md)
+- [A commit log whose size does not depend on history](history-offloading.md)
+- [Incremental checkpoints](incremental-checkpoints.md)
+- [Where signals are logged](log-placement.md)
+- [The stall at a migration](migration-stall.md)
+- [Rebuilding placement](planner.md)
+- [Repairing heavy replicas](repair-throttle.md)
+- [Which machines share a shard](replica-sets.md)
+- [In-sync sets without the commit log](replica-verification.md)
+- [Which machines concurrent runs get](run-placement.md)
+- [Signals that exceed a worker's heap](signal-memory.md)
+- [The replay of a takeover](takeover-time.md)
+- [Verifying memory before a commit](verification-before-commit.md)
+- [Dividing the worker](worker-structure.md)
