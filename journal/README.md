@@ -7,6 +7,7 @@ One file per design decision, with its options, measurements and wrong guesses. 
 - [The main job's tick on 32 machines](barrier-tail.md)
 - [The first complete version](baseline.md)
 - [Speed of a local cluster](local-cluster-speed.md)
+- [Why the main job is not halved](main-job.md)
 - [Release 0.1.0 on many machines](measurements-0.1.0-clusters.md)
 - [Release 0.1.0 with heavy state and hubs](measurements-0.1.0-heavy.md)
 - [Release 0.1.0 on one machine](measurements-0.1.0-one-machine.md)
@@ -42,6 +43,7 @@ One file per design decision, with its options, measurements and wrong guesses. 
 
 - [The cost of an update](column-cache.md)
 - [Deferred edge functions](deferred-edge-functions.md)
+- [Rollouts and seeds that wake everyone](deferred-trigger-wakes.md)
 - [Work before the release](early-work.md)
 - [When an edge function's exception fails a run](edge-function-failures.md)
 - [Batches and captures](engine-batches-and-captures.md)
@@ -91,6 +93,7 @@ One file per design decision, with its options, measurements and wrong guesses. 
 - [Where signals are logged](log-placement.md)
 - [The stall at a migration](migration-stall.md)
 - [Rebuilding placement](planner.md)
+- [Reading many tables from Python](python-table-reads.md)
 - [Repairing heavy replicas](repair-throttle.md)
 - [Which machines share a shard](replica-sets.md)
 - [In-sync sets without the commit log](replica-verification.md)

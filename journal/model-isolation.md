@@ -67,8 +67,8 @@ processes, alternating. All digests were equal.
 | | CPU | 17.6, 16.5, 18.6 | 22.1, 18.4, 21.0 |
 
 The second series misses the target of 10%: by the medians, a jar takes 19% more CPU and 55% more time. Each call wakes two
-threads, which wait for a CPU on an overloaded machine, and these threads were not pinned. An idle machine has not been measured.
-If the cost remains there, the next step is to send a tick, its early work and its verification as one call.
+threads, which wait for a CPU on an overloaded machine, and these threads were not pinned.
+On [32 machines](main-job.md) a tick takes 26% longer. The next step is to send a tick, its early work and its verification as one call.
 
 ### What failed
 

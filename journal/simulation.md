@@ -71,3 +71,7 @@ Adding small heaps as a fault changed every seed's schedule, and two seeds faile
 | 78291 | A graph file was destroyed while a fork's recomputation was storing its snapshot. That run counted as completed and so showed no reason, and the fork stayed queued without one | An ended run shows its stall, and a waiting fork shows its recomputation's |
 
 The same 100,000 seeds pass with both fixes.
+
+## 100,000 seeds on the rebuilt protocol
+
+At fb99e50, three of the seeds 0 to 99,999 [left a run stuck](admission.md). All pass at f4c48d5.

@@ -57,7 +57,7 @@ record FractionSeeds(Interval[] intervals) {
             checks.add(person -> checkSums(
                     states,
                     interval -> interval.filter.test(person),
-                    () -> " for the person with id " + person.getId()));
+                    () -> " for the person with id=" + person.getId()));
         }
         Field stateField = configuration.fields().state();
         return IntStream.range(0, intervals.length)

@@ -75,7 +75,7 @@ record RepeatedFraction(Parameter table, Share share, RandomStream stream, Field
                 precedingSum += other.fraction;
             }
         }
-        FractionSeeds.checkSum(table, precedingSum + share.fraction, () -> " for the person with id " + person.getId());
+        FractionSeeds.checkSum(table, precedingSum + share.fraction, () -> " for the person with id=" + person.getId());
         return person.drawDouble(stream) * (1 - precedingSum) < share.fraction;
     }
 }
