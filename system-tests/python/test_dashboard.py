@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+import statistics
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -131,9 +132,14 @@ def test_page_follows_a_run_through_a_takeover_and_a_pause(
     assert page.count_elements("#shard-map > *") == 6
     wait_until(lambda: page.browser.execute_script(COUNT_CURVE_PIXELS_SCRIPT) > 100)
 
-    with local_cluster.interrupt_processes(["worker-2"], signal.SIGKILL):
-        page.wait_for_text("events", r"takeover\s+from worker-2")
-        page.wait_for_text("workers", r"worker-2\s+unreachable")
+    # Balancing can leave a worker without shards, and its failure then causes no takeover.
+    shard_titles = "\n".join(page.list_properties("#shard-map > *", "title"))
+    worker_name = statistics.mode(re.findall(r"Worker: (worker-\d)", shard_titles))
+    with local_cluster.interrupt_processes([worker_name], signal.SIGKILL):
+        kill_tick = active_run.get_status().committed_tick
+        wait_until(lambda: active_run.get_status().committed_tick > kill_tick)
+        page.wait_for_text("events", rf"takeover\s+from {worker_name}")
+        page.wait_for_text("workers", rf"{worker_name}\s+unreachable")
         page.wait_for_text("shard-legend", r"replaying 0\s+lost 0\s+recovered [1-6]")
         assert page.count_elements("#timeline .takeover") > 0
         page.wait_for_text("run-summary", "2 live replicas of 3")
