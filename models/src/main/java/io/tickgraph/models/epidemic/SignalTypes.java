@@ -50,8 +50,7 @@ record SignalTypes(SignalType counted, BySendingTick<SignalType> detailed, BySen
         });
         var tracing = new ArrayList<>(List.of(declareTracing.apply(1)));
         // A fork applies its weight_scale to the signals that its parent counted.
-        double countedStrength = ContactStrength.parseStrength(configuration.stage(), builder.getGraph())
-                .layerFactors()[0];
+        double countedStrength = function.strength().layerFactors()[0];
         SignalType counted = builder.addSignalType("contact", 0)
                 .deliverToWakingOnly()
                 .wakeWithProbability(
