@@ -70,3 +70,16 @@ also corrects the `rt` of stored runs.
 A stored scenario has `format_version` 1. Where a corrected rule applies, the model calls `requireCorrectedRule`, which
 marks such a definition as readable but not executable. The test is static and so errs toward stopping a run: every run
 with tracing is marked, since the model cannot know whether the graph has self-loops.
+
+## Weights of counted signals at a fork
+
+0.1.0 gave the signals that a parent only counted a weight of 1 in a fork's first tick. The result then depended on an output setting:
+a fork that added a layer factor had 397 or 462 new cases in that tick, depending on the parent's transition list.
+
+| Option | Outcome |
+|---|---|
+| Apply the parent's weights to all signals in transit | Changes the correct digests of parents with individual signals |
+| Refuse every change of weights | Also refuses `weight_scale`, which needs only the count |
+| Apply `weight_scale` to the count, and refuse layer factors and edge weights | Chosen |
+
+My first attempt scaled the hazard but not the wake probability, and failed the comparison with individual signals in `ModelForkTest`.
