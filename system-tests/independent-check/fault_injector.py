@@ -35,7 +35,7 @@ class FaultInjector:
         self.random = random.Random(seed)
 
     def inject_faults(self, duration_seconds: float) -> None:
-        cluster_faults = [
+        global_faults = [
             self._restart_cluster,
             self._remove_capacity,
             self._destroy_worker_disks,
@@ -47,7 +47,7 @@ class FaultInjector:
             self._wait_for_commits()
             round_count += 1
             if round_count % 3 == 0:
-                cluster_faults[(round_count // 3 - 1) % len(cluster_faults)]()
+                global_faults[(round_count // 3 - 1) % len(global_faults)]()
             else:
                 self._inject_overlapping_faults()
             for name in self.cluster.coordinators + self.cluster.workers:

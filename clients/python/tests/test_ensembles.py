@@ -26,7 +26,7 @@ def test_forecast_recovers_a_simulated_epidemic(local_cluster: LocalCluster, clu
     )
     sweep = run_sweep(tmp_path / "sweep.toml", graph_directory, tmp_path / "truth", cluster=cluster)
     truth = sweep.read_table("weekly_counts_by_region")
-    (run_id,) = sweep.read_cluster_runs()["run_id"]
+    (run_id,) = sweep.read_run_ids()["run_id"]
     assert cluster.get_run(run_id).read_ticks()["new_I"].sum() == truth["new_I"].sum()
     weekly_cases = truth.groupby("date")["new_I"].sum().rename("cases")
     weekly_cases.iloc[:5].to_csv(tmp_path / "observed.csv")

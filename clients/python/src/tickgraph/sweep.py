@@ -33,7 +33,7 @@ class SweepResults:
         """Returns the rows of an output table from all runs."""
         return read_result_file(self.directory / "sweep.json", f"sweep-{name}.csv")
 
-    def read_cluster_runs(self) -> pd.DataFrame:
+    def read_run_ids(self) -> pd.DataFrame:
         """Returns the rows of read_runs() that are on the cluster, with their run_id."""
         return self.read_runs().merge(pd.read_csv(self.directory / "cluster-runs.csv"), on="directory")
 
