@@ -68,15 +68,19 @@ final class TriggerWakes {
     void deferWakes(int vertex, int tick, int dueTick) {
         int delayTicks = Math.clamp((long) dueTick - tick, 1, TICK_MASK);
         if (!dueTicks.isAllocated()) {
-            allocateDueTicks(tick + 1);
+            allocateDueTicks(tick);
         }
         dueTicks.set(vertex, (tick + delayTicks) & TICK_MASK);
     }
 
-    private void allocateDueTicks(int dueTick) {
+    /** Makes every vertex due in the tick after {@code tick}. */
+    private void allocateDueTicks(int tick) {
         dueTicks.ensureAllocated();
         for (int vertex = 0; vertex < vertexCount; vertex++) {
-            dueTicks.set(vertex, dueTick & TICK_MASK);
+            dueTicks.set(vertex, (tick + 1) & TICK_MASK);
+        }
+        if (validTick.get() == tick) {
+            discardDeferrals(); // An early update precedes addWokenVertices, which must still wake all in this tick.
         }
     }
 

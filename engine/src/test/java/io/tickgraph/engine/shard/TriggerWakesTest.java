@@ -66,6 +66,30 @@ final class TriggerWakesTest {
         }
     }
 
+    /** Vertex 0 has a timer for tick 5, so its update in that tick is early. */
+    @Test
+    void firstDeferralInEarlyUpdateSkipsNoOtherVertex() throws IOException {
+        try (TestGraph graph = TestGraph.createStar(directory, VERTEX_COUNT, 1);
+                LocalRun run = graph.startRun(defineModel(graph.graph(), builder -> {
+                    builder.addTrigger("always", TriggerRule.ALWAYS.withWake(TriggerRule.Wake.WHILE_ACTIVE));
+                    Counter updates = builder.addCounter("updates");
+                    Timer timer = builder.addTimer("due");
+                    return vertex -> {
+                        if (vertex.getId() != 0) {
+                            vertex.addToCounter(updates, 1);
+                        } else if (vertex.getTick() == 0) {
+                            vertex.setTimer(timer, 5);
+                        } else if (vertex.getTick() >= 5) {
+                            vertex.deferTriggerWakes(Integer.MAX_VALUE);
+                        }
+                    };
+                }))) {
+            for (int tick = 0; tick < 8; tick++) {
+                assertEquals(VERTEX_COUNT - 1, run.executeNextTick().counters()[0], "tick=" + tick);
+            }
+        }
+    }
+
     /** The model counts its updates, which a correct one must not do while it defers them. */
     @Test
     void skipsUpdatesUntilDeferralEnds() throws IOException {
