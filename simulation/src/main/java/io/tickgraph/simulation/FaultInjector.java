@@ -186,7 +186,7 @@ final class FaultInjector {
 
     private void replaceDisk(Host host, NavigableMap<String, Inode> image) {
         host.cutPower();
-        host.disk.restoreImage(cluster.commitLog.handleDiskLoss(host, image));
+        host.disk.restoreImage(image);
         client.diskLosses.add(host);
     }
 

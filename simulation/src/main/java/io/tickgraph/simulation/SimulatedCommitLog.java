@@ -6,16 +6,11 @@ import io.tickgraph.protocol.CommitLog;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.Command;
-import io.tickgraph.storage.BlobFiles;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /**
  * A model of what consensus guarantees: one history, available to the coordinators that reach a majority. Proposals are
@@ -32,9 +27,6 @@ final class SimulatedCommitLog {
     private final Map<String, View> views = new TreeMap<>();
     private ClusterState state = MACHINE.createInitialState();
     private String leaderName = "";
-
-    /** The voters that have lost a disk and not reached a leader since. */
-    private final Set<String> outdatedNames = new HashSet<>();
 
     /** Sees every applied command. */
     interface Observer {
@@ -64,28 +56,6 @@ final class SimulatedCommitLog {
     /** Applies an operator's command, which the operator would repeat until it succeeds. */
     void applyDirectly(Command command) {
         applyCommand(MACHINE.encodeCommand(command));
-    }
-
-    /**
-     * Returns what {@code host} has after its disk is replaced by {@code image}. Raft does not survive the loss of a second
-     * voter's disk before the first has caught up. This model keeps the log then, so it also keeps the blobs that are part of it.
-     */
-    NavigableMap<String, Inode> handleDiskLoss(Host host, NavigableMap<String, Inode> image) {
-        if (!voters.contains(host)) {
-            return image;
-        }
-        outdatedNames.add(host.name);
-        var remaining = new TreeMap<>(image);
-        if (outdatedNames.size() > 1) {
-            Set<String> paths = state.runs().stream()
-                    .flatMap(run -> run.listBlobs().histories().stream())
-                    .map(BlobFiles::getPath)
-                    .collect(Collectors.toSet());
-            var retained = new TreeMap<>(host.disk.getDurableFiles("blobs"));
-            retained.keySet().retainAll(paths);
-            remaining.putAll(retained);
-        }
-        return remaining;
     }
 
     private void holdElection() {
@@ -129,7 +99,6 @@ final class SimulatedCommitLog {
         for (View view : views.values()) {
             if (view.reachesLeader()) {
                 view.presumedLeaderName = leaderName;
-                outdatedNames.remove(view.process.identity.name());
                 view.process.schedule(world.drawNanos(1, 20), () -> view.advanceTo(replicated));
             }
         }

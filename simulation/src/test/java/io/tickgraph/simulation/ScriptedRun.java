@@ -42,12 +42,14 @@ final class ScriptedRun implements AutoCloseable {
     }
 
     void damageBlobsOnTwoWorkers(List<BlobRef> blobs) {
-        for (Host worker : cluster.workers.subList(0, 2)) {
-            for (BlobRef blob : blobs) {
-                Inode inode = Objects.requireNonNull(
-                        worker.disk.getDurableFiles("blobs").get(BlobFiles.getPath(blob)));
-                inode.content[inode.sizeBytes / 2] ^= 1;
-            }
+        cluster.workers.subList(0, 2).forEach(worker -> damageBlobs(worker, blobs));
+    }
+
+    static void damageBlobs(Host host, List<BlobRef> blobs) {
+        for (BlobRef blob : blobs) {
+            Inode inode =
+                    Objects.requireNonNull(host.disk.getDurableFiles("blobs").get(BlobFiles.getPath(blob)));
+            inode.content[inode.sizeBytes / 2] ^= 1;
         }
     }
 

@@ -82,6 +82,7 @@ public final class BlobNode implements LocalBlobs {
             isReady = true;
             coordinatorAddresses.forEach(this::addCatalog);
             reporter.start();
+            new BlobScrubber(environment, files, store).startPass();
             onReady.run();
         });
     }
@@ -110,6 +111,12 @@ public final class BlobNode implements LocalBlobs {
     @Override
     public boolean containsBlob(BlobRef blob) {
         return store.containsBlob(blob);
+    }
+
+    @Override
+    public boolean pollVerification(BlobRef blob) {
+        store.verifyCopy(blob);
+        return store.isVerified(blob);
     }
 
     @Override

@@ -88,6 +88,11 @@ final class BlobStore {
         return copies.containsKey(blob);
     }
 
+    boolean isVerified(BlobRef blob) {
+        StoredCopy copy = copies.get(blob);
+        return copy != null && copy.isVerified;
+    }
+
     Set<BlobRef> getBlobs() {
         return copies.keySet();
     }
@@ -161,6 +166,13 @@ final class BlobStore {
         StoredCopy copy = copies.get(blob);
         if (copy != null) {
             copy.isVerified = false;
+        }
+    }
+
+    /** Does nothing while another operation on {@code blob} is queued, so the caller polls {@link #isVerified}. */
+    void verifyCopy(BlobRef blob) {
+        if (containsBlob(blob) && !isVerified(blob) && !operations.containsKey(blob)) {
+            reverifyCopy(blob);
         }
     }
 

@@ -13,6 +13,9 @@ import java.util.function.Supplier;
 public interface LocalBlobs {
     boolean containsBlob(BlobRef blob);
 
+    /** Returns whether this process has verified the hash of its copy of {@code blob}; if not, starts to verify it. */
+    boolean pollVerification(BlobRef blob);
+
     /**
      * Replaces the set of blobs that {@code owner} needs here. They are fetched from other processes, with retries,
      * and are not deleted while required. {@code onStored} runs each time one of them arrives.

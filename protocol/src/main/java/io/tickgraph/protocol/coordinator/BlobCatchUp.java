@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Set;
 import org.slf4j.LoggerFactory;
 
-/** Finds out when a started coordinator has the blobs that replace parts of the commit log, so that it may vote. */
+/** Finds out when a started coordinator has verified the blobs that replace parts of the commit log, and may vote. */
 final class BlobCatchUp {
     private static final long POLL_INTERVAL_NANOS = 100 * MILLISECOND_NANOS;
 
@@ -48,7 +48,7 @@ final class BlobCatchUp {
 
     private void checkBlobs(ClusterState state) {
         references.retainLogBlobs(state);
-        List<BlobRef> blobs = references.listPendingBlobs(state);
+        List<BlobRef> blobs = references.pollPendingBlobs(state);
         if (pendingBlobs.isEmpty() || !Set.copyOf(blobs).containsAll(pendingBlobs)) {
             progressNanos = environment.getNanos();
         }

@@ -44,10 +44,10 @@ final class BlobReferences {
         }
     }
 
-    /** Returns the required blobs that this coordinator has not yet fetched, and the pages that it has not yet read. */
-    List<BlobRef> listPendingBlobs(ClusterState state) {
+    /** Returns the required blobs that this coordinator has not yet verified, and the pages that it has not read. */
+    List<BlobRef> pollPendingBlobs(ClusterState state) {
         return Stream.concat(
-                        requiredBlobs.stream().filter(blob -> !localBlobs.containsBlob(blob)),
+                        requiredBlobs.stream().filter(blob -> !localBlobs.pollVerification(blob)),
                         streamPageBlobs(state).filter(blob -> !runsByPage.containsKey(blob)))
                 .toList();
     }

@@ -5,7 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertLinesMatch;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -50,6 +52,24 @@ class BlobMaintenanceTest {
         assertEquals(3, cluster.countFiles());
         cluster.workers.getFirst().isCrashed = true;
         cluster.runUntil(() -> cluster.countHoldingMachines(blob) == 4, Duration.ofSeconds(45));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacesCorruptCopiesThatNobodyReads(boolean isRestarted) throws IOException {
+        referenceBlob(cluster.derivedGroups);
+        for (int round = 0; round < 2; round++) {
+            BlobCluster.Member worker = cluster.findHoldingWorkers(blob).getFirst();
+            worker.disk.corruptBlob(blob);
+            if (isRestarted) {
+                cluster.restartMember(worker, worker.disk);
+            }
+            cluster.runFor(isRestarted ? Duration.ofSeconds(5) : Duration.ofMinutes(365));
+            assertEquals(3, cluster.countHoldingMachines(blob));
+            for (BlobCluster.Member holder : cluster.findHoldingWorkers(blob)) {
+                assertTrue(new BlobFiles(holder.disk, 0).verifyContent(blob), holder.identity.name());
+            }
+        }
     }
 
     @Test
