@@ -78,10 +78,14 @@ final class EnsembleSimulation implements AutoCloseable {
                 state -> state.runs().stream().allMatch(run -> run.lifecycle().isRetired()));
     }
 
-    /** Tests {@code condition} after every simulated event. */
     void runUntil(String description, Predicate<ClusterState> condition) {
+        runUntil(description, TIMEOUT_NANOS, condition);
+    }
+
+    /** Tests {@code condition} after every simulated event, for at most {@code timeoutNanos} of simulated time. */
+    void runUntil(String description, long timeoutNanos, Predicate<ClusterState> condition) {
         world.checkInvariant(
-                world.queue.runUntil(() -> condition.test(getState()), TIMEOUT_NANOS),
+                world.queue.runUntil(() -> condition.test(getState()), timeoutNanos),
                 () -> "Liveness: timeout before " + description + "; " + Simulation.describeRuns(getState()));
     }
 

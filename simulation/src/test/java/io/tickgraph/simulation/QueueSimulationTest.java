@@ -25,6 +25,9 @@ class QueueSimulationTest {
     private static final int RUN_COUNT = 8;
     private static final int MAX_ACTIVE_RUN_COUNT = 3;
 
+    /** With slow workers, seed 3 executes three groups of runs in turn, each 390 ticks of about 0.6 s. */
+    private static final long SLOW_RUNS_TIMEOUT_NANOS = 1000 * SECOND_NANOS;
+
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
     void completesPreemptedRunsUnderFaults(int seed) {
@@ -48,6 +51,7 @@ class QueueSimulationTest {
     @ValueSource(ints = {2, 3, 5})
     void highPriorityRunPreemptsWithoutOvercommitting(int seed) {
         try (EnsembleSimulation ensemble = createEnsemble(seed)) {
+            ensemble.cluster.workers.forEach(worker -> worker.computeSlowness = 10);
             IntStream.range(1, RUN_COUNT).forEach(_ -> submitRun(ensemble, Priority.NORMAL));
             ensemble.runUntil("a commit of run 3", state -> getRun(state, 3).getCommittedTick() >= 0);
             long startNanos = ensemble.cluster.world.queue.getNanos();
@@ -56,7 +60,7 @@ class QueueSimulationTest {
             assertTrue(ensemble.cluster.world.queue.getNanos() - startNanos < 5 * SECOND_NANOS);
             assertEquals(
                     RunState.QUEUED, getRun(ensemble.getState(), 3).lifecycle().getState());
-            ensemble.runUntil("the end of all runs", state -> {
+            ensemble.runUntil("the end of all runs", SLOW_RUNS_TIMEOUT_NANOS, state -> {
                 assertTrue(state.runs().stream()
                                 .filter(run -> run.lifecycle().isActive())
                                 .count()
@@ -69,7 +73,7 @@ class QueueSimulationTest {
     }
 
     static IntStream generateSeeds() {
-        return IntStream.range(Integer.getInteger("firstQueueSeed", 0), Integer.getInteger("queueSeedCount", 12));
+        return IntStream.range(Integer.getInteger("firstQueueSeed", 0), Integer.getInteger("queueSeedCount", 24));
     }
 
     private static EnsembleSimulation createEnsemble(int seed) {
