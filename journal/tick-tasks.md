@@ -33,7 +33,7 @@ tick, so it has no idle time into which work could move.
 
 ## Size
 
-Tasks that become ready together are grouped up to 1 ms. One million people in 256 shards on four local workers, two
+Tasks that became ready together were grouped (until 8c1ccae) up to 1 ms. One million people in 256 shards on four local workers, two
 alternating runs on a busy machine, per tick:
 
 | | Event-loop wake-ups | Event-loop CPU ms | Wall ms |
@@ -42,8 +42,12 @@ alternating runs on a busy machine, per tick:
 | Groups, and the log timing of `background-traffic.md` | 52, 54 | 14.6, 14.5 | 13.0, 13.8 |
 
 We expected the wake-ups to be the event loop's cost, and they were not. Its profile is flat and bound by cache misses:
-packing and unpacking frames 15%, the kernel 18%, no other item above 5%. The groups stayed for machines whose cores are all
-busy, where each wake-up preempts a task; no gain has been measured.
+packing and unpacking frames 15%, the kernel 18%, no other item above 5%. The groups stayed in 0.2.0 for machines whose cores
+are all busy, where each wake-up preempts a task; no gain was ever measured.
+
+They also deadlocked a jar's run. A group's callbacks ran after its last task, a task's heap reservation is released by its
+callback, and a later task of the group waited for that heap. Groups form after short ticks, which is what precedes a burst of
+signals. They are deleted.
 
 Table lookups for the CRC32C of batches of up to 8 bytes (2f95907) took 17 ns per batch against the JDK's 24, and were reverted.
 In the main job, hashing batches is 0.6% of the compute threads' time, and assembling records 0.8%.

@@ -92,7 +92,7 @@ final class WorkerRun implements ReplicaStore.Listener {
                 heap,
                 generation.resources(),
                 inputs::getProgram);
-        tickTasks = new TickTasks(scope, settings.coreCount());
+        tickTasks = new TickTasks(scope);
         peers = new PeerMonitor(scope);
         deferredSends = new DeferredSends(scope);
         exchange = new TickExchange(

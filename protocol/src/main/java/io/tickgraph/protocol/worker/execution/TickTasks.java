@@ -2,7 +2,6 @@ package io.tickgraph.protocol.worker.execution;
 
 import io.tickgraph.protocol.Environment;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Callable;
@@ -11,20 +10,15 @@ import java.util.function.Consumer;
 
 /**
  * Submits the work of primaries to the compute threads. A free thread takes the earliest tick first, so that no report waits
- * for early work, and then the most expensive shard, so that the threads finish together. Short tasks share one wake-up.
- * See journal/tick-tasks.md.
+ * for early work, and then the most expensive shard, so that the threads finish together. Each task's callback
+ * is delivered when it ends, because another task may be waiting for the heap that the callback frees. See journal/tick-tasks.md.
  */
 public final class TickTasks {
-    /** Long enough to amortize a wake-up, and short enough to leave the threads balanced. */
-    private static final long MAX_GROUP_NANOS = 1_000_000;
-
     private final Environment environment;
-    private final int threadCount;
     private final List<Task<?>> readyTasks = new ArrayList<>();
 
-    /** Shared with the compute threads. Each submitted task takes whichever group is first when it starts. */
-    private final Queue<List<Task<?>>> groups =
-            new PriorityBlockingQueue<>(16, Comparator.comparing(List::getFirst, TickTasks::compareTasks));
+    /** Shared with the compute threads. Each submission takes whichever task is first when it starts. */
+    private final Queue<Task<?>> queuedTasks = new PriorityBlockingQueue<>(16, TickTasks::compareTasks);
 
     private boolean isCollecting;
 
@@ -41,23 +35,18 @@ public final class TickTasks {
         }
     }
 
-    public TickTasks(Environment environment, int threadCount) {
+    public TickTasks(Environment environment) {
         this.environment = environment;
-        this.threadCount = threadCount;
     }
 
     /** Runs {@code handler}, and then submits the tasks that it has added. */
     public void collectTasks(Runnable handler) {
-        collectTasks(handler, 1);
-    }
-
-    private void collectTasks(Runnable handler, int finishedGroupSize) {
         boolean isNested = isCollecting;
         isCollecting = true;
         handler.run();
         isCollecting = isNested;
         if (!isNested && !readyTasks.isEmpty()) {
-            submitReadyTasks(finishedGroupSize);
+            submitReadyTasks();
         }
     }
 
@@ -66,33 +55,16 @@ public final class TickTasks {
         collectTasks(() -> readyTasks.add(new Task<>(tick, tickNanos, work, onSuccess, onFailure)));
     }
 
-    private void submitReadyTasks(int finishedGroupSize) {
-        readyTasks.sort(TickTasks::compareTasks);
-        // Two groups per thread keep all threads busy if this tick is much longer than the last.
-        int maxGroupSize = Math.max(finishedGroupSize, readyTasks.size() / (2 * threadCount));
-        int startIndex = 0;
-        long groupNanos = 0;
-        for (int index = 0; index < readyTasks.size(); index++) {
-            groupNanos += readyTasks.get(index).tickNanos();
-            if (index + 1 == readyTasks.size()
-                    || index + 1 - startIndex == maxGroupSize
-                    || readyTasks.get(index + 1).tick() != readyTasks.get(index).tick()
-                    || groupNanos + readyTasks.get(index + 1).tickNanos() > MAX_GROUP_NANOS) {
-                submitGroup(List.copyOf(readyTasks.subList(startIndex, index + 1)));
-                startIndex = index + 1;
-                groupNanos = 0;
-            }
+    private void submitReadyTasks() {
+        queuedTasks.addAll(readyTasks);
+        for (int count = readyTasks.size(); count > 0; count--) {
+            environment.submit(
+                    Environment.Lane.COMPUTE,
+                    () -> queuedTasks.remove().executeWork(),
+                    this::collectTasks,
+                    failure -> environment.halt("Cannot start a tick's task: " + failure));
         }
         readyTasks.clear();
-    }
-
-    private void submitGroup(List<Task<?>> group) {
-        groups.add(group);
-        environment.submit(
-                Environment.Lane.COMPUTE,
-                () -> groups.remove().stream().map(Task::executeWork).toList(),
-                callbacks -> collectTasks(() -> callbacks.forEach(Runnable::run), callbacks.size()),
-                failure -> environment.halt("Cannot start a tick's tasks: " + failure));
     }
 
     private static int compareTasks(Task<?> first, Task<?> second) {
