@@ -7,20 +7,30 @@ import org.jspecify.annotations.Nullable;
 public final class ExecutorLostException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
-    private final boolean isRecurrent;
+    private final Kind kind;
     private final transient @Nullable Origin origin;
+
+    /** What follows from a loss. */
+    public enum Kind {
+        /** The program creates the next executor in a new process. */
+        TRANSIENT,
+        /** The run must fail. */
+        RECURRENT,
+        /** This machine cannot start or reach the process, whatever the model does. Another machine may be able to. */
+        LOCAL
+    }
 
     /** The call that ended the process, which may be another executor's. */
     public record Origin(int shard, int tick) {}
 
-    public ExecutorLostException(String message, boolean isRecurrent) {
-        this(message, isRecurrent, null);
+    public ExecutorLostException(String message, Kind kind) {
+        this(message, kind, null);
     }
 
-    public ExecutorLostException(String message, boolean isRecurrent, @Nullable Origin origin) {
+    public ExecutorLostException(String message, Kind kind, @Nullable Origin origin) {
         super(message);
         this.origin = origin;
-        this.isRecurrent = isRecurrent;
+        this.kind = kind;
     }
 
     public Optional<Origin> findOrigin() {
@@ -29,6 +39,10 @@ public final class ExecutorLostException extends RuntimeException {
 
     /** Returns whether the run must fail. Otherwise, the program creates the next executor in a new process. */
     public boolean isRecurrent() {
-        return isRecurrent;
+        return kind == Kind.RECURRENT;
+    }
+
+    public boolean isLocal() {
+        return kind == Kind.LOCAL;
     }
 }

@@ -70,6 +70,7 @@ public sealed interface Report extends Message {
      * @param storageError the last write error, until a write succeeds again; otherwise empty
      * @param unreachableAddresses the peers that have left requests unanswered
      * @param logHeadroomBytes by how much the log may grow until overdue checkpoints truncate it
+     * @param executorError why the worker cannot start or reach the process of a model jar; otherwise empty
      */
     record Status(
             Sender sender,
@@ -80,7 +81,8 @@ public sealed interface Report extends Message {
             String storageError,
             List<String> unreachableAddresses,
             Optional<Fault> fault,
-            long logHeadroomBytes)
+            long logHeadroomBytes,
+            String executorError)
             implements Report {}
 
     /**

@@ -166,6 +166,14 @@ final class PlacementDriver {
         nextLayoutNanos = environment.getNanos() + view.timing().maintenanceIntervalNanos();
         String waitReason = ActivityRecorder.describeWait(
                 view, getPlacement(), window.getCompleted().tick() + 1, pendingShards.get(), waitNanos);
+        if (!waitReason.isEmpty()) {
+            waitReason += poller.getWorkers().stream()
+                    .filter(worker -> isAvailable(worker.getName())
+                            && !worker.getExecutorError().isEmpty())
+                    .findFirst()
+                    .map(worker -> " On " + worker.getName() + ": " + worker.getExecutorError())
+                    .orElse("");
+        }
         return activity.recordLayout(view, getPlacement(), pool.getNames(), waitReason);
     }
 

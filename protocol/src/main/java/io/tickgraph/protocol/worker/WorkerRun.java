@@ -230,7 +230,12 @@ final class WorkerRun implements ReplicaStore.Listener {
                 store.getLog().getStorageError(),
                 peers.getUnreachableAddresses(),
                 faults.stream().min(Comparator.comparing(Report.Fault::kind).thenComparingInt(Report.Fault::tick)),
-                computeLogHeadroomBytes()));
+                computeLogHeadroomBytes(),
+                session.getPlacement().memberShards.stream()
+                        .map(shard -> getRunner(shard).getExecutorError())
+                        .filter(error -> !error.isEmpty())
+                        .findFirst()
+                        .orElse("")));
         session.getPlacement().memberShards.forEach(this::advanceRunner);
         checkpointWriter.advanceCheckpoints();
         if (heap.hasSpillFiles()) {

@@ -85,6 +85,7 @@ public final class TestReports {
                 "",
                 unreachableAddresses,
                 Optional.empty(),
-                Long.MAX_VALUE);
+                Long.MAX_VALUE,
+                "");
     }
 }

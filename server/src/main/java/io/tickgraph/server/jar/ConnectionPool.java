@@ -26,6 +26,7 @@ final class ConnectionPool implements AutoCloseable {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final DataOutputStream childInput;
+    private final Path socketDirectory;
     private final List<Connection> idleConnections = new ArrayList<>();
     private final Set<Connection> busyConnections = new HashSet<>();
     private final Set<ServerSocketChannel> listeners = new HashSet<>();
@@ -46,11 +47,17 @@ final class ConnectionPool implements AutoCloseable {
         }
     }
 
-    ConnectionPool(OutputStream childInput) {
+    /** {@code socketDirectory} is used if no socket can be created in the temporary directory. */
+    ConnectionPool(OutputStream childInput, Path socketDirectory) {
+        this.socketDirectory = socketDirectory;
         this.childInput = new DataOutputStream(childInput);
     }
 
-    Connection acquireConnection(ThreadScheduling scheduling) {
+    /**
+     * @throws IOException if this machine cannot create a socket
+     * @throws MessageChannel.DisconnectedException if the child does not connect
+     */
+    Connection acquireConnection(ThreadScheduling scheduling) throws IOException {
         synchronized (this) {
             // The thread that was used last has its buffers in the CPU's cache.
             for (int index = idleConnections.size() - 1; index >= 0; index--) {
@@ -59,10 +66,15 @@ final class ConnectionPool implements AutoCloseable {
                 }
             }
         }
-        try {
-            return markBusy(openConnection(scheduling));
-        } catch (IOException exception) {
-            throw new MessageChannel.DisconnectedException(exception);
+        try (ServerSocketChannel listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+            Path path = bindSocket(listener);
+            try {
+                return markBusy(openConnection(listener, path, scheduling));
+            } catch (IOException exception) {
+                throw new MessageChannel.DisconnectedException(exception);
+            } finally {
+                Files.deleteIfExists(path);
+            }
         }
     }
 
@@ -138,33 +150,44 @@ final class ConnectionPool implements AutoCloseable {
         listeners.add(listener);
     }
 
-    /** The socket file exists only until the child has connected, and the token proves that it was the child. */
-    private Connection openConnection(ThreadScheduling scheduling) throws IOException {
-        try (ServerSocketChannel listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
-            addListener(listener);
-            Path path = ((UnixDomainSocketAddress) listener.bind(null).getLocalAddress()).getPath();
+    /** The temporary directory comes first, because the path of a socket is limited to about 100 bytes. */
+    private Path bindSocket(ServerSocketChannel listener) throws IOException {
+        try {
+            listener.bind(null);
+        } catch (IOException temporaryFailure) {
             try {
-                long token = RANDOM.nextLong();
-                synchronized (childInput) {
-                    childInput.writeUTF(path.toString());
-                    childInput.writeLong(token);
-                    childInput.writeInt(scheduling.niceIncrement());
-                    childInput.writeInt(scheduling.cpu());
-                    childInput.flush();
-                }
-                var channel = new MessageChannel<>(listener.accept(), Request.CODEC, Reply.CODEC);
-                try {
-                    if (channel.receiveMessage() instanceof Reply.Connected connected && connected.token() == token) {
-                        return new Connection(channel, scheduling, connected.threadId());
-                    }
-                    throw new IOException("Another process connected to " + path);
-                } catch (IOException | RuntimeException exception) {
-                    channel.close();
-                    throw exception;
-                }
-            } finally {
-                Files.deleteIfExists(path);
+                listener.bind(UnixDomainSocketAddress.of(socketDirectory.resolve("socket-" + RANDOM.nextInt(1 << 30))));
+            } catch (IOException exception) {
+                throw new IOException(
+                        "Cannot create a socket in the temporary directory (" + temporaryFailure.getMessage()
+                                + ") or in " + socketDirectory + " (" + exception.getMessage() + ")",
+                        exception);
             }
+        }
+        return ((UnixDomainSocketAddress) listener.getLocalAddress()).getPath();
+    }
+
+    /** The socket file exists only until the child has connected, and the token proves that it was the child. */
+    private Connection openConnection(ServerSocketChannel listener, Path path, ThreadScheduling scheduling)
+            throws IOException {
+        addListener(listener);
+        long token = RANDOM.nextLong();
+        synchronized (childInput) {
+            childInput.writeUTF(path.toString());
+            childInput.writeLong(token);
+            childInput.writeInt(scheduling.niceIncrement());
+            childInput.writeInt(scheduling.cpu());
+            childInput.flush();
+        }
+        var channel = new MessageChannel<>(listener.accept(), Request.CODEC, Reply.CODEC);
+        try {
+            if (channel.receiveMessage() instanceof Reply.Connected connected && connected.token() == token) {
+                return new Connection(channel, scheduling, connected.threadId());
+            }
+            throw new IOException("Another process connected to " + path);
+        } catch (IOException | RuntimeException exception) {
+            channel.close();
+            throw exception;
         }
     }
 }

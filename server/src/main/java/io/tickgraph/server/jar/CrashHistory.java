@@ -1,5 +1,6 @@
 package io.tickgraph.server.jar;
 
+import io.tickgraph.engine.ExecutorLostException.Kind;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Decides whether the crashes of a program's processes recur, so that another restart would be useless. Thread-safe. */
@@ -16,11 +17,17 @@ final class CrashHistory {
         maxExecutedTick.accumulateAndGet(tick, Math::max);
     }
 
-    /** Returns whether {@code crash} is recurrent. A leak crashes at another tick each time, so progress excuses only a kill. */
-    synchronized boolean recordCrash(JarProcess.Crash crash) {
-        if (!crash.isExternal()) {
-            return ++modelCrashCount >= MAX_MODEL_CRASH_COUNT;
-        }
+    /** A leak crashes at another tick each time, so progress excuses only a kill. */
+    synchronized Kind recordCrash(JarProcess.Crash crash) {
+        return switch (crash.cause()) {
+            case MODEL -> ++modelCrashCount >= MAX_MODEL_CRASH_COUNT ? Kind.RECURRENT : Kind.TRANSIENT;
+            case SIGNAL -> recordKill() ? Kind.RECURRENT : Kind.TRANSIENT;
+            case PAUSE -> Kind.TRANSIENT;
+            case MACHINE -> Kind.LOCAL;
+        };
+    }
+
+    private boolean recordKill() {
         killCount = maxExecutedTick.get() > lastKillTick ? 1 : killCount + 1;
         lastKillTick = maxExecutedTick.get();
         return killCount >= MAX_KILL_COUNT_WITHOUT_PROGRESS;

@@ -3,6 +3,7 @@ package io.tickgraph.server.jar;
 import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.GlobalPlan;
 import io.tickgraph.engine.ShardProgram;
+import java.nio.file.Path;
 import java.util.List;
 
 /** A worker's engine: built-in models execute in this process, and each program of a jar in a child process. */
@@ -12,11 +13,12 @@ public final class IsolatingEngine implements Engine, AutoCloseable {
 
     /**
      * @param command starts {@link JarProcessMain}
+     * @param socketDirectory holds the sockets to child processes if the temporary directory cannot
      * @param memoryLimitBytes the resident memory of all child processes together
      */
-    public IsolatingEngine(Engine localEngine, List<String> command, long memoryLimitBytes) {
+    public IsolatingEngine(Engine localEngine, List<String> command, Path socketDirectory, long memoryLimitBytes) {
         this.localEngine = localEngine;
-        supervisor = new JarSupervisor(command, memoryLimitBytes);
+        supervisor = new JarSupervisor(command, socketDirectory, memoryLimitBytes);
     }
 
     /** For a jar, the first call of the program reports an invalid scenario. */

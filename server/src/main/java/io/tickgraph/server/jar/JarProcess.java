@@ -9,10 +9,13 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,16 +42,29 @@ final class JarProcess {
     private final Process process;
     private final ProcessOutput output;
     private final ConnectionPool connections;
-    private volatile @Nullable String killReason;
+    private final AtomicReference<@Nullable Crash> kill = new AtomicReference<>();
 
-    /** {@code isExternal} is set if a signal from outside ended the process, which need not be the model's fault. */
-    record Crash(String description, boolean isExternal) {}
+    /** Until then, the child has executed no code of the model. */
+    private volatile boolean hasConnected;
+
+    /** Why a process has ended. */
+    enum Cause {
+        MODEL,
+        /** A signal from outside, which need not be the model's fault. */
+        SIGNAL,
+        /** The worker has replaced a process that was paused. */
+        PAUSE,
+        /** The process could not start, or could not be reached. */
+        MACHINE
+    }
+
+    record Crash(String description, Cause cause) {}
 
     /** The child inherits the priority and the CPU affinity of the calling thread. */
-    JarProcess(List<String> command) throws IOException {
+    JarProcess(List<String> command, Path socketDirectory) throws IOException {
         process = new ProcessBuilder(command).redirectErrorStream(true).start();
         output = new ProcessOutput(process);
-        connections = new ConnectionPool(process.getOutputStream());
+        connections = new ConnectionPool(process.getOutputStream(), socketDirectory);
         var _ = process.onExit().thenRun(connections::close);
         try {
             // If the machine runs out of memory, the kernel then kills a child before any worker.
@@ -66,7 +82,7 @@ final class JarProcess {
      */
     Reply executeRequest(Request request, InputStream input, OutputStream target) throws IOException {
         // Every shard waits for the program, even if a background thread happens to load it.
-        ConnectionPool.Connection connection = connections.acquireConnection(
+        ConnectionPool.Connection connection = acquireConnection(
                 request instanceof Request.LoadProgram ? DEFAULT_SCHEDULING : ThreadScheduling.getCurrent());
         boolean isComplete = false;
         try {
@@ -91,6 +107,17 @@ final class JarProcess {
         }
     }
 
+    private ConnectionPool.Connection acquireConnection(ThreadScheduling scheduling) {
+        try {
+            ConnectionPool.Connection connection = connections.acquireConnection(scheduling);
+            hasConnected = true;
+            return connection;
+        } catch (IOException exception) {
+            killProcess("could not be reached (" + exception + ")", Cause.MACHINE);
+            throw new MessageChannel.DisconnectedException(exception);
+        }
+    }
+
     /** A burst of signals reaches all threads at once. Waiting is harmless, because the threads belong to this run. */
     private void waitForHeap(long replyBytes) {
         if (replyBytes > MAX_REPLY_BYTES) {
@@ -111,8 +138,11 @@ final class JarProcess {
 
     /** Does not block. {@code reason} completes the sentence "The model's process ...". */
     void killProcess(String reason) {
-        if (killReason == null && process.isAlive()) {
-            killReason = reason;
+        killProcess(reason, Cause.MODEL);
+    }
+
+    void killProcess(String reason, Cause cause) {
+        if (process.isAlive() && kill.compareAndSet(null, new Crash(reason, cause))) {
             process.toHandle().destroyForcibly();
         }
     }
@@ -120,18 +150,29 @@ final class JarProcess {
     /** Waits for the exit that {@code disconnection} indicates. */
     Crash diagnoseCrash(MessageChannel.DisconnectedException disconnection) {
         process.onExit().completeOnTimeout(process, 10, TimeUnit.SECONDS).join();
-        killProcess("could not be reached (" + disconnection.getCause() + ")");
+        killProcess("could not be reached (" + disconnection.getCause() + ")", Cause.MACHINE);
         int status = process.onExit().join().exitValue();
-        String reason = killReason;
-        boolean isExternal = reason == null && EXTERNAL_SIGNAL_STATUSES.contains(status);
-        if (isExternal) {
-            reason = "was killed by signal " + (status - 128);
-        } else if (reason == null) {
-            reason = status == JarProcessMain.OUT_OF_MEMORY_EXIT_STATUS
-                    ? "exhausted its heap"
-                    : "exited with status " + status;
+        Crash crash = Objects.requireNonNullElseGet(kill.get(), () -> describeExit(status));
+        return new Crash(
+                ("The model's process " + crash.description() + "\n" + output.readTail()).strip(), crash.cause());
+    }
+
+    private Crash describeExit(int status) {
+        if (EXTERNAL_SIGNAL_STATUSES.contains(status)) {
+            return new Crash("was killed by signal " + (status - 128), Cause.SIGNAL);
+        } else if (!hasConnected) {
+            return new Crash("exited with status " + status + " while it started", Cause.MACHINE);
         }
-        return new Crash(("The model's process " + reason + "\n" + output.readTail()).strip(), isExternal);
+        return new Crash(
+                status == JarProcessMain.OUT_OF_MEMORY_EXIT_STATUS
+                        ? "exhausted its heap"
+                        : "exited with status " + status,
+                Cause.MODEL);
+    }
+
+    /** Returns the CPU time of all threads, at the resolution of the system's clock ticks; or zero if it is unknown. */
+    Duration readCpuTime() {
+        return process.info().totalCpuDuration().orElse(Duration.ZERO);
     }
 
     void deprioritizeOverdueCalls(long maxCpuMillis) {
@@ -141,7 +182,7 @@ final class JarProcess {
     /** Returns 0 if the process has exited or been killed, or the system is not Linux. */
     long readResidentBytes() {
         try (Stream<String> lines = Files.lines(getProcPath("status"))) {
-            return killReason != null || !process.isAlive()
+            return kill.get() != null || !process.isAlive()
                     ? 0
                     : lines.filter(line -> line.startsWith("RssAnon:"))
                             .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)

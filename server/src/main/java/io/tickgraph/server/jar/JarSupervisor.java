@@ -1,43 +1,53 @@
 package io.tickgraph.server.jar;
 
+import io.tickgraph.engine.ExecutorLostException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.HashSet;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
-/** Starts the child processes of a worker, and limits their memory and the CPU share of their overdue calls. */
+/** Starts the child processes of a worker, replaces paused ones, and limits their memory and the CPU share of their overdue calls. */
 final class JarSupervisor implements AutoCloseable {
     private static final int CHECK_INTERVAL_MILLIS = 100;
     private static final int OVERDUE_CALL_CPU_MILLIS = 5000;
 
     private final List<String> command;
+    private final Path socketDirectory;
     private final long memoryLimitBytes;
 
     /** The children inherit this thread's default priority and affinity. Only it accesses {@link #processes}. */
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("jar-supervisor").factory());
 
-    private final Set<JarProcess> processes = new HashSet<>();
+    private final Map<JarProcess, PauseDetector> processes = new HashMap<>();
 
-    JarSupervisor(List<String> command, long memoryLimitBytes) {
+    JarSupervisor(List<String> command, Path socketDirectory, long memoryLimitBytes) {
+        this.socketDirectory = socketDirectory;
         this.command = command;
         this.memoryLimitBytes = memoryLimitBytes;
         thread.execute(this::checkProcesses); // Creates the thread now, and not later from a pinned compute thread.
     }
 
     JarProcess startProcess() {
-        return CompletableFuture.supplyAsync(this::addProcess, thread).join();
+        try {
+            return CompletableFuture.supplyAsync(this::addProcess, thread).join();
+        } catch (CompletionException exception) {
+            throw new ExecutorLostException(
+                    "Cannot start the model's process: " + exception.getCause(), ExecutorLostException.Kind.LOCAL);
+        }
     }
 
     @Override
     public void close() {
         thread.execute(() -> {
-            processes.forEach(process -> process.killProcess("was stopped"));
+            processes.keySet().forEach(process -> process.killProcess("was stopped"));
             processes.clear();
             thread.shutdownNow();
         });
@@ -45,14 +55,14 @@ final class JarSupervisor implements AutoCloseable {
 
     private JarProcess addProcess() {
         try {
-            var process = new JarProcess(command);
+            var process = new JarProcess(command, socketDirectory);
             if (processes.isEmpty()) {
                 scheduleCheck();
             }
-            processes.add(process);
+            processes.put(process, new PauseDetector(process));
             return process;
         } catch (IOException exception) {
-            throw new UncheckedIOException("Cannot start the model's process: " + exception.getMessage(), exception);
+            throw new CompletionException(exception);
         }
     }
 
@@ -61,10 +71,13 @@ final class JarSupervisor implements AutoCloseable {
     }
 
     private void checkProcesses() {
-        processes.removeIf(process -> !process.isAlive());
+        processes.keySet().removeIf(process -> !process.isAlive());
         if (!processes.isEmpty()) {
             scheduleCheck();
-            processes.forEach(process -> process.deprioritizeOverdueCalls(OVERDUE_CALL_CPU_MILLIS));
+            processes.forEach((process, pauses) -> {
+                process.deprioritizeOverdueCalls(OVERDUE_CALL_CPU_MILLIS);
+                pauses.checkProcess(Duration.ofMillis(CHECK_INTERVAL_MILLIS));
+            });
             enforceMemoryLimit();
         }
     }
@@ -74,7 +87,7 @@ final class JarSupervisor implements AutoCloseable {
         long totalBytes = 0;
         long maxExcessBytes = 0;
         JarProcess largest = null;
-        for (JarProcess process : processes) {
+        for (JarProcess process : processes.keySet()) {
             long residentBytes = process.readResidentBytes();
             long excessBytes = residentBytes - process.executorBytes.get();
             totalBytes += residentBytes;

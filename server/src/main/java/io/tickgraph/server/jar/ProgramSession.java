@@ -62,7 +62,7 @@ final class ProgramSession {
             }
             recorded = new ExecutorLostException(
                     crash.description(),
-                    !isStopped && crashes.recordCrash(crash),
+                    isStopped ? ExecutorLostException.Kind.TRANSIENT : crashes.recordCrash(crash),
                     ModelThread.parseOrigin(crash.description()));
             loss = recorded;
         }

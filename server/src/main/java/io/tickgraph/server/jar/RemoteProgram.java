@@ -57,7 +57,7 @@ final class RemoteProgram implements ShardProgram {
 
     private synchronized ProgramSession openSession() {
         if (isClosed) {
-            throw new ExecutorLostException("The model's process was stopped", false);
+            throw new ExecutorLostException("The model's process was stopped", ExecutorLostException.Kind.TRANSIENT);
         }
         ProgramSession current = session;
         ExecutorLostException loss = current == null ? null : current.getLoss();

@@ -9,6 +9,8 @@ sealed interface Request {
 
     record LoadProgram(String scenarioJson, String graphManifestJson, byte[] modelJar) implements Request {}
 
+    record Ping() implements Request {}
+
     record GetGlobalPlan() implements Request {}
 
     record EstimateStateBytes(int shard) implements Request {}

@@ -51,6 +51,7 @@ final class RequestHandler {
                 program = new ShardedEngine().loadProgram(scenarioJson, manifestJson, jar);
                 yield DONE;
             }
+            case Request.Ping() -> DONE;
             case Request.GetGlobalPlan() ->
                 new Reply.Plan(getProgram().getGlobalPlan().encodePlan());
             case Request.EstimateStateBytes(int shard) ->

@@ -100,6 +100,7 @@ public final class ServerProcess {
         var isolatingEngine = addResource(new IsolatingEngine(
                 engine,
                 ChildJvm.createCommand(JvmOptions.listWorkerOptions(limits), jarHeapBytes, JarProcessMain.class),
+                options.dataDirectory().toAbsolutePath(),
                 Math.max(limits.memoryBytes(), 2 * jarHeapBytes)));
         var worker = new Worker(
                 runtime, new LocalDisk(dataDirectory.getStorePath(), limits.diskBytes()), isolatingEngine, settings);

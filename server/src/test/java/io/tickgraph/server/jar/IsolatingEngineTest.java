@@ -27,6 +27,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -87,13 +88,7 @@ class IsolatingEngineTest {
     private static GraphManifest manifest;
     private static List<MemorySegment> shardFiles;
 
-    private final IsolatingEngine engine = new IsolatingEngine(
-            new ShardedEngine(),
-            ChildJvm.createCommand(
-                    List.of("-XX:ActiveProcessorCount=2", "-XX:-UsePerfData", "-XX:MaxDirectMemorySize=1g"),
-                    96 << 20,
-                    JarProcessMain.class),
-            400 << 20);
+    private final IsolatingEngine engine = createEngine(createCommand());
 
     /** Graph files, batches and captures all exceed the buffer of a connection. */
     @BeforeAll
@@ -207,6 +202,53 @@ class IsolatingEngineTest {
         program.stopExecutors();
         assertFalse(loss.get().isRecurrent());
         assertEquals(List.of(), listChildren());
+    }
+
+    /** Three kills without a tick in between would fail the run. */
+    @Test
+    void replacesPausedProcessWithoutFailingRun() throws Exception {
+        ShardProgram program = loadProgram(engine, "none");
+        for (int pauseIndex = 0; pauseIndex < 3; pauseIndex++) {
+            try (var run = new LocalRun(program, shardFiles, 1)) {
+                run.executeNextTick();
+                String pid = Long.toString(listChildren().getFirst().pid());
+                assertEquals(
+                        0,
+                        new ProcessBuilder("sh", "-c", "kill -STOP " + pid)
+                                .start()
+                                .waitFor());
+                ExecutorLostException loss = assertThrows(ExecutorLostException.class, run::executeNextTick);
+                assertMessageMatches("was paused", loss);
+                assertFalse(loss.isRecurrent() || loss.isLocal());
+            }
+        }
+        executeTwoTicks(program);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, /missing/java, Cannot start", "1, -XX:+MissingOption, while it started.*MissingOption"})
+    void reportsFailedStartAsLocal(int argumentIndex, String argument, String expectedMessage) throws IOException {
+        List<String> command = new ArrayList<>(createCommand());
+        command.add(argumentIndex, argument);
+        try (IsolatingEngine brokenEngine = createEngine(command)) {
+            ShardProgram program = loadProgram(brokenEngine, "none");
+            for (int attempt = 0; attempt < 3; attempt++) {
+                ExecutorLostException loss = assertThrows(ExecutorLostException.class, () -> executeTwoTicks(program));
+                assertTrue(loss.isLocal());
+                assertMessageMatches(expectedMessage, loss);
+            }
+        }
+    }
+
+    private static List<String> createCommand() {
+        return ChildJvm.createCommand(
+                List.of("-XX:ActiveProcessorCount=2", "-XX:-UsePerfData", "-XX:MaxDirectMemorySize=1g"),
+                96 << 20,
+                JarProcessMain.class);
+    }
+
+    private static IsolatingEngine createEngine(List<String> command) {
+        return new IsolatingEngine(new ShardedEngine(), command, directory, 400 << 20);
     }
 
     private static boolean hasDeprioritizedThread() {

@@ -22,9 +22,14 @@ final class ImpairmentRules {
 
     /** In units of {@code HealthTiming.backoffNanos}. */
     private static final Map<Impairment, BackoffRange> BACKOFF_RANGES = Map.of(
-            Impairment.MEMORY, new BackoffRange(2, 16),
-            Impairment.NETWORK, new BackoffRange(5, 60),
-            Impairment.DISK, new BackoffRange(10, 600));
+            Impairment.MEMORY,
+            new BackoffRange(2, 16),
+            Impairment.NETWORK,
+            new BackoffRange(5, 60),
+            Impairment.DISK,
+            new BackoffRange(10, 600),
+            Impairment.EXECUTOR,
+            new BackoffRange(10, 600));
 
     private final HealthTiming timing;
     private final Map<String, Map<Impairment, Backoff>> backoffsByWorker = new HashMap<>();
@@ -57,6 +62,9 @@ final class ImpairmentRules {
         subjects.stream()
                 .filter(subject -> subject.reports().getMemoryShortageNanos() > timing.memoryGraceNanos())
                 .forEach(subject -> startBackoff(subject, Impairment.MEMORY, nowNanos));
+        subjects.stream()
+                .filter(subject -> !subject.reports().getExecutorError().isEmpty())
+                .forEach(subject -> startBackoff(subject, Impairment.EXECUTOR, nowNanos));
         checkDisks(subjects, timeoutNanos, nowNanos);
         Map<Subject, Integer> brokenLinkCounts = isRebuilding ? Map.of() : countBrokenLinks(subjects, nowNanos);
         if (brokenLinkCounts.isEmpty()) {

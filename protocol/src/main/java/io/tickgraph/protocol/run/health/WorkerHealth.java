@@ -26,6 +26,8 @@ public record WorkerHealth(Liveness liveness, long availabilityChangeNanos, Set<
         DISK,
         /** It cannot exchange messages with other workers. */
         NETWORK,
+        /** It cannot start or reach the process of the run's model. */
+        EXECUTOR,
         DRAINED
     }
 
@@ -43,7 +45,9 @@ public record WorkerHealth(Liveness liveness, long availabilityChangeNanos, Set<
 
     /** Returns whether the worker should hold nothing if others can. */
     public boolean isAvoided() {
-        return hasImpairment(Impairment.DRAINED) || hasImpairment(Impairment.DISK);
+        return hasImpairment(Impairment.DRAINED)
+                || hasImpairment(Impairment.DISK)
+                || hasImpairment(Impairment.EXECUTOR);
     }
 
     public boolean isHealthy() {

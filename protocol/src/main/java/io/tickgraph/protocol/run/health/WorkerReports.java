@@ -53,6 +53,11 @@ public final class WorkerReports {
         return status.isPresent() && !status.get().storageError().isEmpty();
     }
 
+    /** Returns why the worker cannot start executors, or an empty string. */
+    public String getExecutorError() {
+        return status.map(Report.Status::executorError).orElse("");
+    }
+
     public List<Report.ReplicaStatus> getReplicas() {
         return status.map(Report.Status::replicas).orElse(List.of());
     }

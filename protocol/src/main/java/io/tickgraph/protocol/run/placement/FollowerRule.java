@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.run.placement;
 
+import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.state.Stall;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -128,6 +129,7 @@ final class FollowerRule {
     private boolean canFollow(WorkerState worker, WorkerState primary) {
         return worker.health().isAvailable()
                 && worker.resources().isWritable()
+                && !worker.health().hasImpairment(WorkerHealth.Impairment.EXECUTOR)
                 && (view.requirements().verifiesAll() || !worker.resources().isMemoryAwaited())
                 && !worker.machine().equals(primary.machine());
     }

@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.worker.execution;
 
+import io.tickgraph.engine.ExecutorLostException;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.worker.heap.TaskAdmission;
 import java.util.Objects;
@@ -201,7 +202,9 @@ final class ExecutorSlot {
                 },
                 failure -> {
                     state = failure instanceof OutOfMemoryError ? State.OUT_OF_MEMORY : State.RELEASING;
-                    if (failure instanceof OutOfMemoryError || failure instanceof Topologies.UnreadableException) {
+                    if (failure instanceof OutOfMemoryError
+                            || failure instanceof Topologies.UnreadableException
+                            || (failure instanceof ExecutorLostException lost && lost.isLocal())) {
                         nextLoadNanos = environment.getNanos()
                                 + environment.getSettings().worker().failureBackoffNanos();
                     }

@@ -27,6 +27,9 @@ final class ShardFaults {
 
     private @Nullable Mismatch mismatch;
 
+    /** Why this machine could not provide the last executor; otherwise empty. */
+    private String executorError = "";
+
     /** The last released tick that this worker has executed, as opposed to replayed. */
     private int lastExecutedTick = -1;
 
@@ -42,6 +45,14 @@ final class ShardFaults {
 
     Report.@Nullable Fault findFault() {
         return fault;
+    }
+
+    String getExecutorError() {
+        return executorError;
+    }
+
+    void clearExecutorError() {
+        executorError = "";
     }
 
     /** Forgets a mismatch if its record turned out not to be the committed one. */
@@ -93,6 +104,9 @@ final class ShardFaults {
                 LOGGER.warn(
                         "runId={} shard={}: {}", coordinator.getSender().run().runId(), shard, message);
             case UnreadableSpillException _ -> {}
+            case ExecutorLostException lost
+            when lost.isLocal() ->
+                executorError = String.join(" ", message.lines().limit(3).toList());
             case ExecutorLostException lost when !lost.isRecurrent() -> {}
             case ExecutorLostException lost -> {
                 ExecutorLostException.Origin origin =

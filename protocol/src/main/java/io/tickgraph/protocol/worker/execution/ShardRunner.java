@@ -76,6 +76,11 @@ public final class ShardRunner {
         return slot.lacksMemory();
     }
 
+    /** Returns why this machine cannot provide the executor that the shard needs, or an empty string. */
+    public String getExecutorError() {
+        return faults.getExecutorError();
+    }
+
     public Report.@Nullable Fault findFault() {
         return faults.findFault();
     }
@@ -85,6 +90,9 @@ public final class ShardRunner {
         faults.withdrawObsoleteMismatch();
         boolean needsExecutor = coordinator.getPlacement().needsExecutor(shard) && faults.findFault() == null;
         LoadedShard loaded = slot.findLoaded();
+        if (!needsExecutor || loaded != null) {
+            faults.clearExecutorError();
+        }
         if (!needsExecutor || (loaded != null && slot.isIdle() && !replica.contains(loaded.getVerifiedPosition()))) {
             slot.discardExecutor();
             loaded = null;

@@ -3,6 +3,9 @@ package io.tickgraph.protocol.worker.execution;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.TaskScope;
+import io.tickgraph.protocol.TaskSubmitter;
 import io.tickgraph.protocol.worker.ScriptedEnvironment;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,9 +13,6 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import io.tickgraph.protocol.Environment;
-import io.tickgraph.protocol.TaskScope;
-import io.tickgraph.protocol.TaskSubmitter;
 import org.junit.jupiter.api.Test;
 
 class TickTasksTest {
@@ -47,13 +47,19 @@ class TickTasksTest {
     @Test
     void deliversCallbacksWhileAnotherTaskBlocks() {
         var submissions = new ArrayList<Runnable>();
-        var tasks = new TickTasks(new TaskScope(new ScriptedEnvironment(), new TaskSubmitter() {
-            @Override
-            public <T> void submit(
-                    Environment.Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-                submissions.add(() -> onSuccess.accept(assertDoesNotThrow(task::call)));
-            }
-        }, 1));
+        var tasks = new TickTasks(new TaskScope(
+                new ScriptedEnvironment(),
+                new TaskSubmitter() {
+                    @Override
+                    public <T> void submit(
+                            Environment.Lane lane,
+                            Callable<T> task,
+                            Consumer<T> onSuccess,
+                            Consumer<Throwable> onFailure) {
+                        submissions.add(() -> onSuccess.accept(assertDoesNotThrow(task::call)));
+                    }
+                },
+                1));
         var seenCallbackCounts = new ArrayList<Integer>();
         tasks.collectTasks(() -> IntStream.range(0, 8)
                 .forEach(_ -> tasks.addTask(1, 1, seenCallbackCounts::size, seenCallbackCounts::add, _ -> {})));
