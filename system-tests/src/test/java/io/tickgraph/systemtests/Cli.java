@@ -14,6 +14,9 @@ import java.util.stream.Stream;
 final class Cli implements AutoCloseable {
     static final Path REPOSITORY = Path.of("..").toAbsolutePath().normalize();
 
+    /** {@code system-tests/create-fixture} sets the property to the launcher of a release. */
+    private static final Path LAUNCHER = REPOSITORY.resolve(System.getProperty("launcher", "bin/tickgraph"));
+
     private final Path directory;
     private final List<Process> processes = new CopyOnWriteArrayList<>();
 
@@ -46,7 +49,7 @@ final class Cli implements AutoCloseable {
 
     /** An argument that is a list stands for its elements. */
     Invocation startCommand(Object... arguments) throws IOException {
-        List<String> command = Stream.concat(Stream.of(REPOSITORY.resolve("bin/tickgraph")), Arrays.stream(arguments))
+        List<String> command = Stream.concat(Stream.of(LAUNCHER), Arrays.stream(arguments))
                 .flatMap(argument -> argument instanceof List<?> list ? list.stream() : Stream.of(argument))
                 .map(String::valueOf)
                 .toList();
