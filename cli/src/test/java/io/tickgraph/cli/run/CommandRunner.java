@@ -10,10 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Runs the command line as a subprocess in one working directory. Arguments are separated by single spaces. */
 public final class CommandRunner {
     private final Path directory;
+    private final Map<String, String> environment;
 
     /** A started command, with the files that receive its stdout and stderr. */
     public record Execution(Process process, Path outputFile, Path errorFile) {
@@ -35,7 +37,13 @@ public final class CommandRunner {
     }
 
     public CommandRunner(Path directory) {
+        this(directory, Map.of());
+    }
+
+    /** Each command gets the variables of {@code environment} in addition to those of this process. */
+    public CommandRunner(Path directory, Map<String, String> environment) {
         this.directory = directory;
+        this.environment = environment;
     }
 
     public Execution startCommand(String arguments) throws IOException {
@@ -57,6 +65,7 @@ public final class CommandRunner {
                 .redirectOutput(outputFile.toFile())
                 .redirectError(errorFile.toFile());
         builder.environment().remove("TICKGRAPH_CLUSTER");
+        builder.environment().putAll(environment);
         return new Execution(builder.start(), outputFile, errorFile);
     }
 

@@ -9,6 +9,7 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -155,7 +156,12 @@ public final class ParquetTable implements Table {
         properties.setProperty("threads", "1"); // Each query runs on the thread that parses its batch.
         properties.setProperty("autoinstall_known_extensions", "false");
         try {
-            return DriverManager.getConnection("jdbc:duckdb:", properties).unwrap(DuckDBConnection.class);
+            Connection connection = DriverManager.getConnection("jdbc:duckdb:", properties);
+            try (Statement statement = connection.createStatement()) {
+                // By default, the text of a TIMESTAMPTZ follows the time zone and locale of the machine.
+                statement.execute("SET GLOBAL TimeZone = 'UTC'; SET GLOBAL Calendar = 'gregorian'");
+            }
+            return connection.unwrap(DuckDBConnection.class);
         } catch (SQLException exception) {
             throw new IllegalStateException("Cannot start DuckDB to read Parquet", exception);
         }
