@@ -38,6 +38,14 @@ public interface Parameter {
 
     String asString();
 
+    /**
+     * Parses a string, usually the content of a key that ends in {@code _file}, as a delimited table. Its header is the
+     * first line that has one of {@code knownColumnNames}, in any letter case.
+     */
+    default DataTable asTable(List<String> knownColumnNames) {
+        throw new UnsupportedOperationException(getClass().getName() + " does not implement asTable");
+    }
+
     /** Returns an exception whose message has this node's file, line and key path, followed by {@code cause}. */
     InvalidInputException createError(String cause);
 

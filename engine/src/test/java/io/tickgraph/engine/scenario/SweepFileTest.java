@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SweepFileTest {
     private static final String SCENARIO = "ticks = 10\n[model]\nname = 'example'\ntable = { old = 1 }\n";
@@ -85,6 +86,49 @@ class SweepFileTest {
                 .mapToObj(index -> "'model.k" + index + "' = [1, 2]\n")
                 .collect(Collectors.joining());
         assertTrue(assertRefused("[grid]\n" + grid).contains("the limit is 10000"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                ",model.a,model.b\n0,12.0,0.25\n1,1e+05,1.0\n",
+                "Posterior draws\r\n\r\nmodel.a;model.b\r\n12;0,25\r\n;\r\n100000;1,0\r\n",
+                "# model.a model.b\n1.200000000000000000e+01 2.5e-01\n1.000000000000000000e+05 1.0e+00\n",
+                "\"model.a\"\t\"model.b\"\n\"1\"\t12\t.25\n\"2\"\t1e+05\t1.0\n"
+            })
+    void readsSamplesInAnyLayout(String samples) throws IOException {
+        assertEquals(
+                List.of(
+                        Map.of("sample", "0", "model.a", "12", "model.b", "0.25"),
+                        Map.of("sample", "1", "model.a", "100000", "model.b", "1.0")),
+                readSamples(samples));
+    }
+
+    @Test
+    void keepsSampledLabelsAndArrays() throws IOException {
+        assertEquals(
+                List.of(Map.of("sample", "0", "model.a", "007", "model.b", "[1, 2]", "model.'c d'", "1,2")),
+                readSamples("model.a,model.b,model.'c d'\n007,\"[1, 2]\",\"1,2\"\n"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            model.a;model.b~1.200;1 | samples.csv:2: the point in '1.200' could be a thousands separator
+            model.a,model.b~1       | samples.csv: line 2: expected 2 comma-separated fields
+            model.a,model.a~1,2     | two columns are named 'model.a'
+            a,b~1,2                 | samples.csv: expected a header with key paths
+            """)
+    void refusesInvalidSamples(String samples, String expectedMessage) throws IOException {
+        Files.writeString(directory.resolve("samples.csv"), samples.replace('~', '\n'));
+        String message = assertRefused("samples = 'samples.csv'");
+        assertTrue(message.contains(expectedMessage), message);
+    }
+
+    private List<Map<String, String>> readSamples(String samples) throws IOException {
+        Files.writeString(directory.resolve("samples.csv"), samples);
+        return readSweep("samples = 'samples.csv'").groups().stream()
+                .map(group -> group.gridValues())
+                .toList();
     }
 
     private String assertRefused(String text) {

@@ -4,6 +4,7 @@ import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.GraphSchema;
 import io.tickgraph.graph.spill.RecordStore;
 import io.tickgraph.graph.table.ColumnType;
+import io.tickgraph.graph.table.NumberParser;
 import io.tickgraph.graph.table.Row;
 
 /** Collects the edges that a format reader produces. An edge's values are its weight and its layer, if present. */
@@ -22,7 +23,7 @@ final class EdgeCollector {
     EdgeCollector(ImportContext context, boolean directed, boolean hasWeights, boolean hasLayers) {
         this.context = context;
         this.directed = directed;
-        weightParser = new NumberParser(context.options());
+        weightParser = new NumberParser(context.options().usesDecimalComma);
         this.hasWeights = hasWeights && !ImportOptions.NO_COLUMN.equals(context.options().weightColumn);
         this.hasLayers = hasLayers && !ImportOptions.NO_COLUMN.equals(context.options().layerColumn);
         storesLayerFirst = context.options().storesLayerFirst;

@@ -3,6 +3,7 @@ package io.tickgraph.graph.importer;
 import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.AttributeType;
 import io.tickgraph.graph.table.ColumnType;
+import io.tickgraph.graph.table.NumberParser;
 import io.tickgraph.graph.table.Numbers;
 import io.tickgraph.graph.table.Row;
 import java.util.List;
@@ -43,7 +44,7 @@ final class PersonColumn {
         this.name = name;
         this.isDeclaredCategorical = isDeclaredCategorical;
         this.options = options;
-        numberParser = new NumberParser(options);
+        numberParser = new NumberParser(options.usesDecimalComma);
         dictionary = new CategoryDictionary(name, "List the columns to import with --attributes.");
     }
 

@@ -54,7 +54,7 @@ public record Row(String positionPrefix, long position, String[] fields) {
     }
 
     static String formatLinePrefix(Path file) {
-        return file + ", line ";
+        return file.toString().isEmpty() ? "line " : file + ", line ";
     }
 
     /** Quotes input text for a terminal: truncated, and with control characters replaced. */

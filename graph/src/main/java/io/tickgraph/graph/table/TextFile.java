@@ -1,6 +1,7 @@
 package io.tickgraph.graph.table;
 
 import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -10,15 +11,32 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A plain or gzipped text file.
  *
  * @param hasEscapedFormulas whether its fields were written with {@link FormulaEscape}
+ * @param text the content if it is in memory; {@code path} is then empty
  */
-public record TextFile(Path path, Charset encoding, boolean hasEscapedFormulas) {
+public record TextFile(
+        Path path,
+        Charset encoding,
+        boolean hasEscapedFormulas,
+        @Nullable String text) {
+    public TextFile(Path path, Charset encoding, boolean hasEscapedFormulas) {
+        this(path, encoding, hasEscapedFormulas, null);
+    }
+
+    static TextFile ofText(String text) {
+        return new TextFile(Path.of(""), StandardCharsets.UTF_8, false, text);
+    }
+
     /** Returns the content as UTF-8. A byte sequence that is invalid in {@code encoding} decodes as U+FFFD. */
     InputStream openUtf8Stream() throws IOException {
+        if (text != null) {
+            return new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8));
+        }
         boolean isCompressed = InputFiles.isGzip(path);
         InputStream fileStream = Files.newInputStream(path);
         try {

@@ -64,7 +64,7 @@ public record TextLayout(
         return layout;
     }
 
-    private static List<String> readColumnNames(Row header, List<Row> dataRows, TextSample sample) {
+    static List<String> readColumnNames(Row header, List<Row> dataRows, TextSample sample) {
         if (HeaderDetector.hasPositionalNames(header, header.getField(0).isEmpty() ? 1 : 0)) {
             // These names count from 0, and would hide the positions that options count from 1.
             return Collections.nCopies(header.fields().length, "");

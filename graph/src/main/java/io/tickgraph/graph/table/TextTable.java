@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A delimited text file, plain or gzipped. Blank rows and comments are not data. */
 public final class TextTable implements Table {
@@ -38,10 +39,23 @@ public final class TextTable implements Table {
     /** Infers the layout of {@code file}. */
     public static TextTable open(TextFile file, LayoutHints hints) throws IOException {
         TextLayout layout = TextLayout.detectLayout(TextSample.readSample(file, hints.skippedLineCount()), hints);
+        return createTable(file, layout, hints.isKnownHeader(), hints.hasTextIds());
+    }
+
+    /** Infers the layout of {@code file} from its header, which is required; see {@link DataTables#parseTable}. */
+    static TextTable openWithHeader(TextFile file, Predicate<List<String>> isKnownHeader, String headerDescription)
+            throws IOException {
+        TextLayout layout =
+                new HeaderSearch(TextSample.readSample(file, 0), isKnownHeader).findLayout(headerDescription);
+        return createTable(file, layout, isKnownHeader, false);
+    }
+
+    private static TextTable createTable(
+            TextFile file, TextLayout layout, Predicate<List<String>> isKnownHeader, boolean hasTextIds) {
         CommentRule commentRule = CommentRule.DATA_IF_WELL_FORMED;
-        if (hints.isKnownHeader().test(layout.columnNames().stream().skip(1).toList())) {
+        if (isKnownHeader.test(layout.columnNames().stream().skip(1).toList())) {
             commentRule = CommentRule.DATA;
-        } else if (!hints.hasTextIds()
+        } else if (!hasTextIds
                 && !layout.sampleRows().isEmpty()
                 && Numbers.isNumber(layout.sampleRows().getFirst().getField(0))) {
             commentRule = CommentRule.COMMENT;

@@ -1,57 +1,87 @@
 package io.tickgraph.engine.scenario;
 
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
+import io.tickgraph.api.DataTable;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.Parameter;
-import java.io.IOException;
+import io.tickgraph.graph.table.DataTables;
+import io.tickgraph.graph.table.Numbers;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
-/** Reads parameter samples: a CSV file with a column per key path and a row per sample. */
+/** Reads parameter samples: a table with a column per key path and a row per sample. */
 final class SampleFile {
+    /** A delimiter outside quotes shows that a line was split with another delimiter than its own. */
+    private static final Pattern KEY_PATH = Pattern.compile("(?i)(model|" + String.join("|", Scenario.TOP_LEVEL_KEYS)
+            + ")([.\\[](\"[^\"]*+\"|'[^']*+'|[^,;|\\s\"'])++)?");
+
+    /** A double that is printed with 15 significant digits is exact below this value. */
+    private static final double EXACT_INTEGER_LIMIT = 1e15;
+
     private SampleFile() {}
 
     /** Returns each row as a table of overrides. A column without a name, such as a row index, is ignored. */
     static List<Parameter> readSamples(Path file, int maxCount) {
-        List<CsvRecord> records;
-        try (CsvReader<CsvRecord> reader = CsvReader.builder().ofCsvRecord(ScenarioFiles.readText(file))) {
-            records = reader.stream().limit(maxCount + 2L).toList();
-        } catch (CsvParseException | IOException exception) {
-            throw new InvalidInputException(
-                    file + ": "
-                            + Objects.requireNonNullElse(exception.getCause(), exception)
-                                    .getMessage(),
-                    exception);
+        DataTable table = readTable(file);
+        if (table.rows().size() > maxCount) {
+            throw new InvalidInputException(file + ": expected at most " + maxCount + " rows, found "
+                    + table.rows().size());
         }
-        if (records.size() < 2 || records.size() > maxCount + 1) {
-            throw new InvalidInputException(file + ": expected a header and 1.." + maxCount + " rows");
-        }
-        return records.stream()
-                .skip(1)
-                .map(row -> parseRow(
-                        records.getFirst().getFields(), row.getFields(), file + ":" + row.getStartingLineNumber()))
+        List<Boolean> isIntegerByColumn = IntStream.range(0, table.columnNames().size())
+                .mapToObj(column -> table.rows().stream()
+                        .allMatch(row -> isWholeNumber(row.cells().get(column).number())))
+                .toList();
+        return table.rows().stream()
+                .map(row ->
+                        parseRow(table.columnNames(), isIntegerByColumn, row.cells(), file + ":" + row.lineNumber()))
                 .toList();
     }
 
-    private static Parameter parseRow(List<String> keys, List<String> fields, String location) {
-        if (fields.size() != keys.size()) {
-            throw new InvalidInputException(location + ": expected " + keys.size() + " fields, found " + fields.size());
+    private static DataTable readTable(Path file) {
+        String text = ScenarioFiles.readText(file);
+        try {
+            return DataTables.parseTable(
+                    text,
+                    names -> names.stream().anyMatch(KEY_PATH.asMatchPredicate()),
+                    "key paths such as model.seeds.0.count");
+        } catch (InvalidInputException exception) {
+            throw new InvalidInputException(file + ": " + exception.getMessage(), exception);
         }
+    }
+
+    private static boolean isWholeNumber(double number) {
+        return number == Math.rint(number) && Math.abs(number) < EXACT_INTEGER_LIMIT;
+    }
+
+    private static Parameter parseRow(
+            List<String> keys, List<Boolean> isIntegerByColumn, List<DataTable.Cell> cells, String location) {
         var entries = new TreeMap<String, Node>();
         for (int column = 0; column < keys.size(); column++) {
-            String key = keys.get(column).strip();
+            String key = keys.get(column);
             if (!key.isEmpty()
-                    && entries.put(
-                                    key,
-                                    KeyOverride.parseValue(fields.get(column).strip(), location))
+                    && entries.put(key, parseCell(cells.get(column), isIntegerByColumn.get(column), location))
                             != null) {
                 throw new InvalidInputException(location + ": two columns are named '" + key + "'");
             }
         }
         return new TrackedParameter(new Node.Table(entries, location));
+    }
+
+    /** NumPy, pandas and R write an integer as 12.0 or 1e+05. Digits such as 007 are a label, as in TOML. */
+    private static Node parseCell(DataTable.Cell cell, boolean isIntegerColumn, String location) {
+        String text = cell.text();
+        if (Double.isNaN(cell.number()) && Numbers.isNumber(text)) {
+            throw new InvalidInputException(
+                    location + ": the point in '" + text
+                            + "' could be a thousands separator. Save the file with commas between the fields and decimal points.");
+        }
+        if (!Double.isNaN(cell.number()) && (Numbers.hasFloatingPointNotation(text) || text.contains(","))) {
+            return isIntegerColumn
+                    ? new Node.Scalar((long) cell.number(), location)
+                    : Node.createReal(cell.number(), location);
+        }
+        return KeyOverride.parseValue(text, location);
     }
 }

@@ -1,8 +1,10 @@
 package io.tickgraph.engine.scenario;
 
+import io.tickgraph.api.DataTable;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.ScenarioHistory;
+import io.tickgraph.graph.table.DataTables;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -123,6 +125,20 @@ final class TrackedParameter implements Parameter {
     @Override
     public String asString() {
         return getScalar(String.class, "a string");
+    }
+
+    @Override
+    public DataTable asTable(List<String> knownColumnNames) {
+        String text = asString();
+        try {
+            return DataTables.parseTable(
+                    text,
+                    names -> names.stream()
+                            .anyMatch(name -> knownColumnNames.stream().anyMatch(name::equalsIgnoreCase)),
+                    "a column named '" + String.join("' or '", knownColumnNames) + "'");
+        } catch (InvalidInputException exception) {
+            throw createError(String.valueOf(exception.getMessage()));
+        }
     }
 
     @Override

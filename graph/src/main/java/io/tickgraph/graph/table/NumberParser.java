@@ -1,13 +1,10 @@
-package io.tickgraph.graph.importer;
+package io.tickgraph.graph.table;
 
-import io.tickgraph.graph.table.ColumnType;
-import io.tickgraph.graph.table.Numbers;
-import io.tickgraph.graph.table.Row;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the numbers of one column, and records whether its points could be thousands separators. Thread-safe. */
-final class NumberParser {
+public final class NumberParser {
     private static final Pattern GROUPED_NUMBER = Pattern.compile("[+-]?[1-9]\\d{0,2}(\\.\\d{3}){1,6}(,\\d+)?");
 
     private record Example(Row row, int column) {}
@@ -16,12 +13,22 @@ final class NumberParser {
     private volatile boolean hasDecimalPoint;
     private volatile @Nullable Example ambiguousExample;
 
-    NumberParser(ImportOptions options) {
-        usesDecimalComma = options.usesDecimalComma;
+    /** {@code usesDecimalComma} is null if the user has not declared the decimal separator. */
+    public NumberParser(@Nullable Boolean usesDecimalComma) {
+        this.usesDecimalComma = usesDecimalComma;
+    }
+
+    /** Returns whether {@code field} is a number such as 0,5, whose comma cannot separate thousands as in 1,200. */
+    static boolean provesDecimalComma(String field) {
+        String swapped = field.replace(',', '.');
+        return field.contains(",")
+                && (GROUPED_NUMBER.matcher(field).matches()
+                        || (Numbers.isNumber(swapped)
+                                && !GROUPED_NUMBER.matcher(swapped).matches()));
     }
 
     /** Returns NaN if the field is not a number. */
-    double parseNumber(Row row, int column, ColumnType type) {
+    public double parseNumber(Row row, int column, ColumnType type) {
         String field = row.getField(column);
         if (usesDecimalComma == null) {
             if (type == ColumnType.UNTYPED_LOCALIZED && !hasDecimalPoint && field.indexOf('.') >= 0) {
@@ -56,10 +63,15 @@ final class NumberParser {
         return example == null || row.position() < example.row().position();
     }
 
-    /** After the last row, rejects a value such as 1.200 unless another, such as 0.5, proves the decimal point. */
-    void checkSeparators(String description) {
+    /** After the last row, returns whether there is a value such as 1.200 and none such as 0.5. */
+    boolean hasAmbiguousPoints() {
+        return ambiguousExample != null && !hasDecimalPoint;
+    }
+
+    /** Rejects the first ambiguous value if {@link #hasAmbiguousPoints}. */
+    public void checkSeparators(String description) {
         Example example = ambiguousExample;
-        if (example != null && !hasDecimalPoint) {
+        if (example != null && hasAmbiguousPoints()) {
             throw example.row()
                     .createFieldError(
                             example.column(),
