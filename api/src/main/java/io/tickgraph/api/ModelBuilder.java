@@ -81,18 +81,32 @@ public final class ModelBuilder {
         return id;
     }
 
-    /**
-     * Declares that the scenario depends on a {@code rule} that was corrected after release 0.1.0.
-     *
-     * @return false if that release stored the run. The model is then never executed, and must declare what it did
-     *     then, so that the stored results can be read.
-     */
+    /** Calls {@link #requireCorrectedRule(String, int)} for a {@code rule} that was corrected after release 0.1.0. */
     public boolean requireCorrectedRule(String rule) {
-        boolean isCurrent = parameters.getHistory().version() > ScenarioHistory.FIRST_VERSION;
-        if (!isCurrent) {
+        return requireCorrectedRule(rule, ScenarioHistory.FIRST_VERSION);
+    }
+
+    /**
+     * Declares that the scenario depends on a {@code rule} that was wrong up to {@code lastAffectedVersion} of {@link
+     * ScenarioHistory}.
+     *
+     * @return false if an affected release stored the run. The model is then never executed, and must declare what it
+     *     did then, so that the stored results can be read.
+     */
+    public boolean requireCorrectedRule(String rule, int lastAffectedVersion) {
+        boolean isCorrected = isSubmittedAfter(lastAffectedVersion);
+        if (!isCorrected) {
             correctedRules.add(rule);
         }
-        return isCurrent;
+        return isCorrected;
+    }
+
+    /**
+     * Returns whether the run was submitted to a release after {@code version} of {@link ScenarioHistory}. A validation
+     * that is newer than that version must apply only then, so that stored runs continue.
+     */
+    public boolean isSubmittedAfter(int version) {
+        return parameters.getHistory().version() > version;
     }
 
     public Field addField(String name, FieldType type) {

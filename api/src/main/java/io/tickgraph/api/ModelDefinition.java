@@ -56,7 +56,7 @@ public record ModelDefinition(
     public void checkExecutable() {
         if (!correctedRules.isEmpty()) {
             throw new InvalidInputException(
-                    "tickgraph 0.1.0 computed this run with a rule that has since been corrected: "
+                    "An earlier release computed this run with a rule that has since been corrected: "
                             + String.join("; ", correctedRules)
                             + ". The run cannot be continued, recomputed, forked or verified. "
                             + "'tickgraph results' still writes its stored results. To upgrade, submit its scenario as a new run, "

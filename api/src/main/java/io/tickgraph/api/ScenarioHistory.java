@@ -12,7 +12,10 @@ public record ScenarioHistory(int version, List<Ancestor> ancestors) {
     /** The version of the runs that release 0.1.0 stored. */
     public static final int FIRST_VERSION = 1;
 
-    public static final int CURRENT_VERSION = 2;
+    /** The version of the runs that release 0.2.0 stored. */
+    public static final int SECOND_VERSION = 2;
+
+    public static final int CURRENT_VERSION = 3;
     public static final ScenarioHistory NEW_RUN = new ScenarioHistory(CURRENT_VERSION, List.of());
 
     /** The {@code [model]} table under which the ticks after the previous ancestor's, up to {@code lastTick}, ran. */
