@@ -10,6 +10,7 @@ import io.tickgraph.engine.scenario.Sweep;
 import io.tickgraph.graph.GraphManifest;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,8 +24,15 @@ final class SweepModels {
 
     private final GraphManifest graph;
     private final Map<String, ModelDefinition> modelsByScenarioJson = new LinkedHashMap<>();
+    private final Map<VariantKey, List<Counter>> countersByVariant = new HashMap<>();
     private final Set<String> counterNames = new LinkedHashSet<>();
     private List<String> reportCounterNames = List.of();
+
+    private record VariantKey(String parentJson, String variantJson) {
+        VariantKey(Sweep.Group group, Sweep.Variant variant) {
+            this(group.parent().toJson(), variant.scenario().toJson());
+        }
+    }
 
     private SweepModels(GraphManifest graph) {
         this.graph = graph;
@@ -73,7 +81,12 @@ final class SweepModels {
         return modelsByScenarioJson.values();
     }
 
-    /** Returns the counters of a variant's or a forked parent's scenario. */
+    /** Returns the counters of a variant. Those of a fork include, and are ordered by, the events of its parent. */
+    List<Counter> getCounters(Sweep.Group group, Sweep.Variant variant) {
+        return Objects.requireNonNull(countersByVariant.get(new VariantKey(group, variant)));
+    }
+
+    /** Returns the counters of a forked parent's scenario. */
     List<Counter> getCounters(Scenario scenario) {
         return Objects.requireNonNull(modelsByScenarioJson.get(scenario.toJson()))
                 .counters();
@@ -90,12 +103,16 @@ final class SweepModels {
 
     private void validateVariant(Sweep sweep, Sweep.Group group, Sweep.Variant variant) {
         try {
-            ModelDefinition model = loadModel(variant.scenario());
+            ModelDefinition model;
             if (sweep.forkRule().isPresent()) {
                 // The tick of a threshold is not known yet; what is refused at tick 0 is refused at every tick.
                 int tick = sweep.forkRule().get() instanceof Sweep.ForkAtTick rule ? rule.tick() : 0;
-                loadModel(variant.scenario().asForkOf(group.parent(), tick)).checkForkOf(loadModel(group.parent()));
+                model = loadModel(variant.scenario().asForkOf(group.parent(), tick));
+                model.checkForkOf(loadModel(group.parent()));
+            } else {
+                model = loadModel(variant.scenario());
             }
+            countersByVariant.put(new VariantKey(group, variant), model.counters());
             counterNames.addAll(listNames(model.counters()));
         } catch (InvalidInputException exception) {
             throw new InvalidInputException("Scenario '" + variant.name() + "': " + exception.getMessage(), exception);

@@ -85,7 +85,8 @@ final class SweepTables {
             Sweep.Variant variant = group.variants().get(index);
             String keyFields = encodeKeyFields(group, variant);
             writeRuns(runsCsv, keyFields, runsByVariant.get(index));
-            Map<String, CounterSamples> samples = writeTicks(ticksCsv, keyFields, variant, runsByVariant.get(index));
+            Map<String, CounterSamples> samples =
+                    writeTicks(ticksCsv, keyFields, group, variant, runsByVariant.get(index));
             Map<String, CounterSummary> counters = new LinkedHashMap<>();
             for (var entry : samples.entrySet()) {
                 CounterSummary summary = entry.getValue().computeSummary(baseline.get(entry.getKey()));
@@ -102,8 +103,9 @@ final class SweepTables {
     }
 
     private Map<String, CounterSamples> writeTicks(
-            CsvWriter csv, String keyFields, Sweep.Variant variant, List<SweepRun> runs) throws IOException {
-        List<Counter> counters = models.getCounters(variant.scenario());
+            CsvWriter csv, String keyFields, Sweep.Group group, Sweep.Variant variant, List<SweepRun> runs)
+            throws IOException {
+        List<Counter> counters = models.getCounters(group, variant);
         Map<String, CounterSamples> samplesByName = new LinkedHashMap<>();
         for (Counter counter : counters) {
             boolean isPlotted = models.getReportCounterNames().contains(counter.name());
@@ -111,22 +113,28 @@ final class SweepTables {
                     counter.name(),
                     new CounterSamples(counter.gauge(), runs.size(), isPlotted ? plottedTicks : new int[0]));
         }
-        List<CounterSamples> samples = List.copyOf(samplesByName.values());
-        int[] indexByColumn = models.getCounterNames().stream()
-                .mapToInt(SweepModels.listNames(counters)::indexOf)
-                .toArray();
+        CounterSamples[] samplesByColumn =
+                models.getCounterNames().stream().map(samplesByName::get).toArray(CounterSamples[]::new);
         for (SweepRun run : runs) {
+            // A replicate that never reaches the fork's threshold is the parent's run, with 0 in the variant's other
+            // counters.
+            boolean isParent = sweep.forkRule().isPresent() && run.forkTick().isEmpty();
+            List<Counter> runCounters = isParent ? models.getCounters(group.parent()) : counters;
+            int[] indexByColumn = models.getCounterNames().stream()
+                    .mapToInt(SweepModels.listNames(runCounters)::indexOf)
+                    .toArray();
             TicksReader.readTicks(
-                    run.directory(), counters, variant.scenario().getFinalTick(), (tick, digest, values) -> {
+                    run.directory(), runCounters, variant.scenario().getFinalTick(), (tick, digest, values) -> {
                         writeRunKey(csv, keyFields, run);
                         csv.writeLong(tick);
                         csv.writeEncoded(digest);
-                        for (int index : indexByColumn) {
-                            if (index < 0) {
+                        for (int column = 0; column < indexByColumn.length; column++) {
+                            if (samplesByColumn[column] == null) {
                                 csv.writeEncoded("");
                             } else {
-                                csv.writeLong(values[index]);
-                                samples.get(index).addValue(run.replicate(), tick, (double) values[index]);
+                                long value = indexByColumn[column] < 0 ? 0 : values[indexByColumn[column]];
+                                csv.writeLong(value);
+                                samplesByColumn[column].addValue(run.replicate(), tick, (double) value);
                             }
                         }
                         csv.endRow();

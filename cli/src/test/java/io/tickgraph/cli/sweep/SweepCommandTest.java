@@ -204,6 +204,31 @@ class SweepCommandTest {
         assertEquals(0, countCompletedRuns("results"));
     }
 
+    /** With probability 0, no replicate reaches the threshold, so the variant's runs are the parent's. */
+    @Test
+    void writesTablesOfForkThatAddsColumnsAndSeeds() throws Exception {
+        writeSweep("""
+                set = { "model.variants" = [{ name = "a" }] }
+                fork = { counters = "I", threshold = 20 }
+                grid = { "model.transmissions.0.probability" = [0.0, 0.1] }
+                [[scenarios]]
+                name = "vaccination"
+                set."model.interventions.0" = { type = "vaccination", efficacy = 0.5, doses_per_day = 7 }
+                set."model.seeds.1" = { state = "I", count = 3, among = "S" }
+                """);
+        runner.assertSuccess(COMMAND + "local");
+        int column = List.of(Files.readAllLines(directory.resolve("local/sweep.csv"))
+                        .getFirst()
+                        .split(",", -1))
+                .indexOf("doses");
+        assertEquals(
+                List.of("0", "7"),
+                readRows("local/sweep.csv").stream()
+                        .filter(row -> row[4].equals("30"))
+                        .map(row -> row[column])
+                        .toList());
+    }
+
     private void assertSweepReports(String expectedText, String arguments) throws Exception {
         CommandRunner.Execution execution = runner.startCommand(COMMAND + arguments);
         execution.assertExitStatus(0);
