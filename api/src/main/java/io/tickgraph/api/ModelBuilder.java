@@ -183,7 +183,15 @@ public final class ModelBuilder {
     }
 
     public Sample addSample(String name, long count, Predicate<VertexView> predicate) {
-        return registerSample(name, count, predicate, deriveKey("sample:" + name), List.of());
+        return registerSample(name, count, predicate, deriveKey(seed, "sample:" + name), List.of());
+    }
+
+    /**
+     * Declares a sample whose ranks a fork with another seed keeps. See {@link #addPersistentStream(String, int)} for
+     * {@code firstTick}.
+     */
+    public Sample addPersistentSample(String name, long count, Predicate<VertexView> predicate, int firstTick) {
+        return registerSample(name, count, predicate, derivePersistentKey("sample:" + name, firstTick), List.of());
     }
 
     /** Declares a sample ranked by {@code order}. Samples with the same order and predicate are nested. */
@@ -212,18 +220,34 @@ public final class ModelBuilder {
     }
 
     public Selection addSelection(String name, Trigger trigger, Quota quota, ToIntFunction<VertexState> classifier) {
-        long key = deriveKey("selection:" + name);
+        long key = deriveKey(seed, "selection:" + name);
         return registerDeclaration(
                 "selection", name, selections, index -> new Selection(index, name, trigger, quota, classifier, key));
     }
 
-    /** Declares the random values of one purpose. Use a separate stream for each decision. */
+    /**
+     * Declares the random values of one purpose. Use a separate stream for each decision. A fork with another seed has
+     * other values, so a property of a vertex needs {@link #addPersistentStream(String)}.
+     */
     public RandomStream addRandomStream(String name) {
-        return registerDeclaration(
-                "random stream",
-                name,
-                randomStreams,
-                index -> new RandomStream(index, name, deriveKey("stream:" + name)));
+        return registerStream(name, deriveKey(seed, "stream:" + name));
+    }
+
+    /** Declares random values that a fork with another seed keeps, for a property that is drawn once per vertex. */
+    public RandomStream addPersistentStream(String name) {
+        return addPersistentStream(name, 0);
+    }
+
+    /**
+     * Declares random values that have no effect before {@code firstTick}. They follow the seed under which that tick
+     * runs: a fork of an earlier tick draws them with its own seed, and any other fork keeps them.
+     */
+    public RandomStream addPersistentStream(String name, int firstTick) {
+        return registerStream(name, derivePersistentKey("stream:" + name, firstTick));
+    }
+
+    private RandomStream registerStream(String name, long key) {
+        return registerDeclaration("random stream", name, randomStreams, index -> new RandomStream(index, name, key));
     }
 
     /** Declares an output table. {@code name} becomes a file name: up to 100 letters, digits, '_' and '-'. With an empty {@code idColumnName}, the file omits the emitting vertex. */
@@ -293,6 +317,12 @@ public final class ModelBuilder {
         if (calendar != null && (tableColumnNames.contains("date") || declaredNames.contains("counter 'date'"))) {
             throw new InvalidInputException("With a start date, no counter or output column can be named 'date'");
         }
+        if (declaredNames.contains("table 'rt'")
+                && rowTables.stream().anyMatch(table -> table.cases() != null)
+                && isSubmittedAfter(ScenarioHistory.SECOND_VERSION)) {
+            throw new InvalidInputException(
+                    "The table name 'rt' is reserved for the table that is derived from the transition list");
+        }
         return new ModelDefinition(
                 program,
                 List.copyOf(fields),
@@ -323,7 +353,20 @@ public final class ModelBuilder {
         return declaration;
     }
 
-    private long deriveKey(String purpose) {
+    private long derivePersistentKey(String purpose, int firstTick) {
+        long firstSeed = parameters.getHistory().ancestors().stream()
+                .filter(ancestor -> firstTick <= ancestor.lastTick())
+                .mapToLong(ancestor -> ancestor.seed().orElse(seed))
+                .findFirst()
+                .orElse(seed);
+        if (firstSeed != seed) {
+            requireCorrectedRule(
+                    "the values drawn once per vertex in a fork with another seed", ScenarioHistory.SECOND_VERSION);
+        }
+        return deriveKey(firstSeed, purpose);
+    }
+
+    private static long deriveKey(long seed, String purpose) {
         long key = Hashing.mix64(seed + Hashing.GAMMA);
         for (int index = 0; index < purpose.length(); index++) {
             key = RandomStream.drawWithKey(key, purpose.charAt(index) + 1L);

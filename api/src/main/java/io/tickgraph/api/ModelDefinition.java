@@ -87,8 +87,8 @@ public record ModelDefinition(
      * <p>Fields, timers, wake flags, {@link Vertex#stayActive} requests, repeating broadcasts and the signals sent in T
      * carry over. The fork may append fields, timers and signal types, which start in their initial state. Counters,
      * aggregates, threshold latches and each trigger's activity in T carry over by name; a new trigger was inactive in
-     * T. Everything else follows the fork's scenario, including samples, random values, and the edge function that is
-     * applied to the broadcasts of T.
+     * T. Everything else follows the fork's scenario, including the edge function that is applied to the broadcasts
+     * of T, and the samples and random values that are not {@linkplain ModelBuilder#addPersistentStream persistent}.
      *
      * @throws InvalidInputException if the declarations are incompatible
      */

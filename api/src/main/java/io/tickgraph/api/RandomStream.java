@@ -5,7 +5,10 @@ package io.tickgraph.api;
  * same seed share their random values.
  */
 public record RandomStream(int index, String name, long key) {
-    /** Returns 64 random bits. A constant {@code tick} gives a vertex a value that never changes. */
+    /**
+     * Returns 64 random bits. A constant {@code tick} gives a vertex a constant value, which survives a fork's
+     * change of the seed only in a {@linkplain ModelBuilder#addPersistentStream(String) persistent stream}.
+     */
     public long draw(long vertexId, int tick, int drawIndex) {
         return drawWithKey(computeTickKey(tick, drawIndex), vertexId);
     }

@@ -1,6 +1,7 @@
 package io.tickgraph.api;
 
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * The origin of a scenario.
@@ -18,8 +19,16 @@ public record ScenarioHistory(int version, List<Ancestor> ancestors) {
     public static final int CURRENT_VERSION = 3;
     public static final ScenarioHistory NEW_RUN = new ScenarioHistory(CURRENT_VERSION, List.of());
 
-    /** The {@code [model]} table under which the ticks after the previous ancestor's, up to {@code lastTick}, ran. */
-    public record Ancestor(int lastTick, Parameter parameters) {}
+    /**
+     * The {@code [model]} table under which the ticks after the previous ancestor's, up to {@code lastTick}, ran.
+     *
+     * @param seed the seed of those ticks; empty for that of the scenario itself
+     */
+    public record Ancestor(int lastTick, Parameter parameters, OptionalLong seed) {
+        public Ancestor(int lastTick, Parameter parameters) {
+            this(lastTick, parameters, OptionalLong.empty());
+        }
+    }
 
     /** Returns the last tick that a fork shares with its parent, or -1 for any other run. */
     public int getForkTick() {

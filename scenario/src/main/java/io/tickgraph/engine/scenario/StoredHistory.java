@@ -3,19 +3,22 @@ package io.tickgraph.engine.scenario;
 import io.tickgraph.api.ScenarioHistory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
  * The stored form of a {@link ScenarioHistory}. In JSON, an ancestor has only the keys of {@code [model]} that differ
- * from the next scenario of the lineage, with null for a key that it lacks.
+ * from the next scenario of the lineage, with null for a key that it lacks. It has a {@code seed} only if that differs
+ * too.
  */
 record StoredHistory(int version, List<Ancestor> ancestors) {
     static final StoredHistory NEW_RUN = new StoredHistory(ScenarioHistory.CURRENT_VERSION, List.of());
 
     private static final String VERSION_KEY = "format_version";
     private static final String ANCESTORS_KEY = "ancestors";
+    private static final String SEED_KEY = "seed";
 
-    record Ancestor(int lastTick, Node.Table model) {}
+    record Ancestor(int lastTick, Node.Table model, long seed) {}
 
     static StoredHistory readHistory(Node.Table root) {
         var stored = new TrackedParameter(root);
@@ -28,13 +31,15 @@ record StoredHistory(int version, List<Ancestor> ancestors) {
         var ancestors = new ArrayList<Ancestor>();
         if (root.entries().get(ANCESTORS_KEY) instanceof Node.Array entries) {
             Node.Table model = getModel(root);
+            long seed = readSeed(root, 0);
             for (Node entry : entries.elements().reversed()) {
                 var keys = new TreeMap<>(model.entries());
                 keys.putAll(getModel(entry).entries());
                 keys.values().removeIf(node -> node instanceof Node.Scalar scalar && scalar.value() == null);
                 model = new Node.Table(keys, entry.location());
+                seed = readSeed(entry, seed);
                 ancestors.addFirst(new Ancestor(
-                        new TrackedParameter(entry).get("last_tick").asIntIn(0, Scenario.MAX_TICK_COUNT), model));
+                        new TrackedParameter(entry).get("last_tick").asIntIn(0, Scenario.MAX_TICK_COUNT), model, seed));
             }
         }
         return new StoredHistory((int) version, ancestors);
@@ -48,11 +53,17 @@ record StoredHistory(int version, List<Ancestor> ancestors) {
         String location = root.location();
         var entries = new ArrayList<Node>();
         Node.Table successor = getModel(root);
+        long successorSeed = readSeed(root, 0);
         for (Ancestor ancestor : ancestors.reversed()) {
-            entries.addFirst(Node.Table.createEmpty(location)
+            Node.Table entry = Node.Table.createEmpty(location)
                     .withEntry("last_tick", new Node.Scalar((long) ancestor.lastTick, location))
-                    .withEntry("model", computeDifference(ancestor.model, successor)));
+                    .withEntry("model", computeDifference(ancestor.model, successor));
+            entries.addFirst(
+                    ancestor.seed == successorSeed
+                            ? entry
+                            : entry.withEntry(SEED_KEY, new Node.Scalar(ancestor.seed, location)));
             successor = ancestor.model;
+            successorSeed = ancestor.seed;
         }
         Node.Table versioned = root.withEntry(VERSION_KEY, new Node.Scalar((long) version, location));
         return entries.isEmpty() ? versioned : versioned.withEntry(ANCESTORS_KEY, new Node.Array(entries, location));
@@ -61,7 +72,7 @@ record StoredHistory(int version, List<Ancestor> ancestors) {
     /** Returns the history of a fork at {@code tick} of the scenario {@code root}, which has this history. */
     StoredHistory createFork(int forkVersion, Node.Table root, int tick) {
         var extended = new ArrayList<>(ancestors);
-        extended.add(new Ancestor(tick, getModel(root)));
+        extended.add(new Ancestor(tick, getModel(root), readSeed(root, 0)));
         return new StoredHistory(forkVersion, extended);
     }
 
@@ -72,7 +83,8 @@ record StoredHistory(int version, List<Ancestor> ancestors) {
                         .map(ancestor -> new ScenarioHistory.Ancestor(
                                 ancestor.lastTick,
                                 new TrackedParameter(Node.Table.createEmpty("").withEntry("model", ancestor.model))
-                                        .get("model")))
+                                        .get("model"),
+                                OptionalLong.of(ancestor.seed)))
                         .toList());
     }
 
@@ -92,5 +104,9 @@ record StoredHistory(int version, List<Ancestor> ancestors) {
             return model;
         }
         throw parent.createError("expected a 'model' table");
+    }
+
+    private static long readSeed(Node table, long defaultSeed) {
+        return new TrackedParameter(table).get(SEED_KEY).asLongIn(Long.MIN_VALUE, Long.MAX_VALUE, defaultSeed);
     }
 }
