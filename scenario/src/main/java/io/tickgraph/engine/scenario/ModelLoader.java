@@ -57,7 +57,7 @@ public final class ModelLoader {
                     ? configureJarModel(parameters, modelJar, graph, scenario.getSeed())
                     : ModelDefinition.configure(findBuiltInModel(parameters), parameters, graph, scenario.getSeed());
         } catch (InvalidInputException exception) {
-            throw exception;
+            throw parameters.findMisspelledKey(exception).orElse(exception);
         } catch (RuntimeException | Error exception) {
             StackTraceElement[] frames = exception.getStackTrace();
             InvalidInputException error = parameters.createError(

@@ -21,6 +21,11 @@ final class Suggestions {
                 .min(Comparator.comparingInt(candidate -> computeEditDistance(name, candidate)));
     }
 
+    /** Returns whether at most two edits separate the names, which is rare for two valid keys of one table. */
+    static boolean isTypingError(String name, String candidate) {
+        return computeEditDistance(name, candidate) <= 2;
+    }
+
     /** Returns a sentence that names the closest candidate, or all of them if none is close. */
     static String formatSuggestion(String name, Collection<String> candidates) {
         return findSimilar(name, candidates)

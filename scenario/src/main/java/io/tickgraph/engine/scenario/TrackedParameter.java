@@ -9,10 +9,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A view of a node that records which keys were read, so that the others can be reported. Not thread-safe. */
@@ -163,6 +165,30 @@ final class TrackedParameter implements Parameter {
         }
         readChildren.values().forEach(child -> child.checkAllKeysRead(isInlined));
         readElements.forEach(element -> element.checkAllKeysRead(isInlined));
+    }
+
+    /**
+     * Returns the error for an unread key below this node that closely resembles a key which the model asked for in vain.
+     * It may be the cause of {@code failure}, which stopped the model before it had read all keys.
+     */
+    Optional<InvalidInputException> findMisspelledKey(InvalidInputException failure) {
+        if (node instanceof Node.Table table) {
+            for (var entry : table.entries().entrySet()) {
+                String key = entry.getKey();
+                Optional<String> intended = Suggestions.findSimilar(key, missingKeys)
+                        .filter(candidate ->
+                                !readChildren.containsKey(key) && Suggestions.isTypingError(key, candidate));
+                if (intended.isPresent()
+                        && !String.valueOf(failure.getMessage()).contains("'" + key + "'")) {
+                    return Optional.of(entry.getValue()
+                            .createError("unknown key '" + appendKey(path, key) + "'. Did you mean '" + intended.get()
+                                    + "'?\n" + failure.getMessage()));
+                }
+            }
+        }
+        return Stream.concat(readChildren.values().stream(), readElements.stream())
+                .flatMap(child -> child.findMisspelledKey(failure).stream())
+                .findFirst();
     }
 
     /**
