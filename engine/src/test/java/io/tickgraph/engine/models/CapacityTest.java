@@ -100,7 +100,7 @@ class CapacityTest extends ModelTestBase {
             List<ShardExecutor> executors =
                     IntStream.range(0, 3).mapToObj(run::getExecutor).toList();
             var inbox = new BatchSet(new byte[0], new int[4]);
-            long[] initial = plan.createInitialGlobals();
+            long[] initial = executeSetup(plan, executors, plan.createInitialGlobals());
             long[] committed = plan.advanceGlobals(
                     0,
                     initial,

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,11 +67,22 @@ class EpidemicDifferentialTest extends ModelTestBase {
         int[] stageTicks = {0, random.nextInt(1, 8), random.nextInt(8, 15), RandomScenario.LAST_TICK + 1};
         String disease = generator.generateDisease();
         List<Entry> entries = generateEntries(generator, disease, stageTicks);
+        // In half of the lineages, each fork has another seed.
+        IntToLongFunction seedByTick = tick -> seed
+                + seed
+                        % 2
+                        * Arrays.stream(stageTicks, 1, 3)
+                                .filter(firstTick -> firstTick <= tick)
+                                .count();
         var forks = new ArrayList<Scenario>();
         for (int stage = 0; stage < 3; stage++) {
             int stageTick = stageTicks[stage];
             forks.add(Scenario.parseToml(formatScenario(
-                    seed, stageTicks[stage + 1] - 1, disease, entries, entry -> entry.formatInStage(stageTick))));
+                    seedByTick.applyAsLong(stageTick),
+                    stageTicks[stage + 1] - 1,
+                    disease,
+                    entries,
+                    entry -> entry.formatInStage(stageTick))));
         }
         // The second fork removes the last intervention, which equals ending it.
         Entry last = entries.getLast();
@@ -79,7 +91,7 @@ class EpidemicDifferentialTest extends ModelTestBase {
             forks.set(
                     2,
                     Scenario.parseToml(formatScenario(
-                            seed,
+                            seedByTick.applyAsLong(stageTicks[2]),
                             RandomScenario.LAST_TICK,
                             disease,
                             entries,
@@ -88,13 +100,14 @@ class EpidemicDifferentialTest extends ModelTestBase {
         }
         String text = formatScenario(seed, RandomScenario.LAST_TICK, disease, entries, Entry::formatFromTickZero);
         Scenario scenario = Scenario.parseToml(text);
-        NaiveEpidemic naive = createNaiveRun(scenario, edges, directed);
-        List<TickOutput> expected = Stream.generate(naive::executeTick)
-                .limit(RandomScenario.LAST_TICK + 1)
-                .toList();
+        List<TickOutput> expected = runNaive(scenario, _ -> seed, edges, directed);
 
         assertOutputs(expected, graph, List.of(scenario), text);
-        assertOutputs(expected, graph, forks, "stages from the ticks " + Arrays.toString(stageTicks) + " of\n" + text);
+        assertOutputs(
+                seed % 2 == 0 ? expected : runNaive(scenario, seedByTick, edges, directed),
+                graph,
+                forks,
+                "stages from the ticks " + Arrays.toString(stageTicks) + " of\n" + text);
     }
 
     private void assertOutputs(List<TickOutput> expected, Graph graph, List<Scenario> lineage, String description)
@@ -182,7 +195,8 @@ class EpidemicDifferentialTest extends ModelTestBase {
         return edges;
     }
 
-    private static NaiveEpidemic createNaiveRun(Scenario scenario, List<TestEdge> edges, boolean directed)
+    private static List<TickOutput> runNaive(
+            Scenario scenario, IntToLongFunction seedByTick, List<TestEdge> edges, boolean directed)
             throws IOException {
         List<Person> people = LongStream.range(0, RandomScenario.PERSON_COUNT)
                 .mapToObj(id -> new Person(
@@ -202,6 +216,9 @@ class EpidemicDifferentialTest extends ModelTestBase {
                             edge.weight())));
         }
         contacts.sort(Comparator.comparingInt(contact -> people.indexOf(contact.sender())));
-        return new NaiveEpidemic(new ObjectMapper().readTree(scenario.toJson()), people, contacts);
+        var naive = new NaiveEpidemic(new ObjectMapper().readTree(scenario.toJson()), seedByTick, people, contacts);
+        return Stream.generate(naive::executeTick)
+                .limit(RandomScenario.LAST_TICK + 1)
+                .toList();
     }
 }

@@ -1,6 +1,7 @@
 package io.tickgraph.engine.models;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -74,6 +75,8 @@ class ModelForkTest extends ModelTestBase {
             transmissions.0.layers='home'   | recorded only the number of signals
             layer_factors=[{layers='home', factor=5}] | recorded only the number of signals
             seeds.0.count=50                | cannot add or change a seed of tick 0
+            seeds.1={state='I', from='S', count=1} | Replace 'from' with 'among'
+            infectivity={by='sex', values={f=0, m=1}} | cannot add or change a factor that differs between people
             """)
     void refusesIncompatibleDeclarations(String forkOverride, String expectedMessage) throws IOException {
         Graph graph = createGraph(100, List.of());
@@ -134,6 +137,53 @@ class ModelForkTest extends ModelTestBase {
                 computeForkDigests(
                         graph, InterventionTest.SEIRS + "outputs.transitions=true", parentOverride, forkOverride),
                 computeForkDigests(graph, InterventionTest.SEIRS, parentOverride, forkOverride));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            variants=[{name='a'}] | variants.0.transmissibility=0 | 0
+            variants=[{name='a'}] | variants.0.transmissibility=8 | 8
+            variants=[{name='a'}] | infectivity=0.25 | 0.25
+            `` | infectivity=8 | 8
+            outputs.transitions=true | infectivity=8 | 8
+            infectivity={distribution='gamma', mean=1, shape=1} | infectivity=[8, {distribution='gamma', mean=1, shape=1}] | 8
+            susceptibility={distribution='gamma', mean=1, shape=1} | susceptibility=[2, {distribution='gamma', mean=1, shape=1}] | 2
+            """)
+    void appliesChangedFactorLikeWeightScale(String parentOverride, String forkOverride, String scale)
+            throws IOException {
+        Graph graph = createGraph(2000, generateRandomEdges(2000, 10_000));
+        List<Long> expected =
+                computeForkDigests(graph, InterventionTest.SEIRS, parentOverride, "weight_scale=" + scale);
+        assertNotEquals(
+                computeForkDigests(graph, InterventionTest.SEIRS, parentOverride, "")
+                        .get(FORK_TICK + 1),
+                expected.get(FORK_TICK + 1));
+        assertEquals(expected, computeForkDigests(graph, InterventionTest.SEIRS, parentOverride, forkOverride));
+    }
+
+    @Test
+    void infectsInFirstTickOfForkThatRaisesTransmissibilityFromZero() throws IOException {
+        Graph graph = createGraph(2000, generateRandomEdges(2000, 10_000));
+        String model =
+                "name='epidemic'\nstates=['S', 'I']\nseeds=[{state='I', count=100}]\nvariants=[{name='a'}]\ntransmissions=[{from='S', to='I', contact='I', probability=0.1}]";
+        assertEquals(
+                computeForkDigests(graph, model, "weight_scale=0", "weight_scale=1"),
+                computeForkDigests(graph, model, "variants.0.transmissibility=0", "variants.0.transmissibility=1"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ['I'] | ['E', 'I']
+            {cumulative='new_I'} | {cumulative='new_E'}
+            {cumulative='new_I'} | 'I'
+            """)
+    void refusesRedefinedGauge(String parentDefinition, String forkDefinition) throws IOException {
+        Graph graph = createGraph(100, List.of());
+        String key = "outputs.derived.total=";
+        var error = assertThrows(
+                InvalidInputException.class,
+                () -> computeForkDigests(graph, InterventionTest.SEIRS, key + parentDefinition, key + forkDefinition));
+        assertTrue(error.toString().contains("cannot redefine the derived column 'total'"), error.toString());
     }
 
     @Test

@@ -16,15 +16,14 @@ record RandomScenario(SplittableRandom random, String groupAttribute, boolean ha
         "{sex='f'}", "{sex='m'}", "{age={max=39}}", "{age={min=20}}", "{age={min=10, max=79}, sex='f'}"
     };
 
-    private static final String VARIANTS = """
-            variants=[{name='a'}, {name='b', transmissibility=1.7, severity=1.3}]
-            immunity=[
-              {source=['a', 'v'], protection={a=0.9, b=0.4}, severe_protection=0.5, half_life=6},
-              {source='b', protection={b=0.7}},
-            ]""";
+    private static final String VACCINE_IMMUNITY =
+            "{source='v', protection={a=0.9, b=0.4}, severe_protection=0.5, half_life=6}";
+    private static final String INFECTION_IMMUNITY =
+            "{source=['a', 'b'], protection={a=0.8, b=0.3}, severe_protection=0.4, half_life=9}, {source='b', protection={b=0.7}}";
 
     /** Returns the lines of {@code [model]} other than seeds and interventions. */
     String generateDisease() {
+        boolean hasWaning = random.nextInt(hasVariants ? 4 : 2) > 0;
         return String.join(
                 "\n",
                 "name='epidemic'",
@@ -43,7 +42,7 @@ record RandomScenario(SplittableRandom random, String groupAttribute, boolean ha
                                 hasDemography ? "from='I', to='D', probability=0.2, dwell=" + generateDwell() : "",
                                 "from='A', to='R', dwell=" + generateDwell(),
                                 "from='I', to='R', dwell=" + generateDwell(),
-                                selectOption("", "from='R', to='S', dwell=" + generateDwell()),
+                                hasWaning ? "from='R', to='S', dwell=" + generateDwell() : "",
                                 selectOption("", "from='V', to='S', dwell=" + generateDwell()))),
                 selectRarely("weight_attribute=false", "weight_scale=0.7"),
                 selectRarely(
@@ -55,7 +54,8 @@ record RandomScenario(SplittableRandom random, String groupAttribute, boolean ha
                 selectRarely("infectivity=" + generatePersonFactor()),
                 selectRarely("schedules="
                         + formatList(Stream.generate(this::generateSchedule).limit(2))),
-                hasVariants ? VARIANTS : "",
+                hasVariants ? "variants=[{name='a'}, {name='b', transmissibility=1.7, severity=1.3}]" : "",
+                hasVariants ? "immunity=[" + joinKeys(VACCINE_IMMUNITY, hasWaning ? INFECTION_IMMUNITY : "") + "]" : "",
                 hasDemography
                         ? "demography={"
                                 + joinKeys(
@@ -90,7 +90,7 @@ record RandomScenario(SplittableRandom random, String groupAttribute, boolean ha
                     "state=" + selectOption("'I'", "'I'", "'E'", "'R'"),
                     selector,
                     selectOption("", "where=" + selectOption(FILTERS)),
-                    selectRarely("from='S'", "from=['S', 'R']"),
+                    selector.startsWith("count") ? "" : selectRarely("from='S'", "from=['S', 'R']"),
                     hasVariants ? selectOption("", "variant='b'") : "",
                     selector.startsWith("count") ? "" : selectRarely("every=5", "every=2, end=20", "every=1, end=20")));
         }

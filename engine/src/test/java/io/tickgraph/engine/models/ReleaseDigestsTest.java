@@ -37,6 +37,10 @@ class ReleaseDigestsTest extends ModelTestBase {
         Graph graph = generateRegionalGraph(10_000, weighted);
         Scenario scenario =
                 Scenario.readFile(ExamplesTest.EXAMPLES.resolve(name + ".toml"), List.of("ticks=" + tickCount));
+        if (name.equals("wavefront")) {
+            // The release's example had 'from' in place of 'among', which only a stored run may have.
+            scenario = Scenario.parseJson(scenario.formatInputs().replace("\"among\"", "\"from\""));
+        }
         List<Long> digests = ModelRun.runScenario(graph, scenario).listDigests();
         assertEquals(expectedSum, formatSum(digests));
 

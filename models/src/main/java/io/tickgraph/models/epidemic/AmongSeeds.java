@@ -35,6 +35,6 @@ final class AmongSeeds {
                 Quota.ofPriorities(entry.table().get("count").asLongIn(0, Quota.MAX_COUNT), 1, 1),
                 person ->
                         entry.from().get((int) person.getLong(state)) && filter.test(person) ? 0 : Selection.NO_CLASS);
-        return entry.createSeed(configuration.stage(), person -> person.isSelected(selection));
+        return entry.createSeed(configuration, person -> person.isSelected(selection));
     }
 }

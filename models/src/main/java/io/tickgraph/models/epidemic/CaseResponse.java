@@ -1,6 +1,7 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Counter;
+import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Vertex;
 import java.util.List;
@@ -44,6 +45,15 @@ record CaseResponse(
                 .toList();
         rules.stream().flatMapToInt(rule -> rule.states().stream()).forEach(state -> detectedStates[state] = true);
         Counting counting = configuration.counting();
+        if (counting.findCounter("detected") != null
+                && Stream.of(isolationRules)
+                        .anyMatch(rule ->
+                                !rule.followsTests() && rule.members().filter().conditions().length > 0)) {
+            configuration
+                    .builder()
+                    .requireCorrectedRule(
+                            "'detected' with the 'where' of an isolation", ScenarioHistory.SECOND_VERSION);
+        }
         return new CaseResponse(
                 configuration.fields(),
                 tracing.current().restrictions().usesIsolation(),
@@ -104,7 +114,7 @@ record CaseResponse(
         boolean isDetectedByAny = hasPositiveResult;
         for (CaseRule rule : isolationRules.getValue(person.getTick())) {
             boolean isDetected = rule.detectsCase(person, enteredState, hasPositiveResult);
-            isDetectedByAny |= isDetected;
+            isDetectedByAny |= isDetected && rule.members().filter().test(person);
             if (rule.admitCase(person, isDetected && rule.members().test(person))) {
                 isolatePerson(person, rule.durationTicks());
             }

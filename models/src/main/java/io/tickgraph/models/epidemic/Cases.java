@@ -52,4 +52,21 @@ final class Cases {
         states.andNot(findInfectedStates(disease));
         return states;
     }
+
+    /**
+     * Returns the uninfected states to which timed transitions lead from an infection, up to the first susceptible one,
+     * without the initial state.
+     */
+    static BitSet findRecoveredStates(Disease disease) {
+        BitSet infected = findInfectedStates(disease);
+        BitSet susceptible = findSusceptibleStates(disease);
+        var successors = new StateGraph();
+        disease.transitions().stream()
+                .filter(transition -> !susceptible.get(transition.from()))
+                .forEach(transition -> successors.addChange(transition.from(), transition.to()));
+        BitSet states = successors.findReachable(infected.stream());
+        states.andNot(infected);
+        states.clear(disease.initialState());
+        return states;
+    }
 }

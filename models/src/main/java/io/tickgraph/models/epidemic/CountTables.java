@@ -6,6 +6,7 @@ import io.tickgraph.api.GroupColumn;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.Parameter;
+import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.api.VertexAttribute;
 import java.math.BigDecimal;
@@ -37,6 +38,9 @@ final class CountTables {
                 columns.stream().map(column -> "_" + column.attribute().name()).collect(Collectors.joining());
         String defaultName = (isWeekly(entry) ? "weekly_counts" : "counts") + (columns.isEmpty() ? "" : "_by" + suffix);
         String name = entry.get("name").asStringOr(defaultName.replaceAll("[^A-Za-z0-9_-]", "_"));
+        if (name.equals("rt") && builder.isSubmittedAfter(ScenarioHistory.SECOND_VERSION)) {
+            throw entry.get("name").createError("the name 'rt' is reserved for the table of reproduction numbers");
+        }
         CounterTable.Period period = parsePeriod(entry, configuration.stage().calendar());
 
         List<Counter> counters = configuration.counting().counters().parseCountersOrAll(entry.get("counters"));

@@ -9,12 +9,14 @@ import java.util.stream.IntStream;
 record CountedSignals(int contactClass, double strength) {
     private static final CountedSignals UNCHANGED = new CountedSignals(0, 1);
 
-    static BySendingTick<CountedSignals> declareRules(ModelBuilder builder, Stage stage, Contagion contagion) {
-        return new BySendingTick<>(stage.firstTick(), UNCHANGED, findInherited(builder, stage, contagion));
+    static BySendingTick<CountedSignals> declareRules(
+            ModelBuilder builder, Stage stage, Contagion contagion, double infectivity) {
+        return new BySendingTick<>(stage.firstTick(), UNCHANGED, findInherited(builder, stage, contagion, infectivity));
     }
 
     /** Applies a fork's parameters to the signals that its parent only counted, or refuses the fork. */
-    private static CountedSignals findInherited(ModelBuilder builder, Stage stage, Contagion contagion) {
+    private static CountedSignals findInherited(
+            ModelBuilder builder, Stage stage, Contagion contagion, double infectivity) {
         Stage parent = stage.parent();
         if (parent == null || contagion.table().classCount() == 0) {
             return UNCHANGED;
@@ -45,7 +47,7 @@ record CountedSignals(int contactClass, double strength) {
         }
         // The encoding rounds the strength as it does for detailed signals.
         return new CountedSignals(
-                classes[0], Exposure.getStrength(Exposure.encodeWord(strength.layerFactors()[0], 0, 0)));
+                classes[0], Exposure.getStrength(Exposure.encodeWord(infectivity * strength.layerFactors()[0], 0, 0)));
     }
 
     /** Returns the contact classes that {@code table} assigns to the contagious states of {@code parent}. */

@@ -3,12 +3,11 @@ package io.tickgraph.models.epidemic;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.Parameter;
+import io.tickgraph.api.ScenarioHistory;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -37,13 +36,17 @@ record Counters(Counter[] occupancy, Counter[] entries, Map<String, Counter> byN
                 .forEach(name -> counters.byName.put(name, builder.addCounter(name)));
         Parameter table = stage.model().get("outputs").get("derived");
         table.getKeys().forEach(name -> counters.derived.add(counters.declareDerived(builder, name, table.get(name))));
+        if (stage.parent() != null) {
+            Parameter inherited = stage.parent().model().get("outputs").get("derived");
+            counters.derived.forEach(derived -> counters.checkInherited(builder, derived, table, inherited));
+        }
         counters.derived.forEach(derived -> counters.byName.put(derived.counter.name(), derived.counter));
         return counters;
     }
 
     private Derived declareDerived(ModelBuilder builder, String name, Parameter definition) {
-        boolean isCumulative = definition.getKind() == Parameter.Kind.TABLE;
-        List<Counter> terms = parseCounters(isCumulative ? definition.get("cumulative") : definition);
+        boolean isCumulative = isCumulative(definition);
+        List<Counter> terms = parseDerivedTerms(definition);
         boolean hasGauge = terms.stream().anyMatch(Counter::gauge);
         if (hasGauge && (isCumulative || !terms.stream().allMatch(Counter::gauge))) {
             throw definition.createError(
@@ -53,6 +56,29 @@ record Counters(Counter[] occupancy, Counter[] entries, Map<String, Counter> byN
             throw definition.createError("the column '" + name + "' already exists");
         }
         return new Derived(hasGauge || isCumulative ? builder.addGauge(name) : builder.addCounter(name), terms);
+    }
+
+    private static boolean isCumulative(Parameter definition) {
+        return definition.getKind() == Parameter.Kind.TABLE;
+    }
+
+    private List<Counter> parseDerivedTerms(Parameter definition) {
+        return parseCounters(isCumulative(definition) ? definition.get("cumulative") : definition);
+    }
+
+    /** Refuses another definition of a gauge, which continues from the value that it has in the parent. */
+    private void checkInherited(ModelBuilder builder, Derived sum, Parameter table, Parameter parentTable) {
+        String name = sum.counter.name();
+        Parameter inherited = parentTable.get(name);
+        if (sum.counter.gauge()
+                && inherited.isPresent()
+                && !sum.terms.equals(parseDerivedTerms(inherited))
+                && builder.requireCorrectedRule(
+                        "a derived column that a fork redefines", ScenarioHistory.SECOND_VERSION)) {
+            throw table.get(name)
+                    .createError("a fork cannot redefine the derived column '" + name
+                            + "', which continues from the parent's value. Define both columns in the parent");
+        }
     }
 
     /** Returns the derived columns to which {@code counter} contributes. */
@@ -81,18 +107,23 @@ record Counters(Counter[] occupancy, Counter[] entries, Map<String, Counter> byN
 
     private static List<String> listEventNames(Stage stage) {
         boolean isRequested = stage.model().get("outputs").get("interventions").asBooleanOr(false);
-        Set<String> keys = stage.model().get("interventions").asList().stream()
-                .flatMap(table -> table.getKeys().stream())
-                .collect(Collectors.toSet());
+        boolean hasDoses = hasKey(InterventionEntry.listEntries(stage, "vaccination"), "doses_per_day");
+        boolean hasTests = hasKey(InterventionEntry.listEntries(stage, "testing"), "tests_per_day");
+        boolean hasCases = hasKey(CaseResponse.listEntries(stage), "cases_per_day");
         var names = new ArrayList<String>();
-        if (isRequested || keys.contains("doses_per_day")) {
+        if (isRequested || hasDoses) {
             names.add("doses");
         }
-        if (isRequested || keys.contains("tests_per_day") || keys.contains("cases_per_day")) {
+        if (isRequested || hasTests || hasCases) {
             names.addAll(List.of("tests", "detected", "traced", "isolated"));
         }
         Variants.parseNames(stage).forEach(name -> names.add(Variants.formatCounterName(name)));
         return names;
+    }
+
+    /** Reads {@code key} of each entry, so that an error about a missing column can name a misspelling of it. */
+    private static boolean hasKey(List<InterventionEntry> entries, String key) {
+        return entries.stream().anyMatch(entry -> entry.table().get(key).isPresent());
     }
 
     /** Resolves one column name or a list of them; by default, the two columns of each state. */

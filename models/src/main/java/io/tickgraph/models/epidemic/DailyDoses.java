@@ -58,6 +58,9 @@ record DailyDoses(Activity activity, Dose dose, Selection selection) implements 
 
     @Override
     public long vaccinatePerson(Vertex person, int state, long change) {
-        return person.isSelected(selection) && activity.isActiveFor(person) ? dose.giveDose(person, change) : change;
+        // An earlier campaign may have vaccinated the person in this tick, after the selection.
+        return person.isSelected(selection) && activity.isActiveFor(person) && !dose.isGivenByOtherCampaign(person)
+                ? dose.giveDose(person, change)
+                : change;
     }
 }

@@ -41,6 +41,11 @@ final class Declarations {
         return streams.computeIfAbsent(name, builder::addRandomStream);
     }
 
+    /** See {@link ModelBuilder#addPersistentStream(String, int)}. */
+    RandomStream declarePersistentStream(String name, int firstTick) {
+        return streams.computeIfAbsent(name, _ -> builder.addPersistentStream(name, firstTick));
+    }
+
     Trigger declareTrigger(String name, TriggerRule rule) {
         return triggers.computeIfAbsent(name, _ -> builder.addTrigger(name, rule));
     }

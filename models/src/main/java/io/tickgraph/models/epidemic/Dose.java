@@ -25,6 +25,7 @@ record Dose(
         @Nullable Field vaccine,
         @Nullable Field doseRecord,
         boolean allowsRepeat,
+        @Nullable SharedVaccine sharedVaccine,
         Counting counting,
         @Nullable Counter counter) {
     static Dose parseDose(Configuration configuration, InterventionEntry entry) {
@@ -42,16 +43,27 @@ record Dose(
                 configuration.fields(),
                 from,
                 to,
-                (int) Math.round(table.get("efficacy").asDoubleIn(0, 1, 0) * PersonFields.FULL_PROTECTION),
+                parseProtection(table),
                 table.get("vaccine").isPresent() ? Immunity.parseVaccine(configuration, table.get("vaccine")) : null,
                 DoseRecords.findField(configuration, entry),
                 DoseRecords.allowsRepeat(table),
+                SharedVaccine.parseVaccine(configuration, entry),
                 configuration.counting(),
                 configuration.counting().findCounter("doses"));
     }
 
+    static int parseProtection(Parameter table) {
+        return (int) Math.round(table.get("efficacy").asDoubleIn(0, 1, 0) * PersonFields.FULL_PROTECTION);
+    }
+
     boolean isEligible(VertexState person, int state) {
-        return from.get(state) && (doseRecord == null || allowsRepeat || person.getLong(doseRecord) == 0);
+        return from.get(state)
+                && (doseRecord == null || allowsRepeat || person.getLong(doseRecord) == 0)
+                && !isGivenByOtherCampaign(person);
+    }
+
+    boolean isGivenByOtherCampaign(VertexState person) {
+        return sharedVaccine != null && sharedVaccine.hasReached(person);
     }
 
     boolean hasEffect(Vertex person, long change) {

@@ -16,7 +16,8 @@ final class DoseRecords {
 
     static void declareFields(Configuration configuration) {
         List<InterventionEntry> entries = InterventionEntry.listEntries(configuration.stage(), "vaccination");
-        StateGraph changes = buildStateGraph(configuration.stage(), entries);
+        var changes = new StateGraph();
+        changes.addLaterChanges(configuration.stage());
         for (InterventionEntry entry : entries) {
             if (needsRecord(entry, changes)
                     && findField(configuration, entry) == null
@@ -66,24 +67,5 @@ final class DoseRecords {
                             + (entry.stage().firstTick() - 1)
                             + " and append another, or run the parent with 'repeat = false'");
         }
-    }
-
-    private static StateGraph buildStateGraph(Stage stage, List<InterventionEntry> vaccinations) {
-        List<String> states = stage.disease().states();
-        var graph = new StateGraph();
-        stage.disease().transitions().forEach(transition -> graph.addChange(transition.from(), transition.to()));
-        stage.disease()
-                .transmissions()
-                .forEach(transmission -> graph.addChange(transmission.from(), transmission.to()));
-        SeedEntry.listEntries(stage).stream()
-                .filter(seed -> seed.tick() > 0 || seed.isPeriodic())
-                .forEach(seed -> graph.addChange(seed.from(), seed.state()));
-        vaccinations.stream()
-                .map(InterventionEntry::table)
-                .filter(table -> table.get("to").isPresent())
-                .forEach(table -> graph.addChange(
-                        Parameters.parseNames(table.get("from"), states),
-                        Parameters.parseName(table.get("to"), states)));
-        return graph;
     }
 }

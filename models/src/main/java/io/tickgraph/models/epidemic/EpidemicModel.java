@@ -31,7 +31,9 @@ public final class EpidemicModel implements Model {
             Variants.declareFields(configuration.withStage(ancestor));
             testing = Testing.declareTesting(configuration.withStage(ancestor));
         }
-        return declareProgram(configuration, testing);
+        EpidemicProgram program = declareProgram(configuration, testing);
+        EffectChecks.checkScenario(configuration);
+        return program;
     }
 
     private static EpidemicProgram declareProgram(Configuration configuration, @Nullable Testing testing) {
@@ -69,18 +71,19 @@ public final class EpidemicModel implements Model {
                 types.counted(),
                 types.detailed(),
                 sendsDetailed,
-                PersonFactor.parseFactor(configuration, stage.model().get("infectivity"), "infectivity"),
+                PersonFactor.parseFactor(configuration, "infectivity"),
                 variants);
         return new EpidemicProgram(
                 disease.initialState(),
                 fields,
                 Progression.declareProgression(builder, disease, fields, variants),
-                Infection.declareInfection(builder, stage, contagion, fields, trial),
+                Infection.declareInfection(builder, stage, contagion, fields, trial, function),
                 ScheduledEvents.declareEvents(configuration),
                 CaseResponse.declareResponse(configuration, testing, isolationRules, tracing, types.tracing()),
                 configuration.counting(),
                 transitions,
                 Activations.declareTable(configuration),
-                Demography.parseDemography(configuration));
+                Demography.parseDemography(configuration),
+                FilterValues.declareChecks(configuration));
     }
 }

@@ -19,11 +19,13 @@ record EpidemicProgram(
         Counting counting,
         @Nullable RowTable transitions,
         @Nullable Activations activations,
-        @Nullable Demography demography)
+        @Nullable Demography demography,
+        FilterValues filterValues)
         implements VertexProgram {
     @Override
     public void initialize(Vertex person) {
         events.seeding().checkFeasibility(person);
+        filterValues.checkValues(person);
         person.setLong(fields.state(), initialState);
         if (demography != null) {
             demography.initializePerson(person);
@@ -82,6 +84,7 @@ record EpidemicProgram(
     public void adaptToFork(Vertex person) {
         int state = person.getInt(fields.state());
         events.seeding().checkFeasibility(person);
+        filterValues.checkValues(person);
         infection.checkSusceptibility(person);
         progression.adaptToFork(person, state);
         infection.contagion().resetSignals(person, state);

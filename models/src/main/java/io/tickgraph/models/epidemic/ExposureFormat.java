@@ -56,6 +56,10 @@ record ExposureFormat(SenderProfile profile, int payloadBytes) {
         return code == Short.MIN_VALUE ? 0 : Float.intBitsToFloat(ONE_BITS + (code << DROPPED_MANTISSA_BITS));
     }
 
+    static int getPayloadVariant(long payload) {
+        return (int) (payload >>> SOURCE_SHIFT) & ((1 << VARIANT_BITS) - 1);
+    }
+
     static int getVariant(long secondWord) {
         return (int) (secondWord >>> LAYER_BITS) & ((1 << VARIANT_BITS) - 1);
     }
@@ -86,8 +90,7 @@ record ExposureFormat(SenderProfile profile, int payloadBytes) {
     long encodeSecondWord(EdgeSignal signal, int layer) {
         long payload = signal.getPayload(0);
         long senderProfile = payloadBytes > Long.BYTES ? signal.getPayload(1) : payload >>> PROFILE_SHIFT;
-        long variant = (payload >>> SOURCE_SHIFT) & ((1 << VARIANT_BITS) - 1);
-        return (((senderProfile << VARIANT_BITS) | variant) << LAYER_BITS) | layer;
+        return (((senderProfile << VARIANT_BITS) | getPayloadVariant(payload)) << LAYER_BITS) | layer;
     }
 
     static int getLayer(long secondWord) {

@@ -2,6 +2,7 @@ package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.EdgeFunction;
 import io.tickgraph.api.EdgeSignal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the {@link Exposure} that crosses one edge.
@@ -13,7 +14,8 @@ record ExposureFunction(
         Layers layers,
         ContactStrength strength,
         BySendingTick<Restrictions> restrictions,
-        boolean sharesLayers)
+        boolean sharesLayers,
+        @Nullable InheritedInfectivity inheritedInfectivity)
         implements EdgeFunction {
     static ExposureFunction parseFunction(
             Configuration configuration, TransmissionTable table, BySendingTick<Restrictions> restrictions) {
@@ -29,7 +31,8 @@ record ExposureFunction(
                 readsLayer ? layers : Layers.SINGLE,
                 strength,
                 restrictions,
-                restrictions.inherited().layers().equals(layers));
+                restrictions.inherited().layers().equals(layers),
+                InheritedInfectivity.parseChange(configuration));
     }
 
     @Override
@@ -44,9 +47,20 @@ record ExposureFunction(
         return rules.restrictSignal(
                 signal,
                 sharesLayers ? layer : rules.layers().getIndex(signal),
-                (rules.format().isExtended() ? ExposureFormat.getInfectivity(signal.getPayload(0)) : 1)
-                        * strength.computeStrength(signal, layer),
+                computeInfectivity(signal, rules) * strength.computeStrength(signal, layer),
                 classes[layer],
                 false);
+    }
+
+    /** Returns the infectivity of the signals that a fork's parent only counted. */
+    double computeCountedInfectivity() {
+        return inheritedInfectivity == null ? 1 : inheritedInfectivity.computeInfectivity(0);
+    }
+
+    private double computeInfectivity(EdgeSignal signal, Restrictions rules) {
+        if (inheritedInfectivity != null && signal.getTick() < restrictions.firstTick()) {
+            return inheritedInfectivity.computeInfectivity(signal.getPayload(0));
+        }
+        return rules.format().isExtended() ? ExposureFormat.getInfectivity(signal.getPayload(0)) : 1;
     }
 }

@@ -61,7 +61,7 @@ record FractionSeeds(Interval[] intervals) {
         }
         Field stateField = configuration.fields().state();
         return IntStream.range(0, intervals.length)
-                .mapToObj(index -> intervals[index].entry.createSeed(configuration.stage(), person -> {
+                .mapToObj(index -> intervals[index].entry.createSeed(configuration, person -> {
                     Interval interval = intervals[index];
                     if (!interval.filter.test(person)) {
                         return false;

@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  * @param unitBounds the bounds for weight 1, by sender state, then by layer and the sender's isolation bit
  */
 record HazardBound(
-        double[][] unitBounds, Layers layers, @Nullable EdgeAttribute weight, boolean hasInfectivity)
+        double[][] unitBounds,
+        Layers layers,
+        @Nullable EdgeAttribute weight,
+        boolean hasInfectivity,
+        @Nullable InheritedInfectivity inheritedInfectivity)
         implements WakeFunction {
     /** Keeps the products with further multipliers finite. */
     private static final double MAX_BOUND = 1e200;
@@ -50,7 +54,8 @@ record HazardBound(
                 bounds,
                 function.layers(),
                 function.strength().weight(),
-                current.format().isExtended() || inherited.format().isExtended());
+                current.format().isExtended() || inherited.format().isExtended(),
+                function.inheritedInfectivity());
     }
 
     /** Returns the largest product of restrictions, by layer and the sender's isolation bit. */
@@ -92,7 +97,10 @@ record HazardBound(
         int index = 2 * layers.getIndex(edge) + (Exposure.getMask(payload) & Restrictions.ISOLATION_BIT);
         double[] bounds = unitBounds[Exposure.getIndex(payload)];
         double bound = index < bounds.length ? bounds[index] : 0;
-        bound *= hasInfectivity ? ExposureFormat.getInfectivity(payload) : 1;
+        double infectivity = hasInfectivity ? ExposureFormat.getInfectivity(payload) : 1;
+        bound *= inheritedInfectivity == null
+                ? infectivity
+                : Math.max(infectivity, inheritedInfectivity.computeInfectivity(payload));
         // The summand covers a product that underflows.
         return Double.MIN_NORMAL + (weight == null ? bound : bound * EdgeWeights.getWeight(edge, weight));
     }

@@ -16,7 +16,12 @@ record Infection(
         RandomStream outcomeStream,
         BySendingTick<CountedSignals> countedSignals) {
     static Infection declareInfection(
-            ModelBuilder builder, Stage stage, Contagion contagion, PersonFields fields, InfectionTrial trial) {
+            ModelBuilder builder,
+            Stage stage,
+            Contagion contagion,
+            PersonFields fields,
+            InfectionTrial trial,
+            ExposureFunction function) {
         return new Infection(
                 contagion,
                 fields,
@@ -24,7 +29,7 @@ record Infection(
                 trial.stream(),
                 builder.addRandomStream("infector"),
                 builder.addRandomStream("outcome"),
-                CountedSignals.declareRules(builder, stage, contagion));
+                CountedSignals.declareRules(builder, stage, contagion, function.computeCountedInfectivity()));
     }
 
     /** Returns the {@link StateChange} that the signals of the previous tick cause. */

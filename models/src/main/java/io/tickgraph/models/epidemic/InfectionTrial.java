@@ -13,8 +13,7 @@ record InfectionTrial(PersonFactor susceptibility, RandomStream stream) {
 
     static InfectionTrial declareTrial(Configuration configuration) {
         return new InfectionTrial(
-                PersonFactor.parseFactor(
-                        configuration, configuration.stage().model().get("susceptibility"), "susceptibility"),
+                PersonFactor.parseFactor(configuration, "susceptibility"),
                 configuration.builder().addRandomStream("infection"));
     }
 

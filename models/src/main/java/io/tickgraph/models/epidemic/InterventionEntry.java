@@ -60,6 +60,10 @@ record InterventionEntry(Stage stage, Parameter table, int index) {
         return index + (replacesAnother() ? "_from_" + findChangeTick(_ -> "") : "");
     }
 
+    PersonFilter parseFilter() {
+        return PersonFilter.parseFilter(table.get("where"), stage.attributes());
+    }
+
     boolean isTargeted() {
         return table.get("where").isPresent() || table.get("compliance").isPresent();
     }
@@ -88,6 +92,41 @@ record InterventionEntry(Stage stage, Parameter table, int index) {
         if (by.isPresent()) {
             throw by.createError("'" + key + "' is shared by all groups, so its threshold cannot have 'by'");
         }
+    }
+
+    /** Declares the values that {@code key} draws once per person. */
+    RandomStream declarePersistentStream(Configuration configuration, String key) {
+        return configuration
+                .declarations()
+                .declarePersistentStream("interventions." + index + "." + key, findFirstUseTick(configuration, key));
+    }
+
+    /**
+     * Returns the first tick in which an intervention at this index can have used {@code key}, or the largest tick if
+     * none can use it from the fork's tick on.
+     */
+    int findFirstUseTick(Configuration configuration, String key) {
+        int firstUseTick = Integer.MAX_VALUE;
+        int lastUseTick = -1;
+        int stageLastTick = Integer.MAX_VALUE;
+        for (Stage ancestor : stage.listLineage().reversed()) {
+            List<InterventionEntry> entries = listEntries(ancestor);
+            if (index < entries.size() && entries.get(index).usesRandomValues(key)) {
+                ActiveTicks ticks = entries.get(index).parseTicks();
+                int tick = Math.max(ticks.firstTick(), ancestor.firstTick());
+                firstUseTick = tick <= Math.min(stageLastTick, ticks.lastTick()) ? tick : firstUseTick;
+                lastUseTick = Math.max(lastUseTick, ticks.lastTick());
+            }
+            stageLastTick = ancestor.firstTick() - 1;
+        }
+        int forkTick = configuration.builder().getParameters().getHistory().getForkTick();
+        return lastUseTick < forkTick ? Integer.MAX_VALUE : firstUseTick;
+    }
+
+    /** A {@code compliance} or {@code rollout} of 1 is the same for everyone. */
+    private boolean usesRandomValues(String key) {
+        return table.get(key).isPresent()
+                && (key.equals("count") || table.get(key).asDouble() != 1);
     }
 
     RandomStream declareStream(Configuration configuration, String purpose) {

@@ -18,10 +18,9 @@ record Members(
     static Members declareMembers(Configuration configuration, InterventionEntry entry) {
         double compliance = entry.table().get("compliance").asDoubleIn(0, 1, 1);
         return new Members(
-                PersonFilter.parseFilter(
-                        entry.table().get("where"), entry.stage().attributes()),
+                entry.parseFilter(),
                 compliance,
-                compliance == 1 ? null : entry.declareStream(configuration, "compliance"));
+                compliance == 1 ? null : entry.declarePersistentStream(configuration, "compliance"));
     }
 
     /** Returns a uniform value in [0, 1) that is the same in every tick. */

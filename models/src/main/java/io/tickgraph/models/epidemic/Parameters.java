@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Conversions that several parts of the epidemic configuration share. */
@@ -106,6 +107,27 @@ final class Parameters {
             case INTEGER -> Long.toString(node.asLong());
             case REAL -> Double.toHexString(node.asDouble());
             case STRING -> node.asString();
+        };
+    }
+
+    /** Returns whether the lists have equal values in the same order. */
+    static boolean areEqual(List<Parameter> first, List<Parameter> second) {
+        return first.size() == second.size()
+                && IntStream.range(0, first.size()).allMatch(index -> areEqual(first.get(index), second.get(index)));
+    }
+
+    static boolean areEqual(Parameter first, Parameter second) {
+        return switch (first.getKind()) {
+            case TABLE ->
+                second.getKind() == Parameter.Kind.TABLE
+                        && first.getKeys().equals(second.getKeys())
+                        && first.getKeys().stream().allMatch(key -> areEqual(first.get(key), second.get(key)));
+            case LIST -> second.getKind() == Parameter.Kind.LIST && areEqual(first.asList(), second.asList());
+            case INTEGER, REAL ->
+                (second.getKind() == Parameter.Kind.INTEGER || second.getKind() == Parameter.Kind.REAL)
+                        && first.asDouble() == second.asDouble();
+            case ABSENT, BOOLEAN, STRING ->
+                first.getKind() == second.getKind() && describeNode(first).equals(describeNode(second));
         };
     }
 

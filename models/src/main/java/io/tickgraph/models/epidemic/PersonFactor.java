@@ -7,7 +7,9 @@ import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.VertexAttribute;
 import io.tickgraph.api.VertexState;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +19,27 @@ interface PersonFactor {
 
     double getMaxValue();
 
-    /** {@code name} identifies the random values. */
-    static PersonFactor parseFactor(Configuration configuration, Parameter parameter, String name) {
+    /** Parses {@code modelKey} of the {@code [model]} table. */
+    static PersonFactor parseFactor(Configuration configuration, String modelKey) {
+        return parseFactor(
+                configuration, modelKey, configuration.stage().model().get(modelKey), modelKey);
+    }
+
+    /** Returns the factors of the product {@code parameter} in order, by their path below {@code path}. */
+    static Map<String, Parameter> mapFactors(Parameter parameter, String path) {
+        if (parameter.getKind() != Parameter.Kind.LIST) {
+            return Map.of(path, parameter);
+        }
+        var factors = new LinkedHashMap<String, Parameter>();
+        List<Parameter> elements = parameter.asList();
+        for (int index = 0; index < elements.size(); index++) {
+            factors.putAll(mapFactors(elements.get(index), path + "." + index));
+        }
+        return factors;
+    }
+
+    private static PersonFactor parseFactor(
+            Configuration configuration, String modelKey, Parameter parameter, String path) {
         List<VertexAttribute> attributes = configuration.stage().attributes();
         if (parameter.getKind() == Parameter.Kind.LIST) {
             List<Parameter> elements = Parameters.getElements(parameter);
@@ -27,7 +48,7 @@ interface PersonFactor {
                         "expected at most " + Product.MAX_FACTOR_COUNT + " factors, found " + elements.size());
             }
             return IntStream.range(0, elements.size())
-                    .mapToObj(index -> parseFactor(configuration, elements.get(index), name + "." + index))
+                    .mapToObj(index -> parseFactor(configuration, modelKey, elements.get(index), path + "." + index))
                     .reduce(Product::new)
                     .orElseThrow();
         }
@@ -39,7 +60,7 @@ interface PersonFactor {
             case "distribution" ->
                 new Drawn(
                         parseQuantiles(parameter),
-                        configuration.declarations().declareStream(name),
+                        FactorStreams.declareStream(configuration, modelKey, path),
                         configuration.declarations().findField(Demography.BIRTH_TICK_NAME));
             default -> new Stratified(StratifiedValue.parseValue(parameter, attributes, Parameters::parseMultiplier));
         };

@@ -15,7 +15,7 @@ record PersonFilter(Condition[] conditions) implements Predicate<VertexView> {
 
     /** Requires one of the ascending {@code values} or, if that is null, a value in {@code min..max}. */
     record Condition(VertexAttribute attribute, long @Nullable [] values, double min, double max) {
-        private static Condition parseCondition(Parameter condition, VertexAttribute attribute) {
+        static Condition parseCondition(Parameter condition, VertexAttribute attribute) {
             if (condition.getKind() != Parameter.Kind.TABLE) {
                 long[] values = Parameters.getElements(condition).stream()
                         .mapToLong(element -> Attributes.parseValue(element, attribute))

@@ -35,7 +35,7 @@ record Rollout(
         var timing = new Timing(
                 Vaccination.findStartTick(entry),
                 table.get("rollout").asIntIn(1, Integer.MAX_VALUE, 1),
-                entry.declareStream(configuration, "rollout").computeTickKey(0, 0),
+                entry.declarePersistentStream(configuration, "rollout").computeTickKey(0, 0),
                 table.get("probability").asDoubleIn(0, 1, 1),
                 entry.declareStream(configuration, "uptake"));
         if (timing.rolloutTicks > 1 && timing.startTick > entry.parseTicks().firstTick()) {
@@ -53,7 +53,11 @@ record Rollout(
                 count.isPresent()
                         ? configuration
                                 .builder()
-                                .addSample("interventions." + entry.index(), count.asLongIn(0, Long.MAX_VALUE), members)
+                                .addPersistentSample(
+                                        "interventions." + entry.index(),
+                                        count.asLongIn(0, Long.MAX_VALUE),
+                                        members,
+                                        entry.findFirstUseTick(configuration, "count"))
                         : null,
                 timing);
     }

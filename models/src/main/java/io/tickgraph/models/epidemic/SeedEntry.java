@@ -1,6 +1,7 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Parameter;
+import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.Vertex;
 import java.math.BigInteger;
@@ -97,12 +98,10 @@ record SeedEntry(Parameter table, int index, int tick, boolean isNew, BitSet fro
                         : configuration.stage().attributes());
     }
 
-    Seeding.Seed createSeed(Stage stage, Predicate<Vertex> selected) {
+    Seeding.Seed createSeed(Configuration configuration, Predicate<Vertex> selected) {
         Parameter variant = table.get("variant");
-        List<String> names = Variants.parseNames(stage);
-        boolean infects = variant.isPresent()
-                || (!names.isEmpty()
-                        && Cases.findInfectedStates(stage.disease()).get(state));
+        List<String> names = Variants.parseNames(configuration.stage());
+        boolean infects = variant.isPresent() || (!names.isEmpty() && hasDefaultVariant(configuration));
         return new Seeding.Seed(
                 selected,
                 from,
@@ -110,6 +109,19 @@ record SeedEntry(Parameter table, int index, int tick, boolean isNew, BitSet fro
                         ? StateChange.encodeVariant(
                                 state, variant.isPresent() ? Parameters.parseName(variant, names) : 0)
                         : state);
+    }
+
+    /** Returns whether the seed's state implies a present or past infection. */
+    private boolean hasDefaultVariant(Configuration configuration) {
+        Disease disease = configuration.stage().disease();
+        return Cases.findInfectedStates(disease).get(state)
+                || (Cases.findRecoveredStates(disease).get(state)
+                        && !Demography.parseDeadStates(configuration.stage()).get(state)
+                        && configuration
+                                .builder()
+                                .requireCorrectedRule(
+                                        "the default 'variant' of a seed into a recovered state",
+                                        ScenarioHistory.SECOND_VERSION));
     }
 
     /** Returns whether another entry may select the same person in the same tick. */

@@ -135,7 +135,7 @@ final class SeedParser {
                     : person -> selected.test(person) ? 0 : Integer.MAX_VALUE;
             wakeTickBounds.add(person -> person.isActive(trigger) ? bound.applyAsInt(person) : Integer.MAX_VALUE);
         }
-        return entry.createSeed(configuration.stage(), person -> person.isActive(trigger) && selected.test(person));
+        return entry.createSeed(configuration, person -> person.isActive(trigger) && selected.test(person));
     }
 
     private static TriggerRule createWakeRule(Configuration configuration, SeedEntry entry) {
@@ -155,7 +155,7 @@ final class SeedParser {
         long[] ids = ownIds.stream().mapToLong(Long::longValue).toArray();
         PersonFilter filter = entry.parseFilter(configuration);
         seeds.add(entry.createSeed(
-                configuration.stage(), person -> Arrays.binarySearch(ids, person.getId()) >= 0 && filter.test(person)));
+                configuration, person -> Arrays.binarySearch(ids, person.getId()) >= 0 && filter.test(person)));
     }
 
     /** If different filters overlap, the entries with one filter must be consecutive, since they share their candidates. */
@@ -203,8 +203,7 @@ final class SeedParser {
         Sample selected = builder.addSample(name, end, eligible, order, excluded);
         Sample taken = offset == 0 ? null : builder.addSample(name + ".taken", offset, eligible, order, excluded);
         seeds.add(entry.createSeed(
-                configuration.stage(),
-                person -> person.isInSample(selected) && (taken == null || !person.isInSample(taken))));
+                configuration, person -> person.isInSample(selected) && (taken == null || !person.isInSample(taken))));
         if (filter.conditions().length > 0 || !excluded.isEmpty()) {
             checks.add(createSizeCheck(count, selected));
         }

@@ -49,8 +49,9 @@ record SignalTypes(SignalType counted, BySendingTick<SignalType> detailed, BySen
             return (scale == null ? type : type.scaleWakeBy(scale)).buildUncombined(countWords(sizeBytes));
         });
         var tracing = new ArrayList<>(List.of(declareTracing.apply(1)));
-        // A fork applies its weight_scale to the signals that its parent counted.
-        double countedStrength = function.strength().layerFactors()[0];
+        // A fork applies its weight_scale and infectivity to the signals that its parent counted.
+        double countedStrength =
+                function.strength().layerFactors()[0] * Math.max(1, function.computeCountedInfectivity());
         SignalType counted = builder.addSignalType("contact", 0)
                 .deliverToWakingOnly()
                 .wakeWithProbability(

@@ -3,6 +3,7 @@ package io.tickgraph.models.epidemic;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Reachability among states. */
@@ -10,6 +11,31 @@ final class StateGraph {
     private record Change(BitSet from, int to) {}
 
     private final List<Change> changes = new ArrayList<>();
+
+    void addTransmissions(Stage stage) {
+        stage.disease().transmissions().forEach(transmission -> addChange(transmission.from(), transmission.to()));
+    }
+
+    /** Adds the transitions of {@code stage}, and those of its seeds and vaccinations that the filters accept. */
+    void addScheduledChanges(
+            Stage stage, Predicate<SeedEntry> seedFilter, Predicate<InterventionEntry> vaccinationFilter) {
+        List<String> states = stage.disease().states();
+        stage.disease().transitions().forEach(transition -> addChange(transition.from(), transition.to()));
+        SeedEntry.listEntries(stage).stream().filter(seedFilter).forEach(seed -> addChange(seed.from(), seed.state()));
+        InterventionEntry.listEntries(stage, "vaccination").stream()
+                .filter(vaccinationFilter)
+                .map(InterventionEntry::table)
+                .filter(table -> table.get("to").isPresent())
+                .forEach(table -> addChange(
+                        Parameters.parseNames(table.get("from"), states),
+                        Parameters.parseName(table.get("to"), states)));
+    }
+
+    /** Adds all changes of {@code stage} that can occur after tick 0. */
+    void addLaterChanges(Stage stage) {
+        addScheduledChanges(stage, seed -> seed.tick() > 0 || seed.isPeriodic(), _ -> true);
+        addTransmissions(stage);
+    }
 
     void addChange(BitSet from, int to) {
         changes.add(new Change(from, to));

@@ -78,7 +78,7 @@ final class NaiveCaseResponse {
                 && draws.drawUniform("detection", person, tick)
                         < rule.keys.path("probability").asDouble(1);
         rule.reachedPeople.remove(person);
-        if (isDetected) {
+        if (isDetected && (isTracing || person.matchesFilter(rule.keys.path("where")))) {
             addEventOnce(person, "detected");
             if (isTracing || rule.includesPerson(person)) {
                 rule.reachedPeople.add(person);

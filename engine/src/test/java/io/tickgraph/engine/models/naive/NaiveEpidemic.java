@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +26,11 @@ public final class NaiveEpidemic {
     private int nextTick;
 
     /** {@code contacts} ascend by sender. */
-    public NaiveEpidemic(JsonNode scenario, List<Person> people, List<Contact> contacts) {
+    public NaiveEpidemic(JsonNode scenario, IntToLongFunction seedByTick, List<Person> people, List<Contact> contacts) {
         this.people = people;
         this.contacts = contacts;
         model = scenario.get("model");
-        draws = new Draws(scenario.get("seed").asLong());
+        draws = new Draws(seedByTick);
         for (int index = 0; index < model.path("interventions").size(); index++) {
             interventions.add(new NaiveIntervention(model, index, draws, people));
         }
@@ -62,7 +63,7 @@ public final class NaiveEpidemic {
                 variant = seeds.get(person)
                         .path("variant")
                         .asText(
-                                NaiveVariants.isInfected(state)
+                                NaiveVariants.isInfected(state) || state.equals("R")
                                         ? model.at("/variants/0/name").asText()
                                         : "");
             } else if (infection.isPresent()) {

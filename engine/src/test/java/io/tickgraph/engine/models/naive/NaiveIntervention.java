@@ -22,6 +22,7 @@ final class NaiveIntervention {
     private final JsonNode model;
     private final int index;
     private final Draws draws;
+    private final Draws personDraws;
     private final List<Person> people;
     private final Map<String, NaiveThreshold> thresholdsByGroup = new HashMap<>();
     private final Set<String> activeGroups = new HashSet<>();
@@ -35,10 +36,12 @@ final class NaiveIntervention {
         this.people = people;
         keys = model.get("interventions").get(index);
         name = "interventions." + index;
-        peopleWithDose = new HashSet<>(draws.selectSample(
+        personDraws = draws.fixSeedAt(keys.path("start").asInt());
+        peopleWithDose = new HashSet<>(personDraws.selectSample(
                 "sample:" + name,
                 people.stream().filter(this::includesPerson),
-                keys.path("count").asInt()));
+                keys.path("count").asInt(),
+                0));
     }
 
     /** Reads the states and events of the previous tick, and adds the activations to {@code rows}. */
@@ -86,6 +89,7 @@ final class NaiveIntervention {
                         .filter(person -> !person.isDead()
                                 && includesPerson(person)
                                 && Keys.allowsName(keys.path("from"), person.state)
+                                && !hasVaccine(person)
                                 && (keys.path("repeat").asBoolean() || !reachedPeople.contains(person)))
                         .toList();
         return selection.selectByPriority(
@@ -109,16 +113,19 @@ final class NaiveIntervention {
 
     boolean includesPerson(Person person) {
         return person.matchesFilter(keys.path("where"))
-                && draws.drawUniform(name + ".compliance", person, 0)
+                && personDraws.drawUniform(name + ".compliance", person, 0)
                         < keys.path("compliance").asDouble(1);
     }
 
     /** Returns whether a person is vaccinated in {@code tick}; {@code enteredState} is null without another change. */
     boolean takeDose(Person person, @Nullable String enteredState, int tick) {
+        if (hasVaccine(person)) {
+            return false;
+        }
         if (keys.has("doses_per_day")) {
             return hasSelected(person);
         }
-        double delayTicks = Math.floor(draws.drawUniform(name + ".rollout", person, 0)
+        double delayTicks = Math.floor(personDraws.drawUniform(name + ".rollout", person, 0)
                 * keys.path("rollout").asInt(1));
         return !person.isDead()
                 && !"D".equals(enteredState)
@@ -133,5 +140,14 @@ final class NaiveIntervention {
                         < keys.path("probability").asDouble(1)
                 && (!keys.has("count") || peopleWithDose.contains(person))
                 && (!reachedPeople.contains(person) || (!keys.has("count") && !keys.has("vaccine")));
+    }
+
+    /** Returns whether any campaign has given what this one gives once. */
+    private boolean hasVaccine(Person person) {
+        return !keys.path("repeat").asBoolean()
+                && (keys.has("vaccine")
+                        ? person.immunityTicks.containsKey(keys.get("vaccine").asText())
+                        : keys.has("efficacy")
+                                && person.efficacy >= keys.get("efficacy").asDouble());
     }
 }

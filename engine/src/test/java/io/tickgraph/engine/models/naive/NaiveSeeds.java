@@ -84,7 +84,8 @@ final class NaiveSeeds {
         List<Person> sample = draws.selectSample(
                 "stream:seeds." + tick + ".order" + filter,
                 people.stream().filter(person -> !taken.contains(person) && person.matchesFilter(seed.path("where"))),
-                seed.get("count").asInt());
+                seed.get("count").asInt(),
+                tick);
         assertEquals(seed.get("count").asInt(), sample.size());
         taken.addAll(sample);
         sample.forEach(person -> applySeed(seed, person));

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 record NaiveSelection(long tickKey, int count) {
     static NaiveSelection createForTick(Draws draws, String name, int countPerDay, int ticksPerDay, int tick) {
         int count = tick == 0 ? 0 : countPerDay * (tick + 1) / ticksPerDay - countPerDay * tick / ticksPerDay;
-        return new NaiveSelection(Draws.mixKey(draws.deriveKey("selection:" + name), tick), count);
+        return new NaiveSelection(Draws.mixKey(draws.deriveKey("selection:" + name, tick), tick), count);
     }
 
     List<Person> selectByPriority(List<Person> candidates, List<JsonNode> priorities) {

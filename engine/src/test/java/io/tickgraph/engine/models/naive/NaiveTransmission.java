@@ -117,7 +117,8 @@ final class NaiveTransmission {
         if (factor.has("distribution")) {
             return -factor.get("mean").asDouble()
                     * Math.log(1
-                            - (Math.floor(draws.drawUniform(purpose, person, Math.max(0, person.birthTick)) * 4096)
+                            - (Math.floor(draws.fixSeedAt(0).drawUniform(purpose, person, Math.max(0, person.birthTick))
+                                                    * 4096)
                                             + 0.5)
                                     / 4096);
         }
