@@ -145,8 +145,14 @@ final class SimulatedClient {
             submitRun(service, FORK_REQUEST, Optional.of(new Command.ForkPoint(run.id(), forkTick)));
         } else if (exportTick >= 0
                 && run.getCommittedTick() >= exportTick
-                && run.archive().findSnapshot(exportTick).isEmpty()) {
-            service.proposeCommand(Command.Recompute.createForSnapshot(run.id(), exportTick), _ -> {});
+                && run.archive()
+                        .findSnapshot(exportTick)
+                        .filter(snapshot -> !snapshot.hasMissingBlob(service.getBlobCatalog()::isMissing))
+                        .isEmpty()) {
+            service.proposeCommand(
+                    Command.Recompute.createForSnapshot(run.id(), exportTick)
+                            .skipMissingSnapshots(run, service.getBlobCatalog()::isMissing),
+                    _ -> {});
         }
     }
 

@@ -8,6 +8,7 @@ import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -50,6 +51,17 @@ final class ScriptedRun implements AutoCloseable {
             Inode inode =
                     Objects.requireNonNull(host.disk.getDurableFiles("blobs").get(BlobFiles.getPath(blob)));
             inode.content[inode.sizeBytes / 2] ^= 1;
+        }
+    }
+
+    /** Restarts every process without its copies of {@code blobs}. */
+    void destroyBlobs(List<BlobRef> blobs) throws IOException {
+        for (Host host : cluster.getHosts()) {
+            host.kill();
+            for (BlobRef blob : blobs) {
+                host.disk.deletePath(BlobFiles.getPath(blob));
+            }
+            host.start();
         }
     }
 

@@ -1,10 +1,14 @@
 package io.tickgraph.simulation;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.coordinator.Coordinator;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.TickHistory;
 import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
@@ -12,6 +16,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StoredHistoryTest {
@@ -54,6 +59,51 @@ class StoredHistoryTest {
                 assertIntactCopies(script, host, blobs);
             }
         }
+    }
+
+    @Test
+    void restoresLostHistoryForAForkInsideIt() throws IOException {
+        try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
+            List<BlobRef> blobs = destroyHistory(script);
+            long forkId = script.forkRun(findInteriorTick(script));
+            script.runUntil(
+                    "the restoration", () -> script.getRun(forkId).lifecycle().isRetired());
+            script.runFor(100 * SECOND_NANOS);
+            assertEquals(RunState.COMPLETED, script.getRun(forkId).lifecycle().getState());
+            script.cluster.coordinators.forEach(host -> assertIntactCopies(script, host, blobs));
+        }
+    }
+
+    @Test
+    void failsForkInsideLostHistoryOfADeletedRun() throws IOException {
+        try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
+            destroyHistory(script);
+            script.cluster.checker.isEnabled = false; // It rejects every failed run.
+            long forkId = script.forkRun(findInteriorTick(script));
+            script.cluster.commitLog.applyDirectly(new Command.DeleteRun(1));
+            script.runUntil(
+                    "the failure", () -> script.getRun(forkId).lifecycle().isRetired());
+            String failure = script.getRun(forkId).lifecycle().failure();
+            assertTrue(failure.contains("no process has the history blob"), failure);
+        }
+    }
+
+    private static List<BlobRef> destroyHistory(ScriptedRun script) throws IOException {
+        script.finishRuns();
+        script.runFor(10 * SECOND_NANOS);
+        List<BlobRef> blobs = script.getRun(1).listBlobs().histories();
+        script.destroyBlobs(blobs);
+        return blobs;
+    }
+
+    /** Returns a tick without a snapshot that is not the last of its blob. */
+    private static int findInteriorTick(ScriptedRun script) {
+        RunRecord run = script.getRun(1);
+        return IntStream.range(1, run.getCommittedTick())
+                .filter(tick -> run.archive().findSnapshot(tick).isEmpty())
+                .filter(tick -> run.getHistory().listSegments(tick, tick + 1).size() == 1)
+                .findFirst()
+                .orElseThrow();
     }
 
     private static void assertIntactCopies(ScriptedRun script, Host host, List<BlobRef> blobs) {

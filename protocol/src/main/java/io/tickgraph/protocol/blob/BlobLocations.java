@@ -9,6 +9,11 @@ public interface BlobLocations {
     /** Returns the names of the live workers and coordinators that hold {@code blob}, sorted. */
     List<String> getHolderNames(BlobRef blob);
 
+    /** Returns whether no live process holds {@code blob}. A holder may return at any time. */
+    default boolean isMissing(BlobRef blob) {
+        return getHolderNames(blob).isEmpty();
+    }
+
     /**
      * Copies each blob until workers on three machines (or on every live machine, if there are fewer) have confirmed a
      * durable copy. {@code callback} gets false if a blob has no live holder or copying stops making progress.

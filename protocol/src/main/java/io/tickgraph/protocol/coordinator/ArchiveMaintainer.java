@@ -20,16 +20,22 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** On the leader, tells the catalog which blobs are referenced, and replaces derived ones that are lost. */
+/**
+ * On the leader, tells the catalog which blobs are referenced, and recomputes lost histories and output parts. A snapshot
+ * is recomputed only on demand. Every blob stays referenced until it has a replacement, since its holders may return.
+ */
 final class ArchiveMaintainer {
     /** A blob without a live holder for this long is taken as lost. */
     private static final long LOSS_TIMEOUT_NANOS = 45 * SECOND_NANOS;
+
+    private static final long FAILURE_RETENTION_NANOS = 60 * SECOND_NANOS;
 
     private final RunServices services;
     private final BlobCatalog catalog;
     private final BlobReferences references;
     private final CatalogMaintainer runCatalog;
     private Map<BlobRef, Long> missingSinceNanos = Map.of();
+    private Map<Long, Long> failureNanosByRun = Map.of();
     private boolean isReading;
 
     ArchiveMaintainer(
@@ -69,13 +75,14 @@ final class ArchiveMaintainer {
         state.runs()
                 .forEach(run -> findRepair(state, run)
                         .ifPresent(command -> services.commitLog().propose(command, _ -> {})));
+        deleteObsoleteRecomputations(state, nowNanos);
         if (!missingSinceNanos.isEmpty()) {
             state.catalog().pages().forEach(page -> restoreDamagedRuns(state, page));
         }
     }
 
     boolean needsRepair(RunBlobs run) {
-        return run.snapshots().stream().flatMap(List::stream).anyMatch(this::isLost)
+        return run.histories().stream().anyMatch(this::isLost)
                 || (run.recomputesOutputs() && run.outputParts().stream().anyMatch(this::isLost));
     }
 
@@ -91,21 +98,56 @@ final class ArchiveMaintainer {
         }
     }
 
-    private Optional<Command> findRepair(ClusterState state, RunRecord run) {
-        Optional<Archive.Snapshot> lostSnapshot = run.archive().snapshots().stream()
-                .filter(snapshot -> snapshot.shards().stream().anyMatch(this::isLost))
-                .findFirst();
-        if (lostSnapshot.isPresent()) {
-            return Optional.of(
-                    new Command.DropSnapshot(run.id(), lostSnapshot.get().getTick()));
+    /**
+     * Deletes the redundant recomputations, and the failed ones that clients have had time to see, so that a later export
+     * starts another. While its target needs a repair, a failed one stays and prevents endless attempts.
+     */
+    private void deleteObsoleteRecomputations(ClusterState state, long nowNanos) {
+        failureNanosByRun = state.runs().stream()
+                .filter(run -> run.submission().hasGoal(Submission.Goal.SNAPSHOT)
+                        && run.lifecycle().hasFailure())
+                .collect(Collectors.toMap(RunRecord::id, run -> failureNanosByRun.getOrDefault(run.id(), nowNanos)));
+        for (RunRecord run : state.runs()) {
+            boolean isExpired = nowNanos - failureNanosByRun.getOrDefault(run.id(), nowNanos) > FAILURE_RETENTION_NANOS;
+            state.findTarget(run)
+                    .filter(target -> isRedundant(run, target)
+                            || (isExpired && !target.lacksOutputs() && !needsRepair(target.listBlobs())))
+                    .ifPresent(_ -> services.commitLog().propose(new Command.DeleteRun(run.id()), _ -> {}));
         }
+    }
+
+    /** Returns whether {@code target} has what the recomputation {@code run} would produce, as when holders return. */
+    private boolean isRedundant(RunRecord run, RunRecord target) {
+        return switch (run.submission().recomputation().orElseThrow().goal()) {
+            case SNAPSHOT ->
+                target.archive()
+                        .findSnapshot(run.getSpec().finalTick())
+                        .filter(snapshot -> !snapshot.hasMissingBlob(catalog::isMissing))
+                        .isPresent();
+            case OUTPUTS ->
+                !target.lacksOutputs()
+                        && target.listBlobs().outputParts().stream().noneMatch(catalog::isMissing);
+            case HISTORY -> target.listBlobs().histories().stream().noneMatch(catalog::isMissing);
+            case RECOVERY -> false; // The target's coordinator decides.
+        };
+    }
+
+    private Optional<Command> findRepair(ClusterState state, RunRecord run) {
+        return HistoryRestoration.findRecomputation(state, run, this::isLost)
+                .or(() -> findOutputRepair(state, run))
+                .map(command -> command.skipMissingSnapshots(run, catalog::isMissing));
+    }
+
+    private Optional<Command.Recompute> findOutputRepair(ClusterState state, RunRecord run) {
         List<Archive.OutputPart> lostParts = run.archive().outputParts().stream()
                 .filter(part -> isLost(part.blob()))
                 .toList();
         if ((lostParts.isEmpty() && !run.lacksOutputs())
                 || run.isInternal()
                 || !run.lifecycle().recomputesOutputs()
-                || !state.getRecomputations(run.id()).isEmpty()) {
+                || !state.getRecomputations(run, Submission.Goal.OUTPUTS).isEmpty()
+                || state.getRecomputations(run.id()).stream()
+                        .anyMatch(other -> !other.lifecycle().hasFailure())) {
             return Optional.empty();
         }
         int firstTick = lostParts.isEmpty()
@@ -119,7 +161,7 @@ final class ArchiveMaintainer {
                 run.getSpec().limitToScenario(firstTick, lastTick)));
     }
 
-    private boolean isLost(BlobRef blob) {
+    boolean isLost(BlobRef blob) {
         Long sinceNanos = missingSinceNanos.get(blob);
         return sinceNanos != null && services.environment().getNanos() - sinceNanos > LOSS_TIMEOUT_NANOS;
     }

@@ -31,6 +31,7 @@ import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.transfer.TransferScheduler;
+import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.Disk;
 import java.util.List;
 import java.util.Map;
@@ -121,9 +122,10 @@ public final class Coordinator implements Node, ClusterService {
 
     private void startMaintainers() {
         catchUp.pollBlobs();
-        var historyMaintainer = new HistoryMaintainer(log, logBlobs, settings.residentHistoryBytes());
         var catalogMaintainer = new CatalogMaintainer(log, logBlobs, settings.residentRunCount());
         var archiveMaintainer = new ArchiveMaintainer(services, catalog, references, catalogMaintainer);
+        var historyMaintainer =
+                new HistoryMaintainer(log, logBlobs, settings.residentHistoryBytes(), archiveMaintainer::isLost);
         environment.scheduleRepeatedly(OFFLOAD_INTERVAL_NANOS, () -> {
             if (isActingLeader()) {
                 references.loadPages(log.getLocalState().catalog());
@@ -315,8 +317,13 @@ public final class Coordinator implements Node, ClusterService {
         return references.isComplete(state)
                 && Stream.concat(
                                 references.listInputGroups(state).stream(),
-                                references.listDerivedGroups(state).stream())
+                                references.listDerivedGroups(state).stream().map(this::omitMissingBlobs))
                         .allMatch(catalog::isFullyReplicated);
+    }
+
+    /** A lost snapshot stays referenced until it is requested, and must not keep a drain from ending. */
+    private List<BlobRef> omitMissingBlobs(List<BlobRef> group) {
+        return group.stream().filter(blob -> !catalog.isMissing(blob)).toList();
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.HistoryFile;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.protocol.state.TickHistory;
 import io.tickgraph.protocol.state.TickSummary;
 import io.tickgraph.storage.BlobRef;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -38,14 +40,20 @@ final class HistoryMaintainer {
     private final CommitLog<ClusterState, Command> commitLog;
     private final LogBlobs blobs;
     private final long maxResidentBytes;
+    private final Predicate<BlobRef> isLost;
     private final Set<Long> busyRunIds = new HashSet<>();
 
     /** For each recomputation, the last lost blob that its ticks did not reproduce. */
     private final Map<Long, BlobRef> unreproducedBlobsByRun = new HashMap<>();
 
-    HistoryMaintainer(CommitLog<ClusterState, Command> commitLog, LogBlobs blobs, long maxResidentBytes) {
+    HistoryMaintainer(
+            CommitLog<ClusterState, Command> commitLog,
+            LogBlobs blobs,
+            long maxResidentBytes,
+            Predicate<BlobRef> isLost) {
         this.commitLog = commitLog;
         this.blobs = blobs;
+        this.isLost = isLost;
         this.maxResidentBytes = maxResidentBytes;
     }
 
@@ -59,7 +67,8 @@ final class HistoryMaintainer {
                 .toList();
         for (RunRecord run : candidates) {
             if (busyRunIds.size() < MAX_CONCURRENT_RUN_COUNT && busyRunIds.add(run.id())) {
-                state.findTarget(run).ifPresentOrElse(target -> compareTicks(run, target), () -> storeTicks(run));
+                state.findTarget(run)
+                        .ifPresentOrElse(target -> compareTicks(state, run, target), () -> storeTicks(run));
             }
         }
     }
@@ -106,7 +115,7 @@ final class HistoryMaintainer {
         }
     }
 
-    private void compareTicks(RunRecord run, RunRecord target) {
+    private void compareTicks(ClusterState state, RunRecord run, RunRecord target) {
         int firstTick = run.getHistory().getFirstResidentTick();
         int lastTick = run.lifecycle().isRetired()
                 ? run.getCommittedTick()
@@ -119,7 +128,7 @@ final class HistoryMaintainer {
             return;
         }
         if (!blobs.containsBlob(segment.blob())) {
-            handleMissingSegment(run, target, segment);
+            handleMissingSegment(state, run, target, segment);
             return;
         }
         blobs.<Command>readBlob(
@@ -135,16 +144,15 @@ final class HistoryMaintainer {
     /**
      * Encodes a lost blob again from the ticks of the recomputation {@code run}. Only the committed summaries give the
      * same SHA-256, so the next comparison finds the blob only if they were reproduced. That is impossible if the blob also
-     * had ticks that {@code run} does not execute; the hashes of the target's frontier then verify the result instead.
+     * had ticks that {@code run} does not execute.
      */
-    private void handleMissingSegment(RunRecord run, RunRecord target, TickHistory.Segment segment) {
+    private void handleMissingSegment(
+            ClusterState state, RunRecord run, RunRecord target, TickHistory.Segment segment) {
         int firstTick = run.getHistory().getFirstResidentTick();
         if (blobs.hasReachableCopy(segment.blob())) {
             finishRun(run, Optional.empty());
         } else if (segment.blob().equals(unreproducedBlobsByRun.get(run.id()))) {
-            Command command = new Command.CompareTicks(
-                    new Command.StoreTicks(run.id(), firstTick, List.of(segment)), OptionalInt.empty());
-            finishRun(run, Optional.of(command).filter(_ -> hasSameFrontier(run, target)));
+            finishRun(run, skipComparison(state, run, target, segment));
         } else {
             blobs.writeBlob(
                     () -> HistoryFile.encodeTicks(
@@ -157,6 +165,34 @@ final class HistoryMaintainer {
                         finishRun(run, Optional.empty());
                     });
         }
+    }
+
+    /**
+     * Returns the command that passes over a missing segment, or no value while it may yet be restored. Unless the hashes
+     * of the target's frontier verify the result instead, the command fails the recomputation {@code run}.
+     */
+    private Optional<Command> skipComparison(
+            ClusterState state, RunRecord run, RunRecord target, TickHistory.Segment segment) {
+        int firstTick = run.getHistory().getFirstResidentTick();
+        var replacement = new Command.StoreTicks(run.id(), firstTick, List.of(segment));
+        boolean isRestoration = run.submission().hasGoal(Submission.Goal.HISTORY)
+                && segment.lastTick() == run.getSpec().finalTick();
+        if (!isRestoration && (run.lifecycle().hasFailure() || hasSameFrontier(run, target))) {
+            return Optional.of(new Command.CompareTicks(replacement, OptionalInt.empty()));
+        }
+        boolean awaitsFrontier = run.submission().hasGoal(Submission.Goal.RECOVERY)
+                && !run.lifecycle().isRetired();
+        if (!isRestoration
+                && (awaitsFrontier || !isLost.test(segment.blob()) || HistoryRestoration.isPending(state, segment))) {
+            return Optional.empty();
+        }
+        return Optional.of(new Command.CompareTicks(
+                replacement,
+                OptionalInt.empty(),
+                "The recomputed ticks " + firstTick + " to " + segment.lastTick()
+                        + " cannot be verified: no process has the history blob sha256="
+                        + segment.blob().sha256()
+                        + ", and it could not be restored. Start a process that has a copy, or submit the run again."));
     }
 
     private static boolean hasSameFrontier(RunRecord run, RunRecord target) {

@@ -61,7 +61,10 @@ final class RunScheduler {
             if (run.isAwaitingSnapshot()
                     && !proposals.containsKey(admission)
                     && state.getRecomputations(run.id()).isEmpty()) {
-                proposeCommand(admission, Command.Recompute.createForSnapshot(run.id(), run.getCommittedTick()));
+                proposeCommand(
+                        admission,
+                        Command.Recompute.createForSnapshot(run.id(), run.getCommittedTick())
+                                .skipMissingSnapshots(run, services.blobs()::isMissing));
             }
         }
         Environment environment = services.environment();

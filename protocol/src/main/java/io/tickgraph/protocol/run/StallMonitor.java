@@ -5,7 +5,6 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.run.tick.RunUpdateProposer;
-import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.Frontier;
@@ -124,19 +123,11 @@ final class StallMonitor {
         }
     }
 
-    /** First drops the snapshots that were lost with the replicas, since a recomputation would start from them. */
     private void requestRecomputation() {
-        long runId = proposer.getRun().id();
-        for (Archive.Snapshot snapshot : proposer.getRun().archive().snapshots()) {
-            if (snapshot.shards().stream()
-                    .anyMatch(blob -> services.blobs().getHolderNames(blob).isEmpty())) {
-                proposeCommand(new Command.DropSnapshot(runId, snapshot.getTick()));
-                return;
-            }
-        }
-        proposeCommand(new Command.Recompute(
-                new Submission.Recomputation(runId, Submission.Goal.RECOVERY, 0),
-                proposer.getRun().getCommittedTick()));
+        RunRecord run = proposer.getRun();
+        var purpose = new Submission.Recomputation(run.id(), Submission.Goal.RECOVERY, 0);
+        proposeCommand(new Command.Recompute(purpose, run.getCommittedTick())
+                .skipMissingSnapshots(run, services.blobs()::isMissing));
     }
 
     private void proposeCommand(Command command) {

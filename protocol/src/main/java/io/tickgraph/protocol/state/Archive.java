@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +24,10 @@ public record Archive(List<Snapshot> snapshots, List<OutputPart> outputParts, in
     public record Snapshot(Frontier frontier, List<BlobRef> shards) {
         public int getTick() {
             return frontier.tick();
+        }
+
+        public boolean hasMissingBlob(Predicate<BlobRef> isMissing) {
+            return shards.stream().anyMatch(isMissing);
         }
     }
 
@@ -59,9 +64,13 @@ public record Archive(List<Snapshot> snapshots, List<OutputPart> outputParts, in
     }
 
     Archive removeSnapshot(int tick) {
+        return removeSnapshots(List.of(tick));
+    }
+
+    Archive removeSnapshots(List<Integer> ticks) {
         return new Archive(
                 snapshots.stream()
-                        .filter(snapshot -> snapshot.getTick() != tick)
+                        .filter(snapshot -> !ticks.contains(snapshot.getTick()))
                         .toList(),
                 outputParts,
                 sealedTick);

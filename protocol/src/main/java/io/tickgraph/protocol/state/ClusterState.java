@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * @param fenceSequence the sequence at which every key that is not in {@code fences} counts as fenced
  * @param nextRunId every lower id belongs to a run that exists or was deleted
  * @param runs ascending by id, including internal runs, but not those in {@code catalog}
- * @param formatVersion 0 until a command of format version 2 or later has been applied
+ * @param formatVersion the highest format version of the applied commands, with 0 for version 1
  * @param fences the most recently fenced keys, oldest first
  * @param auditLog the most recent entries, oldest first
  */
@@ -57,6 +57,11 @@ public record ClusterState(
         return formatVersion == 0;
     }
 
+    /** Returns whether all commands so far have format version 1 or 2, whose rules then apply. */
+    boolean isBeforeVersionThree() {
+        return formatVersion < 3;
+    }
+
     /** Returns the approximate encoded size of the runs. */
     public long estimateSizeBytes() {
         return runs.stream().mapToLong(RunRecord::estimateSizeBytes).sum();
@@ -80,6 +85,17 @@ public record ClusterState(
     /** Returns the internal runs, unfinished or failed, that recompute ticks of {@code runId}. */
     public List<RunRecord> getRecomputations(long runId) {
         return runs.stream().filter(run -> run.isRecomputationOf(runId)).toList();
+    }
+
+    /** Returns those with {@code goal}, and those of a snapshot at a fork's tick, from which the former may have to start. */
+    public List<RunRecord> getRecomputations(RunRecord target, Submission.Goal goal) {
+        return getRecomputations(target.id()).stream()
+                .filter(run -> run.submission().hasGoal(goal)
+                        || (run.submission().hasGoal(Submission.Goal.SNAPSHOT)
+                                && target.getSpec().listLineage().stream()
+                                        .anyMatch(spec -> spec.getForkTick()
+                                                == run.getSpec().finalTick())))
+                .toList();
     }
 
     public List<RunRecord> getLiveRuns() {

@@ -23,7 +23,11 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
     @Override
     public ClusterState apply(ClusterState previous, Command command) {
         ClusterState state = previous.incrementSequence(
-                command instanceof Command.FromVersionOne ? 0 : VersionedCodec.FORMAT_VERSION);
+                switch (command) {
+                    case Command.FromVersionOne _ -> 0;
+                    case Command.FromVersionTwo _ -> 2;
+                    default -> VersionedCodec.FORMAT_VERSION;
+                });
         if (previous.isVersionOne() && !state.isVersionOne()) {
             for (RunRecord run : previous.runs()) {
                 state = SuspectTick.markRelatives(state, run);
@@ -35,6 +39,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
     private static ClusterState applyCommand(ClusterState state, Command command) {
         return switch (command) {
             case Command.FromVersionOne(Command decoded) -> applyCommand(state, decoded);
+            case Command.FromVersionTwo(Command decoded) -> applyCommand(state, decoded);
             case Command.Fenced fenced ->
                 state.isFenced(fenced.readSequence(), fenced.keys()) ? state : applyCommand(state, fenced.command());
             case Command.RegisterGraph(GraphRecord graph) -> registerGraph(state, graph);
@@ -254,6 +259,10 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
     @Override
     public Command decodeCommand(byte[] encoded) {
         Command command = COMMAND_CODEC.decodeValue(encoded);
-        return VersionedCodec.isVersionOne(encoded) ? new Command.FromVersionOne(command) : command;
+        return switch (VersionedCodec.getVersion(encoded)) {
+            case 1 -> new Command.FromVersionOne(command);
+            case 2 -> new Command.FromVersionTwo(command);
+            default -> command;
+        };
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * An entry of the commit log. A command whose precondition does not hold changes nothing; the proposer reads the outcome
@@ -27,6 +28,10 @@ public sealed interface Command {
     /** A command that was decoded from format version 1, and must have the effect that it had when it was committed. */
     @StoredTag(1)
     record FromVersionOne(Command command) implements Command {}
+
+    /** The same, for format version 2. */
+    @StoredTag(0x7c1d52e2)
+    record FromVersionTwo(Command command) implements Command {}
 
     /** Deletes a graph that no run uses. */
     @StoredTag(0x151fd1a7)
@@ -76,9 +81,21 @@ public sealed interface Command {
         public static Recompute createForSnapshot(long runId, int tick) {
             return new Recompute(new Submission.Recomputation(runId, Submission.Goal.SNAPSHOT, 0), tick);
         }
+
+        /** Ignores the snapshots of {@code target} that lack a blob. They stay registered, since a holder may return. */
+        public Recompute skipMissingSnapshots(RunRecord target, Predicate<BlobRef> isMissing) {
+            List<Integer> missingTicks = target.archive().snapshots().stream()
+                    .filter(snapshot -> snapshot.hasMissingBlob(isMissing))
+                    .map(Archive.Snapshot::getTick)
+                    .toList();
+            return new Recompute(
+                    new Submission.Recomputation(
+                            target.id(), purpose.goal(), purpose.firstOutputTick(), purpose.isRetry(), missingTicks),
+                    tick);
+        }
     }
 
-    /** Unregisters a snapshot of which a blob is lost. */
+    /** Unregisters a snapshot that can be recomputed, to free its disk space. */
     @StoredTag(0xdbb56c19)
     record DropSnapshot(long runId, int tick) implements Command {}
 
@@ -94,9 +111,17 @@ public sealed interface Command {
     @StoredTag(3)
     record StoreTicks(long runId, int firstTick, List<TickHistory.Segment> segments) implements Command {}
 
-    /** Reports the comparison of a recomputation's first resident summaries with a segment of its target. */
+    /**
+     * Reports the comparison of a recomputation's first resident summaries with a segment of its target.
+     *
+     * @param failure why the summaries cannot be verified, which fails the recomputation; otherwise empty
+     */
     @StoredTag(4)
-    record CompareTicks(StoreTicks replacement, OptionalInt mismatchTick) implements Command {}
+    record CompareTicks(StoreTicks replacement, OptionalInt mismatchTick, String failure) implements Command {
+        public CompareTicks(StoreTicks replacement, OptionalInt mismatchTick) {
+            this(replacement, mismatchTick, "");
+        }
+    }
 
     /** Replaces by a durable page of the {@link RunCatalog} those runs that are unchanged since {@code readSequence}. */
     @StoredTag(5)

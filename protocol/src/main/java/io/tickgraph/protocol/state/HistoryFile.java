@@ -9,7 +9,8 @@ import java.util.List;
  * @param runId distinguishes runs with equal results, so that deleting one cannot collect a blob that another is storing
  */
 public record HistoryFile(TickHistory history, List<RunEvent> events, long runId) {
-    private static final VersionedCodec<HistoryFile> CODEC = new VersionedCodec<>(HistoryFile.class);
+    /** A lost blob is restored only from identical bytes, so this version changes only with this record's encoding. */
+    private static final VersionedCodec<HistoryFile> CODEC = new VersionedCodec<>(HistoryFile.class, 2);
 
     public static byte[] encodeTicks(long runId, List<TickSummary> ticks) {
         return CODEC.encodeCompressed(new HistoryFile(TickHistory.EMPTY.appendTicks(ticks), List.of(), runId));

@@ -17,19 +17,24 @@ final class Recomputations {
             return state;
         }
         boolean isForOutputs = purpose.goal() == Submission.Goal.OUTPUTS;
+        boolean isForSnapshot = !isForOutputs && purpose.goal() != Submission.Goal.HISTORY;
+        Archive available = target.archive().removeSnapshots(purpose.missingSnapshotTicks());
         boolean isStarted = state.getRecomputations(target.id()).stream()
                 .anyMatch(run ->
                         run.getSpec().finalTick() == tick && run.submission().hasGoal(purpose.goal()));
-        if (isStarted || (!isForOutputs && target.archive().findSnapshot(tick).isPresent())) {
+        if (isStarted || (isForSnapshot && available.findSnapshot(tick).isPresent())) {
             return state;
         }
         RunSpec spec = target.getSpec().getSpecAt(tick).truncateAfter(tick);
         int forkTick = spec.getForkTick();
         Optional<Archive.Snapshot> base =
-                target.archive().findLatestSnapshot(forkTick, (isForOutputs ? purpose.firstOutputTick() : tick) - 1);
+                available.findLatestSnapshot(forkTick, (isForSnapshot ? tick : purpose.firstOutputTick()) - 1);
         if (base.isEmpty() && forkTick >= 0) {
-            Submission.Goal goal = isForOutputs ? Submission.Goal.SNAPSHOT : purpose.goal();
-            return startRecomputation(state, new Submission.Recomputation(target.id(), goal, 0), forkTick);
+            Submission.Goal goal = isForSnapshot ? purpose.goal() : Submission.Goal.SNAPSHOT;
+            return startRecomputation(
+                    state,
+                    new Submission.Recomputation(target.id(), goal, 0, false, purpose.missingSnapshotTicks()),
+                    forkTick);
         }
         var progress = new Progress(
                 target.progress()
@@ -81,6 +86,9 @@ final class Recomputations {
             return state;
         }
         RunRecord run = Offloading.storeTicks(original, replacement);
+        if (!comparison.failure().isEmpty() && !run.lifecycle().hasFailure()) {
+            run = RunUpdates.retireRun(run, run.lifecycle().withFailure(comparison.failure()));
+        }
         if (comparison.mismatchTick().isEmpty()) {
             return applyRetirement(state.putRun(run), run.id());
         }
@@ -106,7 +114,7 @@ final class Recomputations {
                     ? deliverFailure(state, run, target, mismatchTick)
                     : startRecomputation(
                             state.removeRun(run.id()),
-                            new Submission.Recomputation(target.id(), purpose.goal(), purpose.firstOutputTick(), true),
+                            purpose.createRetry(),
                             run.getSpec().finalTick());
         }
         int tick = run.getSpec().finalTick();
@@ -115,7 +123,7 @@ final class Recomputations {
             target = target.withArchive(target.archive()
                     .replaceOutputs(
                             purpose.firstOutputTick(), tick, run.archive().outputParts()));
-        } else if (snapshot.isPresent()) {
+        } else if (snapshot.isPresent() && purpose.goal() != Submission.Goal.HISTORY) {
             target = target.withArchive(target.archive().addSnapshot(snapshot.get(), target.getSpec()));
             if (target.isAwaitingSnapshot() && target.getCommittedTick() == tick) {
                 target = target.withProgress(target.progress().withFrontier(snapshot.map(Archive.Snapshot::frontier)));
@@ -135,6 +143,10 @@ final class Recomputations {
         }
         ClusterState marked = state.putRun(
                 run.withLifecycle(run.lifecycle().withFailure(reason)).withArchive(Archive.EMPTY));
+        boolean isRequired = run.submission().hasGoal(Submission.Goal.RECOVERY) || target.isAwaitingSnapshot();
+        if (mismatchTick.isEmpty() && !isRequired && !state.isBeforeVersionThree()) {
+            return marked; // The target can continue, and nothing contradicts its ticks.
+        }
         RunRecord markedTarget = target.withLifecycle(lifecycle);
         return lifecycle.phase().isTerminal() && !target.isInternal()
                 ? SuspectTick.markRelatives(marked.putRun(markedTarget), markedTarget)

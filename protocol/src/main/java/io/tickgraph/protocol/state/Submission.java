@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.state;
 
 import io.tickgraph.storage.StoredTag;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -28,12 +29,19 @@ public record Submission(
     /**
      * The purpose of a run that repeats committed ticks of run {@code targetRunId}.
      *
-     * @param firstOutputTick for {@code OUTPUTS}, the first tick whose rows are regenerated
+     * @param firstOutputTick for {@code OUTPUTS}, the first tick whose rows are regenerated; for {@code HISTORY}, the
+     *     first tick of the blob
      * @param isRetry whether an earlier attempt failed
+     * @param missingSnapshotTicks the target's snapshots that count as absent, because a blob had no live holder
      */
-    public record Recomputation(long targetRunId, Goal goal, int firstOutputTick, boolean isRetry) {
+    public record Recomputation(
+            long targetRunId, Goal goal, int firstOutputTick, boolean isRetry, List<Integer> missingSnapshotTicks) {
         public Recomputation(long targetRunId, Goal goal, int firstOutputTick) {
-            this(targetRunId, goal, firstOutputTick, false);
+            this(targetRunId, goal, firstOutputTick, false, List.of());
+        }
+
+        Recomputation createRetry() {
+            return new Recomputation(targetRunId, goal, firstOutputTick, true, missingSnapshotTicks);
         }
     }
 
@@ -47,7 +55,11 @@ public record Submission(
         RECOVERY,
         /** Output parts that replace lost ones. */
         @StoredTag(0x5b0df828)
-        OUTPUTS
+        OUTPUTS,
+
+        /** The tick summaries of a lost history blob. */
+        @StoredTag(1)
+        HISTORY
     }
 
     /** Returns the number of machines on which a tick must be durable before it is committed. */

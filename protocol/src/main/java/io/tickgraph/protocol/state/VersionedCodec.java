@@ -12,12 +12,18 @@ import java.util.zip.InflaterInputStream;
 
 /** The stored form of states, commands and histories: one byte with the format version, then the record. */
 final class VersionedCodec<T> {
-    static final byte FORMAT_VERSION = 2;
+    static final byte FORMAT_VERSION = 3;
 
     private final String typeName;
+    private final byte writtenVersion;
     private final RecordCodec<T> codec;
 
     VersionedCodec(Class<T> type) {
+        this(type, FORMAT_VERSION);
+    }
+
+    VersionedCodec(Class<T> type, int writtenVersion) {
+        this.writtenVersion = (byte) writtenVersion;
         typeName = type.getSimpleName();
         codec = RecordCodec.createForStorage(type);
     }
@@ -25,7 +31,7 @@ final class VersionedCodec<T> {
     byte[] encodeValue(T value) {
         byte[] body = codec.encode(value);
         return ByteBuffer.allocate(body.length + 1)
-                .put(FORMAT_VERSION)
+                .put(writtenVersion)
                 .put(body)
                 .array();
     }
@@ -39,8 +45,8 @@ final class VersionedCodec<T> {
         return codec.decodeSegments(ByteBuffer.wrap(encoded).position(1));
     }
 
-    static boolean isVersionOne(byte[] encoded) {
-        return encoded[0] == 1;
+    static int getVersion(byte[] encoded) {
+        return encoded[0];
     }
 
     /** Returns the form for blobs. Its first byte, that of a zlib stream, is no format version. */
@@ -57,7 +63,7 @@ final class VersionedCodec<T> {
 
     /** Also decodes the blobs of format version 1, which are not compressed. */
     T decodeCompressed(byte[] encoded) {
-        if (isVersionOne(encoded)) {
+        if (getVersion(encoded) == 1) {
             return decodeValue(encoded);
         }
         try (var decompressor = new InflaterInputStream(new ByteArrayInputStream(encoded))) {

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterStateMachineTest {
     private final StateFixture fixture = new StateFixture();
@@ -182,6 +184,44 @@ class ClusterStateMachineTest {
         assertEquals(List.of(), getRun().archive().snapshots());
         fixture.finishRecomputation(runId, Integer.MAX_VALUE);
         assertTrue(getRun().archive().findSnapshot(5).isPresent());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SNAPSHOT, RUNNING", "OUTPUTS, RUNNING", "HISTORY, RUNNING", "RECOVERY, FAILED"})
+    void failedRecomputationFailsOnlyATargetThatCannotContinue(Submission.Goal goal, RunState expectedState) {
+        fixture.updateRun(runId, createCommit(0, 8));
+        failRecomputationTwice(new Submission.Recomputation(runId, goal, 0));
+        assertLifecycle(expectedState, OptionalInt.empty());
+    }
+
+    @Test
+    void failedRecomputationFailsTheForkThatAwaitsIt() {
+        fixture.updateRun(runId, createCommit(0, 8));
+        long forkId = forkRun(runId, 5);
+        failRecomputationTwice(new Submission.Recomputation(forkId, Submission.Goal.SNAPSHOT, 0));
+        assertEquals("killed", fixture.getRun(forkId).lifecycle().failure());
+        assertLifecycle(RunState.RUNNING, OptionalInt.empty());
+    }
+
+    /** Coordinators replay the log from different snapshots, and must reach the same state. */
+    @Test
+    void failedExportInFormatVersionTwoKeepsItsEffect() {
+        var stored = new StateFixture(2);
+        long targetId = stored.startNewRun();
+        stored.updateRun(targetId, createCommit(0, 8));
+        failRecomputationTwice(stored, new Submission.Recomputation(targetId, Submission.Goal.SNAPSHOT, 0));
+        assertEquals(RunState.FAILED, stored.getRun(targetId).lifecycle().getState());
+    }
+
+    private void failRecomputationTwice(Submission.Recomputation purpose) {
+        failRecomputationTwice(fixture, purpose);
+    }
+
+    private static void failRecomputationTwice(StateFixture cluster, Submission.Recomputation purpose) {
+        cluster.applyCommand(new Command.Recompute(purpose, 5));
+        for (int attempt = 0; attempt < 2; attempt++) {
+            cluster.updateRun(cluster.startRun(cluster.state.nextRunId() - 1), new RunChange.Fail("killed"));
+        }
     }
 
     @Test

@@ -16,21 +16,33 @@ public final class StateFixture {
 
     public ClusterState state = ClusterState.INITIAL;
 
+    private final int entryVersion;
+
     public StateFixture() {
+        this(VersionedCodec.FORMAT_VERSION);
+    }
+
+    /** {@link #applyCommand} gives its entries the format version {@code entryVersion}. */
+    StateFixture(int entryVersion) {
+        this.entryVersion = entryVersion;
         applyCommand(new Command.RegisterGraph(
                 new GraphRecord("graph", "{}", List.of(new BlobRef("0".repeat(64), 1)))));
     }
 
     /** Applies {@code command} twice, as the commit log may. */
     public void applyCommand(Command command) {
-        Command decoded = MACHINE.decodeCommand(MACHINE.encodeCommand(command));
-        state = MACHINE.apply(MACHINE.apply(state, decoded), decoded);
+        applyWithVersion(entryVersion, command);
+        applyWithVersion(entryVersion, command);
     }
 
-    /** Applies {@code command} as an entry of format version 1. */
     void applyVersionOne(Command command) {
+        applyWithVersion(1, command);
+    }
+
+    /** Applies {@code command} as an entry of {@code formatVersion}. */
+    private void applyWithVersion(int formatVersion, Command command) {
         byte[] encoded = MACHINE.encodeCommand(command);
-        encoded[0] = 1;
+        encoded[0] = (byte) formatVersion;
         state = MACHINE.apply(state, MACHINE.decodeCommand(encoded));
     }
 

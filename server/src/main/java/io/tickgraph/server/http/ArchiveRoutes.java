@@ -16,6 +16,7 @@ import io.tickgraph.server.api.SnapshotStatus;
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Lists the blobs of snapshots and outputs. The leader recomputes lost blobs, so clients poll until they are ready. */
 final class ArchiveRoutes {
@@ -38,12 +39,12 @@ final class ArchiveRoutes {
         ClusterState state = cluster.readState();
         RunRecord run = runs.requireRun(state, Requests.parseRunId(context));
         int tick = Requests.requireCommittedTick(run, Requests.parseLong("tick", context.pathParam("tick")));
+        Set<BlobRef> missingBlobs = Set.copyOf(blobs.findMissing(run.archive().snapshots().stream()
+                .flatMap(snapshot -> snapshot.shards().stream())
+                .toList()));
         Archive.Snapshot snapshot = run.archive().findSnapshot(tick).orElse(null);
-        if (snapshot != null) {
-            String reason = describeMissing(snapshot.shards());
-            return reason.isEmpty()
-                    ? new SnapshotStatus(tick, true, tick, "", snapshot.shards())
-                    : createPending(tick, -1, reason);
+        if (snapshot != null && !snapshot.hasMissingBlob(missingBlobs::contains)) {
+            return new SnapshotStatus(tick, true, tick, "", snapshot.shards());
         }
         Lifecycle lifecycle = run.lifecycle();
         if (tick == run.getSpec().finalTick() && lifecycle.isLive() && lifecycle.getState() != RunState.PAUSED) {
@@ -51,14 +52,21 @@ final class ArchiveRoutes {
         }
         ClusterState started = findRecomputation(state, run, tick).isPresent()
                 ? state
-                : cluster.proposeCommand(
-                        runs.prependRestoration(state, run.id(), Command.Recompute.createForSnapshot(run.id(), tick)));
+                : cluster.proposeCommand(runs.prependRestoration(
+                        state,
+                        run.id(),
+                        Command.Recompute.createForSnapshot(run.id(), tick)
+                                .skipMissingSnapshots(run, missingBlobs::contains)));
         // A recomputation that this request has created is queued only for a moment.
         boolean isNew = started.sequence() > state.sequence();
+        String missingReason = snapshot == null ? "" : describeMissing(snapshot.shards());
         return findRecomputation(started, run, tick)
                 .map(RunViews.createRunDescriber(cluster, started))
-                .map(internal -> createPending(tick, internal.committedTick(), isNew ? "" : internal.reason()))
-                .orElseGet(() -> createPending(tick, -1, ""));
+                .map(internal -> createPending(
+                        tick,
+                        internal.committedTick(),
+                        isNew || !missingReason.isEmpty() ? missingReason : internal.reason()))
+                .orElseGet(() -> createPending(tick, -1, missingReason));
     }
 
     private OutputStatus listOutputs(Context context) {
@@ -77,7 +85,7 @@ final class ArchiveRoutes {
             throw new FailedDependencyResponse(reason + ", and the outputs of a failed run are not recomputed");
         }
         if (!isReady) {
-            state.getRecomputations(run.id()).forEach(ArchiveRoutes::checkNotFailed);
+            state.getRecomputations(run, Submission.Goal.OUTPUTS).forEach(ArchiveRoutes::checkNotFailed);
         }
         return new OutputStatus(isReady, reason, Math.min(run.getOutputTick(), run.getLastTrustedTick()), parts);
     }
