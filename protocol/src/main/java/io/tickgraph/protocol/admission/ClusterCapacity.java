@@ -118,6 +118,11 @@ final class ClusterCapacity {
 
     /** Says why the machines could not hold {@code run} even if they were idle. */
     Optional<String> describeExcess(RunRecord run) {
+        return describeExcess(run, 0);
+    }
+
+    /** The same, after the deletion of {@code evictableBytes} of blobs. */
+    Optional<String> describeExcess(RunRecord run, long evictableBytes) {
         RunSpec spec = run.getSpec();
         long shardBytes = Arrays.stream(spec.memoryBytes()).max().orElse(0);
         long workerBytes =
@@ -125,7 +130,9 @@ final class ClusterCapacity {
         return describeExcess("memory", spec.getRequiredMemoryBytes(), memoryBytes)
                 .or(() -> describeExcess("memory on one worker", shardBytes, workerBytes))
                 .or(() -> describeExcess(
-                        "disk", spec.sumStateBytes() * run.submission().getRequiredCopyCount(), diskBytes))
+                        "disk",
+                        spec.sumStateBytes() * run.submission().getRequiredCopyCount(),
+                        diskBytes + evictableBytes))
                 .or(() -> Optional.of("its shards do not fit into the memory of the individual workers")
                         .filter(_ ->
                                 !hasExecutorCapacity(spec, machines.stream().mapToLong(Machine::memoryBytes))))

@@ -55,14 +55,13 @@ public final class OvercommitResolver {
         return timers.hasSuspensionWithin(STALL_TIMEOUT_NANOS) || capacity.machines.isEmpty()
                 ? Optional.empty()
                 : resolveMemoryStall()
-                        .or(() -> SnapshotEviction.planEviction(state, capacity, timers))
+                        .or(() -> new SnapshotEviction(state, capacity, timers)
+                                .planEviction(listStalledRuns(Stall.Resource.DISK)))
                         .or(this::resolveDiskExcess);
     }
 
     private Optional<Command> resolveMemoryStall() {
-        List<RunRecord> stalledRuns = activeRuns.stream()
-                .filter(run -> isStalled(run, Stall.Resource.MEMORY))
-                .toList();
+        List<RunRecord> stalledRuns = listStalledRuns(Stall.Resource.MEMORY);
         if (stalledRuns.isEmpty()
                 || capacity.describeExcess(stalledRuns.getFirst()).isPresent()) {
             return Optional.empty();
@@ -101,7 +100,8 @@ public final class OvercommitResolver {
                                     run.activity().workerNames(),
                                     other.activity().workerNames()))
                     .toList();
-            if (Preemption.isCheapToRecompute(run)
+            if (!timers.isEvictionPending()
+                    && Preemption.isCheapToRecompute(run)
                     && capacity.measureDiskBytes(run) > MIN_EXCESS_BYTES
                     && neighbours.stream().anyMatch(other -> isStalled(other, Stall.Resource.DISK))) {
                 return Optional.of(suspendForDisk(run, Lifecycle.Suspension.REPLICAS));
@@ -139,6 +139,10 @@ public final class OvercommitResolver {
     private boolean hasRecovery(RunRecord run) {
         return state.getRecomputations(run.id()).stream()
                 .anyMatch(other -> other.submission().hasGoal(Submission.Goal.RECOVERY));
+    }
+
+    private List<RunRecord> listStalledRuns(Stall.Resource resource) {
+        return activeRuns.stream().filter(run -> isStalled(run, resource)).toList();
     }
 
     private boolean isStalled(RunRecord run, Stall.Resource resource) {

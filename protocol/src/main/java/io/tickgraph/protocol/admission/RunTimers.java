@@ -6,6 +6,7 @@ import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.RunRecord;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 
 /** The soft state of admission: how long each run has been stalled, and when one was last suspended for another's stall. */
@@ -19,9 +20,13 @@ public final class RunTimers {
     /** A blob that loses its reference before the collector has seen that reference is kept for an hour. */
     private static final long REFERENCE_SCAN_NANOS = 5 * SECOND_NANOS;
 
+    /** The time in which the blobs of dropped snapshots are usually deleted, and the heartbeats show that. */
+    private static final long EVICTION_DELAY_NANOS = 10 * SECOND_NANOS;
+
     private final Map<Long, Long> suspensionNanosByRun = new HashMap<>();
     private final Map<Long, Long> snapshotDeadlinesByRun = new HashMap<>();
     private Map<Long, Long> stallStartNanosByRun = Map.of();
+    private OptionalLong evictionNanos = OptionalLong.empty();
     private long nowNanos;
 
     public void advanceTime(ClusterState state, long newNanos) {
@@ -39,6 +44,14 @@ public final class RunTimers {
                     .ifPresent(purpose -> snapshotDeadlinesByRun.put(purpose.targetRunId(), nowNanos + DOWNLOAD_NANOS));
         }
         snapshotDeadlinesByRun.values().removeIf(deadlineNanos -> nowNanos - deadlineNanos > 0);
+    }
+
+    void recordEviction() {
+        evictionNanos = OptionalLong.of(nowNanos);
+    }
+
+    boolean isEvictionPending() {
+        return evictionNanos.isPresent() && nowNanos - evictionNanos.getAsLong() < EVICTION_DELAY_NANOS;
     }
 
     boolean retainsSnapshots(RunRecord run) {

@@ -6,50 +6,85 @@ import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.storage.BlobRef;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
-/** Under disk pressure, drops the snapshots of finished runs that are cheap to recompute. */
-final class SnapshotEviction {
+/** Under disk pressure, drops the final snapshots of finished runs that are cheap to recompute, the oldest first. */
+record SnapshotEviction(ClusterState state, ClusterCapacity capacity, RunTimers timers) {
+    /** Smaller snapshots are dropped only for a run that is already stalled. */
     private static final long MIN_SNAPSHOT_BYTES = 16L << 20;
 
     /** Snapshots that would add less than this fraction to the free space are not the cause of the pressure. */
     private static final double MIN_GAIN_FRACTION = 0.1;
 
-    private SnapshotEviction() {}
+    /** {@code freedBytes} counts all copies. */
+    private record Candidate(Command drop, long freedBytes) {}
 
-    static Optional<Command> planEviction(ClusterState state, ClusterCapacity capacity, RunTimers timers) {
+    /**
+     * The caller must propose the result, because the timers record it.
+     *
+     * @param stalledRuns the runs that have lacked disk for some time
+     */
+    Optional<Command> planEviction(List<RunRecord> stalledRuns) {
+        if (timers.isEvictionPending()) {
+            return Optional.empty();
+        }
         long freeBytes =
                 capacity.machines.stream().mapToLong(Machine::freeDiskBytes).sum();
+        List<Candidate> candidates = state.runs().stream()
+                .flatMap(run -> findCandidate(run, stalledRuns.isEmpty() ? MIN_SNAPSHOT_BYTES : 0).stream())
+                .toList();
+        long evictableBytes =
+                candidates.stream().mapToLong(Candidate::freedBytes).sum();
+        long minGainBytes = (long) (MIN_GAIN_FRACTION * freeBytes);
         // The unfinished runs should be able to double their files, and the largest waiting one to start.
-        long requiredBytes = capacity.diskBytes
-                - freeBytes
-                + state.runs().stream()
-                        .filter(run -> QueueOrder.isWaiting(run)
-                                && capacity.describeExcess(run).isEmpty())
-                        .mapToLong(run -> run.getSpec().estimateDiskBytes() * capacity.getCopyCount(run))
-                        .max()
-                        .orElse(0);
+        long waitingBytes = state.runs().stream()
+                .filter(run -> QueueOrder.isWaiting(run)
+                        && capacity.describeExcess(run, evictableBytes).isEmpty())
+                .mapToLong(run -> run.getSpec().estimateDiskBytes() * capacity.getCopyCount(run))
+                .max()
+                .orElse(0);
+        long excessBytes = capacity.diskBytes - freeBytes + waitingBytes - freeBytes;
+        // A stall shows that the free space does not suffice, whatever the estimates say.
+        long stalledBytes = stalledRuns.stream()
+                .filter(run -> capacity.describeExcess(run, evictableBytes).isEmpty())
+                .mapToLong(run -> Math.max(minGainBytes + 1, computeReplicaBytes(run)))
+                .max()
+                .orElse(0);
         var drops = new ArrayList<Command>();
-        long droppedBytes = 0;
-        for (RunRecord run : state.runs()) {
-            if (freeBytes + droppedBytes < requiredBytes && isEvictable(state, run) && !timers.retainsSnapshots(run)) {
-                for (Archive.Snapshot snapshot : run.archive().snapshots()) {
-                    long sizeBytes = snapshot.shards().stream()
-                            .mapToLong(BlobRef::sizeBytes)
-                            .sum();
-                    if (sizeBytes >= MIN_SNAPSHOT_BYTES
-                            && snapshot.getTick() == run.getSpec().finalTick()) {
-                        drops.add(new Command.DropSnapshot(run.id(), snapshot.getTick()));
-                        droppedBytes += sizeBytes * capacity.getCopyCount(run);
-                    }
-                }
+        long freedBytes = 0;
+        for (Candidate candidate : candidates) {
+            if (freedBytes < Math.max(excessBytes, stalledBytes)) {
+                drops.add(candidate.drop());
+                freedBytes += candidate.freedBytes();
             }
         }
-        return droppedBytes > MIN_GAIN_FRACTION * freeBytes ? Optional.of(new Command.Batch(drops)) : Optional.empty();
+        if (freedBytes <= minGainBytes) {
+            return Optional.empty();
+        }
+        timers.recordEviction();
+        return Optional.of(new Command.Batch(drops));
     }
 
-    /** A run without a traffic estimate may be from release 0.1.0, whose rules this one cannot always repeat. */
-    private static boolean isEvictable(ClusterState state, RunRecord run) {
-        return run.getSpec().maxTrafficBytes() > 0 && Preemption.isCheapToRecompute(run) && state.isSettled(run);
+    private long computeReplicaBytes(RunRecord run) {
+        return capacity.getCopyCount(run)
+                * IntStream.range(0, run.getSpec().getShardCount())
+                        .mapToLong(run.getSpec()::getReplicaDiskBytes)
+                        .sum();
+    }
+
+    private Optional<Candidate> findCandidate(RunRecord run, long minSizeBytes) {
+        Archive.Snapshot snapshot =
+                run.archive().findSnapshot(run.getSpec().finalTick()).orElse(null);
+        if (snapshot == null || timers.retainsSnapshots(run)) {
+            return Optional.empty();
+        }
+        long sizeBytes =
+                snapshot.shards().stream().mapToLong(BlobRef::sizeBytes).sum();
+        return sizeBytes >= minSizeBytes && state.isSettled(run) && Preemption.isCheapToRecompute(run)
+                ? Optional.of(new Candidate(
+                        new Command.DropSnapshot(run.id(), snapshot.getTick()), sizeBytes * capacity.getCopyCount(run)))
+                : Optional.empty();
     }
 }

@@ -4,6 +4,7 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.WorkerCapacity;
 import io.tickgraph.protocol.directory.WorkerView;
@@ -29,6 +30,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One machine with 4 run slots, 100 MiB of memory and 1,000 MiB of disk. */
 class AdmissionTest {
@@ -37,6 +40,7 @@ class AdmissionTest {
     private final StateFixture fixture = new StateFixture();
     private final RunTimers timers = new RunTimers();
     private final Map<Long, Long> diskBytesByRun = new TreeMap<>();
+    private int scenarioVersion = ScenarioHistory.CURRENT_VERSION;
     private long otherDiskBytes;
     private long nowNanos;
 
@@ -264,17 +268,7 @@ class AdmissionTest {
 
     @Test
     void dropsFinalSnapshotOfAFinishedRunOnlyUnderDiskPressure() {
-        long finishedId = submitRun("", Priority.NORMAL, 1, 300);
-        scheduleRuns();
-        otherDiskBytes = 300 * MIB;
-        var commit = (RunChange.Commit) StateFixture.createCommit(0, 10);
-        var snapshot = new Archive.Snapshot(commit.frontier(), List.of(new BlobRef("1".repeat(64), otherDiskBytes)));
-        fixture.updateRun(
-                finishedId,
-                commit,
-                new RunChange.Complete(),
-                new RunChange.AddSnapshot(snapshot),
-                new RunChange.Retire());
+        long finishedId = finishRun(300, new RunChange.Retire());
         long runId = submitRun(1);
         scheduleRuns();
         for (long sizeMib : new long[] {300, 400}) {
@@ -283,6 +277,79 @@ class AdmissionTest {
             resolveOvercommitAfter(1);
         }
         assertEquals(List.of(), fixture.getRun(finishedId).archive().snapshots());
+    }
+
+    /** The free space exceeds the run's estimate, and each snapshot is too small to be dropped without a stall. */
+    @Test
+    void dropsSnapshotsUntilAStalledRunResumes() {
+        IntStream.range(0, 60).forEach(_ -> finishRun(10, new RunChange.Retire()));
+        long runId = submitRun("", Priority.NORMAL, 1, 20);
+        scheduleRuns();
+        resolveOvercommitAfter(20);
+        assertEquals(60, countSnapshots());
+        stallRun(runId, Stall.Resource.DISK);
+        resolveOvercommitAfter(0);
+        resolveOvercommitAfter(6);
+        assertEquals(51, countSnapshots(), "The run's replicas need 89 MiB");
+        resolveOvercommitAfter(1);
+        assertEquals(51, countSnapshots());
+        resolveOvercommitAfter(10);
+        assertEquals(42, countSnapshots());
+        fixture.updateRun(runId, new RunChange.SetStall(Optional.empty()));
+        resolveOvercommitAfter(20);
+        assertEquals(42, countSnapshots());
+    }
+
+    @Test
+    void dropsSnapshotsForAWaitingRunWhoseStateExceedsTheFreeSpace() {
+        finishRun(900, new RunChange.Retire());
+        submitRun(1);
+        scheduleRuns();
+        submitRun("", Priority.NORMAL, 1, 200);
+        resolveOvercommitAfter(20);
+        assertEquals(0, countSnapshots());
+    }
+
+    @Test
+    void keepsSnapshotsThatThisReleaseMayNotReproduce() {
+        finishRun(300, new RunChange.ReportFault(5, "A replay differs"));
+        scenarioVersion = ScenarioHistory.CURRENT_VERSION - 1;
+        long storedId = finishRun(300, new RunChange.Retire());
+        scenarioVersion = ScenarioHistory.CURRENT_VERSION;
+        long forkId = fixture.startRun(fixture.submitRun(Optional.of(new Command.ForkPoint(storedId, 10))));
+        fixture.updateRun(forkId, new RunChange.Complete(), new RunChange.Retire());
+        long runId = submitRun("", Priority.NORMAL, 1, 150);
+        scheduleRuns();
+        stallRun(runId, Stall.Resource.DISK);
+        IntStream.range(0, 3).forEach(_ -> resolveOvercommitAfter(20));
+        assertEquals(3, countSnapshots());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, REPLICAS", "1, NONE"})
+    void discardsReplicasForAHigherPriorityOnlyUnderCurrentRules(int versionAge, Lifecycle.Suspension expected) {
+        scenarioVersion -= versionAge;
+        long runId = submitRun("", Priority.NORMAL, 1, 300);
+        scheduleRuns();
+        fixture.updateRun(runId, StateFixture.createCommit(0, 3));
+        diskBytesByRun.put(runId, 600 * MIB);
+        submitRun("", Priority.HIGH, 1, 300);
+        scheduleRuns();
+        assertEquals(expected, getSuspension(runId));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, REPLICAS", "1, EXECUTORS"})
+    void discardsReplicasForAStalledRunOnlyUnderCurrentRules(int versionAge, Lifecycle.Suspension expected) {
+        scenarioVersion -= versionAge;
+        long runId = submitRun(1);
+        long stalledId = submitRun("", Priority.NORMAL, 1, 100);
+        scheduleRuns();
+        fixture.updateRun(runId, StateFixture.createCommit(0, 3));
+        diskBytesByRun.put(runId, 900 * MIB);
+        stallRun(stalledId, Stall.Resource.DISK);
+        IntStream.range(0, 3).forEach(_ -> resolveOvercommitAfter(6));
+        assertEquals(expected, getSuspension(runId));
     }
 
     @Test
@@ -299,6 +366,23 @@ class AdmissionTest {
         assertActiveRuns(2);
     }
 
+    /** Completes a run whose final snapshot has {@code sizeMib}, and retires it with {@code retirement}. */
+    private long finishRun(long sizeMib, RunChange retirement) {
+        long runId = submitRun("", Priority.NORMAL, 1, sizeMib);
+        scheduleRuns();
+        otherDiskBytes += sizeMib * MIB;
+        var commit = (RunChange.Commit) StateFixture.createCommit(0, 10);
+        var snapshot = new Archive.Snapshot(commit.frontier(), List.of(new BlobRef("1".repeat(64), sizeMib * MIB)));
+        fixture.updateRun(runId, commit, new RunChange.Complete(), new RunChange.AddSnapshot(snapshot), retirement);
+        return runId;
+    }
+
+    private int countSnapshots() {
+        return fixture.state.runs().stream()
+                .mapToInt(run -> run.archive().snapshots().size())
+                .sum();
+    }
+
     private long submitRun(long memoryMib) {
         return submitRun("", Priority.NORMAL, memoryMib, 0);
     }
@@ -307,7 +391,7 @@ class AdmissionTest {
         long runId = fixture.state.nextRunId();
         var spec = new RunSpec(
                 "graph",
-                "{}",
+                "{\"ancestors\":[{\"format_version\":0}],\"format_version\":" + scenarioVersion + "}",
                 Optional.empty(),
                 new byte[0],
                 10,

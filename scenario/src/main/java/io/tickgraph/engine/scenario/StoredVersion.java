@@ -1,0 +1,31 @@
+package io.tickgraph.engine.scenario;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import io.tickgraph.api.ScenarioHistory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** Reads the version of a stored scenario without parsing its model, which may contain megabytes of tables. */
+public final class StoredVersion {
+    private static final JsonFactory FACTORY = new JsonFactory();
+
+    private StoredVersion() {}
+
+    /** Returns whether {@code scenarioJson}, a result of {@link Scenario#toJson}, has the rules of this release. */
+    public static boolean isCurrent(String scenarioJson) {
+        try (JsonParser parser = FACTORY.createParser(scenarioJson)) {
+            parser.nextToken();
+            for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+                parser.nextToken();
+                if (key.equals("format_version")) {
+                    return parser.getLongValue() == ScenarioHistory.CURRENT_VERSION;
+                }
+                parser.skipChildren();
+            }
+            return true; // As in StoredHistory, a scenario without the key is that of a new run.
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}
