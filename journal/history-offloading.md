@@ -42,7 +42,8 @@ one by one.
 - Equal runs wrote equal blobs, so deleting one could have collected the blob that another was about to reference. Found by reasoning; the run id
   is now part of the content.
 - One of 3,000 seeds lost a segment for good. It emptied three coordinators' disks while there was no leader, which Raft's own log would not
-  survive either, but the simulated log always does. The model now keeps the segments in that case too. The trace also showed a real gap: a
+  survive either, but the simulated log always does. The model was changed to keep the segments in that case too, which weakened the test and
+  was [reverted](lost-blobs.md#the-simulated-disk-loss). The trace also showed a real gap: a
   coordinator with an empty disk voted before it had the blobs. It now fetches them first, and gives up after 30 s without progress.
 - With the log fixed, the sweep failed in the client, which asked for 4,096 ticks of 2,000 counters in each of 32 threads.
 
