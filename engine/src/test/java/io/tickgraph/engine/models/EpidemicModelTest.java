@@ -432,7 +432,7 @@ class EpidemicModelTest extends ModelTestBase {
             interventions=[{type='closure', start=2020-03-01}]        | requires model.start_date
             start_date='2020-02-30'                                   | found '2020-02-30'
             schedules=[{layers='home'}]                               | at least one of the keys
-            schedules=[{series="tick;factor\\n1;0,5"}]                 | line 2: expected 1 comma-separated fields
+            schedules=[{series="tick,factor\\n1,0,5"}]                 | line 2: expected 2 comma-separated fields
             schedules=[{series="tick,factor\\n1,NA"}]                  | line 2: expected a number
             schedules=[{series="tick,factor\\n1,1\\n1,2"}]              | line 3: an earlier row has the same tick
             schedules=[{by='sex', series="tick,factor,sex\\n1,1,x"}]   | 'x' is no value of the attribute 'sex'

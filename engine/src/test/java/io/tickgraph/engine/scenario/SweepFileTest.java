@@ -115,6 +115,7 @@ class SweepFileTest {
     @CsvSource(delimiter = '|', textBlock = """
             model.a;model.b~1.200;1 | samples.csv:2: the point in '1.200' could be a thousands separator
             model.a,model.b~1       | samples.csv: line 2: expected 2 comma-separated fields
+            model.a,model.b~1,      | samples.csv:2: a field is empty
             model.a,model.a~1,2     | two columns are named 'model.a'
             a,b~1,2                 | samples.csv: expected a header with key paths
             """)

@@ -100,7 +100,7 @@ record Demography(
                 CurrentAge.parseInitialAge(
                         stage.model(), configuration.builder().getGraph()),
                 stage.calendar().getTicksPerYear(),
-                LifeTable.parseMortality(table, stage.attributes()),
+                LifeTable.parseMortality(configuration, table),
                 parseStates(table, stage),
                 birthDelay,
                 declarations.declareField(BIRTH_TICK_NAME, FieldType.INT32),

@@ -76,7 +76,7 @@ record Restrictions(
                 byMembershipBit.toArray(Restriction[]::new),
                 ExposureFormat.selectFormat(configuration),
                 TickCache.indexByTick(recipientClosures.toArray(Restriction[]::new), Restriction::activity),
-                Schedules.parseSchedules(stage));
+                Schedules.parseSchedules(configuration));
     }
 
     /** Returns the closures with a threshold by group, and those for which no membership bit is left. */

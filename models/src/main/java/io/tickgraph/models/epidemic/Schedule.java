@@ -25,7 +25,8 @@ record Schedule(
         @Nullable Series series) {
     private static final int HOURS_PER_DAY = 24;
 
-    static Schedule parseSchedule(Parameter table, Stage stage) {
+    static Schedule parseSchedule(Configuration configuration, Parameter table) {
+        Stage stage = configuration.stage();
         if (Stream.of("season", "weekdays", "hours", "series")
                 .noneMatch(key -> table.get(key).isPresent())) {
             throw table.createError("expected at least one of the keys season, weekdays, hours and series_file");
@@ -56,7 +57,7 @@ record Schedule(
                                 peak::createError)
                         : 0,
                 parseWeekFactors(table, calendar),
-                series.isPresent() ? Series.parseSeries(series, groupBy, calendar) : null);
+                series.isPresent() ? Series.parseSeries(configuration, series, groupBy) : null);
     }
 
     private static double[] parseWeekFactors(Parameter table, Calendar calendar) {

@@ -23,9 +23,10 @@ record Schedules(List<Schedule> all, TickCache<Factors> forExposure, TickCache<F
     }
 
     /** Returns null without schedules. */
-    static @Nullable Schedules parseSchedules(Stage stage) {
+    static @Nullable Schedules parseSchedules(Configuration configuration) {
+        Stage stage = configuration.stage();
         List<Schedule> all = stage.model().get("schedules").asList().stream()
-                .map(table -> Schedule.parseSchedule(table, stage))
+                .map(table -> Schedule.parseSchedule(configuration, table))
                 .toList();
         int layerCount = stage.layers().count();
         return all.isEmpty()

@@ -1,10 +1,10 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Parameter;
-import io.tickgraph.api.TickCalendar;
 import io.tickgraph.api.VertexAttribute;
 import java.util.Arrays;
-import java.util.Map;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -16,26 +16,24 @@ import org.jspecify.annotations.Nullable;
  * @param groups the ascending values of {@code groupBy} that have rows
  */
 record Series(@Nullable VertexAttribute groupBy, long[] groups, TickCache<double[]> factorsByGroup, double maxFactor) {
-    static Series parseSeries(Parameter source, @Nullable VertexAttribute groupBy, Calendar calendar) {
-        CsvTable table = CsvTable.parseTable(source);
-        int tickColumn = table.findColumn("tick", "date");
+    static Series parseSeries(Configuration configuration, Parameter source, @Nullable VertexAttribute groupBy) {
+        InputTable table = InputTable.parseTable(configuration, source, "factor");
+        TickColumn tickColumn = TickColumn.findColumn(table);
         int factorColumn = table.findColumn("factor");
+        table.checkUnusedColumns(
+                List.of(tickColumn.index(), factorColumn),
+                groupBy,
+                "Name it in 'by', or remove it and limit the schedule with 'where' or 'layers'.");
 
-        var steps = new TreeMap<Long, TreeMap<Long, Double>>();
-        double maxFactor = 1;
-        for (var group : table.groupRows(groupBy).entrySet()) {
-            for (CsvTable.Row row : group.getValue()) {
-                long tick = TickCalendar.parseTick(row.fields().get(tickColumn), calendar.dates(), row::createError);
-                double factor = row.parseNumber(factorColumn, Parameters.MAX_MULTIPLIER);
-                if (steps.computeIfAbsent(group.getKey(), _ -> new TreeMap<>(Map.of(Long.MIN_VALUE, 1.0)))
-                                .put(tick, factor)
-                        != null) {
-                    throw row.createError("an earlier row has the same tick"
-                            + (groupBy == null ? "; for a series per region, set 'by'" : " and group"));
-                }
-                maxFactor = Math.max(maxFactor, factor);
-            }
-        }
+        var steps = new TreeMap<Long, NavigableMap<Long, Double>>();
+        table.groupRows(groupBy).forEach((group, rows) -> {
+            NavigableMap<Long, Double> factors = tickColumn.parseSteps(
+                    rows,
+                    row -> row.parseNumber(factorColumn, Parameters.MAX_MULTIPLIER),
+                    groupBy == null ? "; for a series per region, set 'by'" : " and group");
+            factors.put(Long.MIN_VALUE, 1.0);
+            steps.put(group, factors);
+        });
         return new Series(
                 groupBy,
                 steps.keySet().stream().mapToLong(Long::longValue).toArray(),
@@ -43,7 +41,9 @@ record Series(@Nullable VertexAttribute groupBy, long[] groups, TickCache<double
                         .mapToDouble(factors -> Objects.requireNonNull(factors.floorEntry((long) tick))
                                 .getValue())
                         .toArray()),
-                maxFactor);
+                steps.values().stream()
+                        .flatMap(factors -> factors.values().stream())
+                        .reduce(1.0, Math::max));
     }
 
     double getFactor(int tick, long group) {

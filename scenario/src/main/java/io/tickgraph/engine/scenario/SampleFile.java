@@ -72,6 +72,9 @@ final class SampleFile {
     /** NumPy, pandas and R write an integer as 12.0 or 1e+05. Digits such as 007 are a label, as in TOML. */
     private static Node parseCell(DataTable.Cell cell, boolean isIntegerColumn, String location) {
         String text = cell.text();
+        if (text.isEmpty()) {
+            throw new InvalidInputException(location + ": a field is empty; each sample needs a value for each key");
+        }
         if (Double.isNaN(cell.number()) && Numbers.isNumber(text)) {
             throw new InvalidInputException(
                     location + ": the point in '" + text

@@ -1,0 +1,138 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.ScenarioHistory;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * The rows of one group of a life table. In an abridged table, {@code qx} covers all years up to the next row.
+ *
+ * @param ages ascending, one for each of {@code rows}
+ */
+record AgeIntervals(InputTable table, int probabilityColumn, List<Double> ages, List<InputTable.Row> rows) {
+    private static final int ABRIDGED_WIDTH_YEARS = 5;
+
+    /** With this many intervals of five years, a table has the form in which abridged ones are published. */
+    private static final int MIN_ABRIDGED_INTERVAL_COUNT = 4;
+
+    /** What the other columns state about the period of {@code qx}. */
+    private enum Period {
+        YEAR,
+        INTERVAL,
+        UNKNOWN
+    }
+
+    /** Returns the probability of dying within one year, by the age from which it holds. */
+    NavigableMap<Double, Double> computeAnnualProbabilities() {
+        Period period = findPeriod();
+        if (period == Period.UNKNOWN && table.refusesAmbiguity() && hasAbridgedAges()) {
+            throw rows.getFirst()
+                    .createError("the ages have the intervals of an abridged life table, so qx could cover one year or"
+                            + " a whole interval. Add a column 'n' with the years that it covers: 1, or those up to the"
+                            + " next age.");
+        }
+        boolean isAbridged = period == Period.INTERVAL
+                && table.configuration()
+                        .builder()
+                        .requireCorrectedRule("the qx of an abridged life table", ScenarioHistory.SECOND_VERSION);
+        var probabilities = new TreeMap<Double, Double>();
+        for (int index = 0; index < rows.size(); index++) {
+            probabilities.put(ages.get(index), isAbridged ? convertToAnnual(index) : getProbability(index));
+        }
+        return probabilities;
+    }
+
+    private Period findPeriod() {
+        int[] wideRows = IntStream.range(0, rows.size() - 1)
+                .filter(index -> getWidth(index) > 1)
+                .toArray();
+        if (wideRows.length == 0) {
+            return Period.YEAR;
+        }
+        int widthColumn = table.findOptionalColumn("n");
+        if (widthColumn >= 0) {
+            if (IntStream.of(wideRows).allMatch(index -> rows.get(index).getNumber(widthColumn) == 1)) {
+                return Period.YEAR;
+            }
+            int[] otherRows = IntStream.of(wideRows)
+                    .filter(index -> rows.get(index).getNumber(widthColumn) != getWidth(index))
+                    .toArray();
+            if (otherRows.length == 0) {
+                return Period.INTERVAL;
+            }
+            if (table.refusesAmbiguity()) {
+                throw rows.get(otherRows[0])
+                        .createNumberError(
+                                widthColumn,
+                                "n = " + getWidth(otherRows[0])
+                                        + ", the years up to the next age, or n = 1 in all rows");
+            }
+        }
+        return table.header().get(probabilityColumn).equalsIgnoreCase("nqx")
+                ? Period.INTERVAL
+                : compareWithSurvivors(wideRows);
+    }
+
+    /** Returns the period under which the fall of {@code lx} is closer to what {@code qx} predicts. */
+    private Period compareWithSurvivors(int[] wideRows) {
+        int survivorColumn = table.findOptionalColumn("lx");
+        if (survivorColumn < 0) {
+            return Period.UNKNOWN;
+        }
+        double annualError = 0;
+        double intervalError = 0;
+        for (int index : wideRows) {
+            double survivorCount = rows.get(index).getNumber(survivorColumn);
+            if (survivorCount != 0) {
+                double survival = rows.get(index + 1).getNumber(survivorColumn) / survivorCount;
+                annualError += Math.abs(survival - StrictMath.pow(1 - getProbability(index), getWidth(index)));
+                intervalError += Math.abs(survival - (1 - getProbability(index)));
+            }
+        }
+        if (Double.isNaN(annualError)) {
+            return Period.UNKNOWN;
+        }
+        return intervalError < annualError ? Period.INTERVAL : Period.YEAR;
+    }
+
+    private boolean hasAbridgedAges() {
+        return IntStream.range(0, rows.size() - 1)
+                        .filter(index -> getWidth(index) == ABRIDGED_WIDTH_YEARS)
+                        .count()
+                >= MIN_ABRIDGED_INTERVAL_COUNT;
+    }
+
+    /** Assumes a constant hazard within the interval. */
+    private double convertToAnnual(int index) {
+        double probability = getProbability(index);
+        boolean isLast = index == rows.size() - 1;
+        double hazard = isLast && probability == 1
+                ? parseOpenIntervalHazard(rows.getLast())
+                : -StrictMath.log1p(-probability) / getWidth(isLast ? index - 1 : index);
+        return -StrictMath.expm1(-hazard);
+    }
+
+    /** Everyone dies in the open interval, so its {@code qx} says nothing about one year. */
+    private double parseOpenIntervalHazard(InputTable.Row row) {
+        int rateColumn = table.findOptionalColumn("mx", "nmx");
+        int expectancyColumn = table.findOptionalColumn("ex");
+        if (rateColumn >= 0) {
+            return row.parseNumber(rateColumn, Demography.MAX_INITIAL_AGE);
+        }
+        if (expectancyColumn >= 0) {
+            return 1 / row.parseNumber(expectancyColumn, Demography.MAX_INITIAL_AGE);
+        }
+        throw row.createError("qx = 1 in the open interval of an abridged life table gives no annual probability. Add"
+                + " a column 'mx' with its death rate, or 'ex' with its life expectancy; the other rows may be empty.");
+    }
+
+    private double getWidth(int index) {
+        return ages.get(index + 1) - ages.get(index);
+    }
+
+    private double getProbability(int index) {
+        return rows.get(index).parseNumber(probabilityColumn, 1);
+    }
+}
