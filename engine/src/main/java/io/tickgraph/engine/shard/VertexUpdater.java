@@ -153,10 +153,10 @@ final class VertexUpdater {
         if (earlyView == null) {
             schedule.addDueVertices(view.tick(), activeVertices);
         }
-        signals.wakeRecipients(view.tick(), activeVertices);
         for (ShardSelection selection : selections) {
             selection.wakeVertices(activeVertices);
         }
+        signals.wakeRecipients(view.tick(), activeVertices); // Last: it prepares the signals of all readers.
         earlyView = null;
         cursor.setPhase(ShardVertex.Phase.REGULAR);
         visitVertices(view.tick(), selections.length == 0 ? updateLoop : this::updateAndClassify);

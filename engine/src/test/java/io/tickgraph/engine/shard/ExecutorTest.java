@@ -11,9 +11,11 @@ import io.tickgraph.api.Counter;
 import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
 import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.Quota;
 import io.tickgraph.api.Reduction;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Timer;
+import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.ModelException;
@@ -38,6 +40,28 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class ExecutorTest {
     @TempDir
     Path directory;
+
+    /** The selection is the only cause of each update in tick 1. */
+    @Test
+    void selectedVertexReadsIndividualSignals() throws IOException {
+        try (TestGraph graph = TestGraph.createStar(directory, 10, 2)) {
+            ModelDefinition model = defineModel(graph.graph(), builder -> {
+                Counter total = builder.addCounter("total");
+                SignalType type = builder.addSignalType("signal", 1).buildUncombined(1);
+                builder.addSelection(
+                        "all", builder.addTrigger("always", TriggerRule.ALWAYS), Quota.ofPriorities(10, 1, 1), _ -> 0);
+                return vertex -> {
+                    vertex.setWakeOnSignal(type, false);
+                    vertex.broadcast(type, 1 + vertex.getId());
+                    for (int index = 0; index < vertex.getSignalCount(type); index++) {
+                        vertex.addToCounter(total, vertex.getSignalWord(type, index, 0));
+                    }
+                };
+            });
+            // The nine leaves receive 1, and the center receives 2 to 10.
+            assertEquals(9 + 54, executeTicks(graph, model, 2).getLast().counters()[0]);
+        }
+    }
 
     @Test
     void shardsSleepUntilTimerOrSignal() throws IOException {
@@ -193,7 +217,7 @@ final class ExecutorTest {
         var random = new SplittableRandom(1);
         int failureCount = 0;
         try (TestGraph graph = TestGraph.createRandom(directory, 1, 30, 2)) {
-            ModelDefinition model = graph.loadEveryFeatureModel();
+            ModelDefinition model = graph.loadRandomModel(1);
             for (int trial = 0; trial < 300; trial++) {
                 byte[] file = graph.shardFiles().getFirst().toArray(ValueLayout.JAVA_BYTE);
                 file[random.nextInt(file.length)] = (byte) random.nextInt();
