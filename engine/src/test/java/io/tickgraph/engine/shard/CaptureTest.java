@@ -20,6 +20,7 @@ import io.tickgraph.engine.local.TickTotals;
 import io.tickgraph.engine.reference.ReferenceEngine;
 import io.tickgraph.engine.scenario.StateView;
 import io.tickgraph.engine.state.CaptureReader;
+import io.tickgraph.engine.testing.Captures;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -64,7 +65,7 @@ final class CaptureTest {
     @Test
     void readerReturnsRowsOfReferenceEngine() throws IOException {
         try (TestGraph graph = TestGraph.createRandom(directory, 3, 1500, 1)) {
-            ModelDefinition model = graph.loadEveryFeatureModel();
+            ModelDefinition model = graph.loadRandomModel(1);
             try (LocalRun run = graph.startRun(model);
                     var reference = new ReferenceEngine(graph.graph(), model, 1)) {
                 assertEquals(
@@ -87,14 +88,14 @@ final class CaptureTest {
     @Test
     void refusesToCaptureFlippedBitThatNoTickRead() throws IOException {
         try (TestGraph graph = TestGraph.createStar(directory, 10, 1);
-                LocalRun run = graph.startRun(graph.loadEveryFeatureModel())) {
+                LocalRun run = graph.startRun(graph.loadRandomModel(1))) {
             long digest = run.executeNextTick().digest();
             ShardExecutor executor = run.getExecutor(0);
             try (StateCapture capture = executor.captureState(false)) {
                 executor.flipStateBit(123_456_789);
                 var output = new ByteArrayOutputStream();
                 assertThrows(CorruptStateException.class, () -> capture.writeTo(output));
-                assertRestoreFails(graph, graph.loadEveryFeatureModel(), 0, output.toByteArray());
+                assertRestoreFails(graph, graph.loadRandomModel(1), 0, output.toByteArray());
             }
             assertNotEquals(digest, executor.computeFullDigest());
         }
@@ -103,10 +104,10 @@ final class CaptureTest {
     @Test
     void refusesTruncatedOrForeignCapture() throws IOException {
         try (TestGraph graph = TestGraph.createStar(directory, 10, 2);
-                LocalRun run = graph.startRun(graph.loadEveryFeatureModel())) {
+                LocalRun run = graph.startRun(graph.loadRandomModel(1))) {
             run.executeNextTick();
             byte[] capture = writeCapture(run, false);
-            ModelDefinition model = graph.loadEveryFeatureModel();
+            ModelDefinition model = graph.loadRandomModel(1);
             for (int sizeBytes = 0; sizeBytes < capture.length; sizeBytes += 7) {
                 assertRestoreFails(graph, model, 0, Arrays.copyOf(capture, sizeBytes));
             }
@@ -118,7 +119,7 @@ final class CaptureTest {
     @Test
     void closingExecutorAbortsOpenCapture() throws IOException {
         try (TestGraph graph = TestGraph.createStar(directory, 10, 1);
-                LocalRun run = graph.startRun(graph.loadEveryFeatureModel())) {
+                LocalRun run = graph.startRun(graph.loadRandomModel(1))) {
             run.executeNextTick();
             try (StateCapture capture = run.getExecutor(0).captureState(false);
                     OutputStream output = OutputStream.nullOutputStream()) {
@@ -154,10 +155,6 @@ final class CaptureTest {
     }
 
     static byte[] writeCapture(LocalRun run, boolean includeVertexIds) throws IOException {
-        var output = new ByteArrayOutputStream();
-        try (StateCapture capture = run.getExecutor(0).captureState(includeVertexIds)) {
-            capture.writeTo(output);
-        }
-        return output.toByteArray();
+        return Captures.drainCapture(run.getExecutor(0).captureState(includeVertexIds));
     }
 }

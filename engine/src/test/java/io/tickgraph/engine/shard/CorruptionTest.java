@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,8 +38,6 @@ final class CorruptionTest {
 
     static Stream<String> listModelTables() {
         return Stream.of(
-                ReferenceEquivalenceTest.formatModelTable(0),
-                ReferenceEquivalenceTest.formatEarlyModelTable(2),
                 ReferenceEquivalenceTest.formatEpidemicTable(0),
                 ReferenceEquivalenceTest.formatEpidemicTable(1),
                 TriggerWakesTest.formatRolloutTable(1000),
@@ -49,7 +48,13 @@ final class CorruptionTest {
     @ParameterizedTest(name = "{index}")
     @MethodSource("listModelTables")
     void everyFlipIsDetectedOrHarmless(String modelTable) throws IOException {
-        assertFlipsDetectedOrHarmless(5, 90, modelTable, TRIAL_COUNT);
+        assertFlipsDetectedOrHarmless(5, 90, graph -> graph.loadModel(1, modelTable), TRIAL_COUNT);
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void everyFlipIsDetectedOrHarmlessInRandomModel(int seed) throws IOException {
+        assertFlipsDetectedOrHarmless(5, 90, graph -> graph.loadRandomModel(seed), TRIAL_COUNT);
     }
 
     /** These shards have many pages, dense timer regions and bulk wake draws. */
@@ -57,13 +62,17 @@ final class CorruptionTest {
     @ValueSource(ints = {0, 1, 2, 4})
     void everyFlipIsDetectedOrHarmlessInLargeShards(int seed) throws IOException {
         assertFlipsDetectedOrHarmless(
-                seed, 18_000, ReferenceEquivalenceTest.formatEpidemicTable(seed), TRIAL_COUNT / 8);
+                seed,
+                18_000,
+                graph -> graph.loadModel(1, ReferenceEquivalenceTest.formatEpidemicTable(seed)),
+                TRIAL_COUNT / 8);
     }
 
-    private void assertFlipsDetectedOrHarmless(int graphSeed, int vertexCount, String modelTable, int trialCount)
+    private void assertFlipsDetectedOrHarmless(
+            int graphSeed, int vertexCount, Function<TestGraph, ModelDefinition> modelLoader, int trialCount)
             throws IOException {
         try (TestGraph graph = TestGraph.createRandom(directory, graphSeed, vertexCount, SHARD_COUNT)) {
-            ShardProgram program = graph.createProgram(graph.loadModel(1, modelTable));
+            ShardProgram program = graph.createProgram(modelLoader.apply(graph));
             List<List<Object>> expected = executeVerifiedTicks(graph, program, 0, false);
             assertEquals(TICK_COUNT, expected.size());
             int detectedCount = 0;
@@ -162,7 +171,7 @@ final class CorruptionTest {
                 if (random.nextInt(8) == 0) {
                     run.reloadShard(random.nextInt(SHARD_COUNT), program);
                 }
-                ticks.add(ReferenceEquivalenceTest.describeTick(run.executeNextTick(), true));
+                ticks.add(ReferenceEquivalenceTest.describeTick(run.executeNextTick()));
                 if (random.nextInt(3) == 0 || tick == TICK_COUNT - 1) {
                     run.verifyState();
                     verifiedCount = ticks.size();

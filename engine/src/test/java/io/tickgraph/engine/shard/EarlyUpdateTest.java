@@ -25,33 +25,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The updates that {@code prepareNextTick} executes. {@link LocalRun} calls it after every tick. */
 final class EarlyUpdateTest {
     @TempDir
     Path directory;
-
-    @ParameterizedTest(name = "seed={0}")
-    @ValueSource(ints = {0, 2, 3, 5})
-    void earlyUpdatesChangeNoOutputOrCapture(int seed) throws IOException {
-        try (TestGraph graph = TestGraph.createRandom(directory, seed, 1500, 1)) {
-            ModelDefinition model = graph.loadModel(seed, ReferenceEquivalenceTest.formatEarlyModelTable(seed));
-            try (LocalRun early = graph.startRun(model);
-                    LocalRun rolledBack = graph.startRun(model)) {
-                for (int tick = 0; tick < 30; tick++) {
-                    assertEquals(
-                            ReferenceEquivalenceTest.describeTick(rolledBack.executeNextTick(), true),
-                            ReferenceEquivalenceTest.describeTick(early.executeNextTick(), true));
-                    byte[] expectedCapture = CaptureTest.writeCapture(rolledBack, false);
-                    if (tick % 5 == 4) {
-                        assertArrayEquals(expectedCapture, CaptureTest.writeCapture(early, false));
-                    }
-                }
-            }
-        }
-    }
 
     /** Vertex 1 is updated early and adds to two groups. Vertex 0 is woken by a signal and adds in the other order. */
     @Test

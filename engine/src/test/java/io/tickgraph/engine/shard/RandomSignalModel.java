@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 /**
  * A model with random signal types, whose vertices start, stop and change broadcasts and hash what they receive. The
  * rates change every few ticks, so a type passes through no senders, a few and nearly all, with few changes and many.
+ * Do not change it: {@link RepeatingSignalTest} has the checksum of the batches that release 0.1.0 encoded for it.
  */
 final class RandomSignalModel implements Consumer<Vertex> {
     private static final int TYPE_COUNT = 3;
@@ -35,8 +36,7 @@ final class RandomSignalModel implements Consumer<Vertex> {
     private final EdgeAttribute weight;
     private final List<SignalType> types = new ArrayList<>();
 
-    /** {@code seed} determines what a fork must keep, and {@code optionSeed} what it may change. */
-    RandomSignalModel(ModelBuilder builder, long seed, long optionSeed) {
+    RandomSignalModel(ModelBuilder builder, long seed) {
         this.seed = seed;
         hashField = builder.addField("hash", FieldType.UINT64);
         timer = builder.addTimer("due");
@@ -44,7 +44,7 @@ final class RandomSignalModel implements Consumer<Vertex> {
         secondStream = builder.addRandomStream("second");
         weight = builder.getGraph().edgeAttributes().getLast();
         var formats = new SplittableRandom(seed);
-        var options = new SplittableRandom(Hashing.mix64(optionSeed) + 1);
+        var options = new SplittableRandom(Hashing.mix64(seed) + 1);
         while (types.size() < TYPE_COUNT) {
             types.add(declareType(builder, formats, options));
         }

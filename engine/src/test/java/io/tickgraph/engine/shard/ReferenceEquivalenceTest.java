@@ -1,16 +1,13 @@
 package io.tickgraph.engine.shard;
 
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import static org.junit.jupiter.api.Assertions.assertEquals;
+import static io.tickgraph.engine.testing.ScriptedModel.defineProgram;
 
+import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.SignalType;
-import io.tickgraph.engine.ShardProgram;
-import io.tickgraph.engine.local.LocalRun;
+import io.tickgraph.api.VertexProgram;
 import io.tickgraph.engine.local.TickTotals;
-import io.tickgraph.engine.output.OutputDecoder;
-import io.tickgraph.engine.reference.ReferenceEngine;
-import io.tickgraph.engine.reference.TickSummary;
+import io.tickgraph.engine.randommodel.RandomModel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -20,16 +17,23 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares the sharded engine with the reference engine, and with itself across shardings, captures and forks. */
+/** Compares the sharded engine with the reference engine; see {@link DifferentialRun}. */
 final class ReferenceEquivalenceTest {
+    static final int RANDOM_MODEL_COUNT = 150;
+
     private static final int TICK_COUNT = 40;
+
+    /** Exceeds the longest deferral of trigger wakes, and the longest delay of most timers. */
+    private static final int LONG_TICK_COUNT = 330;
+
     private static final int[] VERTEX_COUNTS = {3, 40, 300, 70, 1200};
     private static final int[] SHARD_COUNTS = {2, 1, 7, 19};
-    private static final int[] MEAN_ACTION_INTERVALS = {4, 60, 1};
 
     /** Large enough for several stripes, blocks of chunks, bulk draws and pooled memory in each of two shards. */
     private static final int LARGE_VERTEX_COUNT = 50_001;
@@ -37,24 +41,72 @@ final class ReferenceEquivalenceTest {
     @TempDir
     Path directory;
 
-    /** {@code -Dseed=S} selects one seed; {@code -DseedCount=N} selects the first N. */
     static IntStream generateSeeds() {
-        Integer seed = Integer.getInteger("seed");
-        return seed == null ? IntStream.range(0, Integer.getInteger("seedCount", 25)) : IntStream.of(seed);
+        return selectSeeds(20);
     }
 
+    static IntStream generateRandomModelSeeds() {
+        return selectSeeds(RANDOM_MODEL_COUNT);
+    }
+
+    /** {@code -DseedCount=N} selects N seeds, and {@code -Dseed=S} the first or only one. */
+    private static IntStream selectSeeds(int defaultCount) {
+        int firstSeed = Integer.getInteger("seed", 0);
+        int seedCount = Integer.getInteger("seedCount", System.getProperty("seed") == null ? defaultCount : 1);
+        return IntStream.range(firstSeed, firstSeed + seedCount);
+    }
+
+    @Execution(ExecutionMode.CONCURRENT)
     @ParameterizedTest(name = "seed={0}")
-    @MethodSource("generateSeeds")
-    void matchesReferenceWithEveryFeature(int seed) throws IOException {
-        assertMatchesReference(seed, Function.identity(), formatModelTable(seed));
+    @MethodSource("generateRandomModelSeeds")
+    void matchesReferenceWithRandomModel(int seed) throws IOException, ReflectiveOperationException {
+        compareRandomModel(directory, seed, RandomModel.class.getClassLoader());
     }
 
-    @ParameterizedTest(name = "seed={0}")
-    @MethodSource("generateSeeds")
-    void matchesReferenceWithEarlyUpdates(int seed) throws IOException {
-        assertMatchesReference(seed, Function.identity(), formatEarlyModelTable(seed));
+    /** {@code loader} provides the classes of the model. */
+    static void compareRandomModel(Path directory, int seed, ClassLoader loader)
+            throws IOException, ReflectiveOperationException {
+        var random = new SplittableRandom(seed);
+        int vertexCount = switch (seed % 50) {
+            case 49 -> LARGE_VERTEX_COUNT;
+            case 24, 37 -> 9000;
+            case 11, 18, 30, 43 -> 2500;
+            default -> VERTEX_COUNTS[random.nextInt(VERTEX_COUNTS.length)];
+        };
+        boolean isLarge = vertexCount == LARGE_VERTEX_COUNT;
+        int shardCount = isLarge ? 2 : new int[] {1, 2, 2, 3, 5, 33}[random.nextInt(6)];
+        int tickCount = vertexCount < 100 && random.nextInt(5) == 0 ? LONG_TICK_COUNT : TICK_COUNT / (isLarge ? 3 : 1);
+        int forkInterval = new int[] {1000, 1000, 15, 4}[random.nextInt(4)];
+        try (TestGraph graph = TestGraph.createRandom(directory, seed, vertexCount, shardCount)) {
+            ModelDefinition model = loadRandomModel(graph, loader, seed, 0, 0);
+            try (var run = new DifferentialRun(graph, model, model, random)) {
+                int generation = 0;
+                for (int tick = 0; tick < tickCount; tick++) {
+                    run.compareNextTick();
+                    if (random.nextInt(forkInterval) == 0) {
+                        generation++;
+                        run.continueAsFork(loadRandomModel(graph, loader, seed, generation, tick + 1));
+                    } else if (random.nextInt(2 * tickCount) == 0) {
+                        run.continueAsUnchangedFork();
+                    }
+                }
+                run.compareFinalState();
+            }
+        }
     }
 
+    /** Every second fork changes the seed of the random streams. */
+    @SuppressWarnings("unchecked")
+    private static ModelDefinition loadRandomModel(
+            TestGraph graph, ClassLoader loader, long seed, int generation, int firstTick)
+            throws ReflectiveOperationException {
+        Object model = loader.loadClass(RandomModel.class.getName())
+                .getConstructor(long.class, int.class, int.class)
+                .newInstance(seed, generation, firstTick);
+        return defineProgram(graph.graph(), seed + generation / 2, (Function<ModelBuilder, VertexProgram>) model);
+    }
+
+    @Execution(ExecutionMode.CONCURRENT)
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
     void matchesReferenceWithSignalAudit(int seed) throws IOException {
@@ -70,42 +122,21 @@ final class ReferenceEquivalenceTest {
                                 random.nextInt(3) * 150));
     }
 
+    @Execution(ExecutionMode.CONCURRENT)
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
     void matchesReferenceWhenMostVerticesSend(int seed) throws IOException {
         assertMatchesReference(seed, Function.identity(), "name = 'signal-audit'\nperiod = 13\nrelay_permille = 900");
     }
 
-    @ParameterizedTest(name = "seed={0}")
-    @MethodSource("generateSeeds")
-    void matchesReferenceAfterChangedFork(int seed) throws IOException {
-        try (TestGraph graph = createGraph(seed, 1 + seed % 6)) {
-            ModelDefinition parent = graph.loadModel(seed, formatModelTable(seed));
-            ModelDefinition fork = graph.loadModel(seed + 1L, formatModelTable(seed) + "\nextended = true");
-            int forkTick = seed % 17;
-            try (var reference = new ReferenceEngine(graph.graph(), parent, 1);
-                    LocalRun run = graph.startRun(parent)) {
-                for (int tick = 0; tick < forkTick + 4; tick++) {
-                    TickTotals actual = run.executeNextTick();
-                    assertTickMatches(reference, tick <= forkTick ? parent : fork, actual);
-                    if (tick == forkTick) {
-                        reference.continueAsFork(fork);
-                        run.continueAsFork(graph.createProgram(fork));
-                    }
-                    assertEquals(
-                            actual.digest(),
-                            computeFullDigest(run, graph.shardFiles().size()));
-                }
-            }
-        }
-    }
-
+    @Execution(ExecutionMode.CONCURRENT)
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
     void matchesReferenceWithEpidemic(int seed) throws IOException {
         assertMatchesReference(seed, ReferenceEquivalenceTest::removeRandomWakes, formatEpidemicTable(seed));
     }
 
+    @Execution(ExecutionMode.CONCURRENT)
     @ParameterizedTest(name = "seed={0}")
     @ValueSource(ints = {0, 1, 2, 3, 4, 5})
     void matchesReferenceWithEpidemicOnLargeShards(int seed) throws IOException {
@@ -144,88 +175,32 @@ final class ReferenceEquivalenceTest {
         int forkTick = random.nextInt(TICK_COUNT);
         try (graph) {
             ModelDefinition model = graph.loadModel(seed, modelTable);
-            // Restored executors use cloned loops, as on a large graph.
-            ShardProgram program = new ModelProgram(model, graph.graph().getManifest(), true);
-            try (var reference = new ReferenceEngine(graph.graph(), referenceModel.apply(model), 1);
-                    LocalRun run = graph.startRun(model);
-                    LocalRun restored = graph.startRun(model)) {
-                long previousSentCount = 0;
+            try (var run = new DifferentialRun(graph, model, referenceModel.apply(model), random)) {
                 for (int tick = 0; tick < TICK_COUNT; tick++) {
-                    TickTotals actual = run.executeNextTick();
-                    assertTickMatches(reference, model, actual);
-                    assertEquals(previousSentCount, actual.signalsApplied(), "signalsApplied at tick=" + tick);
-                    previousSentCount = actual.signalsSent();
-                    // A fork's first tick wakes every shard and may restart repeating broadcasts.
-                    boolean includeCosts = tick != forkTick + 1;
-                    assertEquals(
-                            describeTick(actual, includeCosts), describeTick(restored.executeNextTick(), includeCosts));
-                    reloadRandomShards(restored, program, graph.shardFiles().size(), random);
+                    run.compareNextTick();
                     if (tick == forkTick) {
-                        restored.continueAsFork(program);
+                        run.continueAsUnchangedFork();
                     }
                 }
-                for (int shard = 0; shard < graph.shardFiles().size(); shard++) {
-                    assertEquals(
-                            run.getExecutor(shard).computeFullDigest(),
-                            restored.getExecutor(shard).computeFullDigest());
-                }
+                run.compareFinalState();
             }
         }
     }
 
-    private static void assertTickMatches(ReferenceEngine reference, ModelDefinition model, TickTotals actual) {
-        TickSummary expected = reference.executeTick();
-        assertArrayEquals(expected.counters(), actual.counters(), "counters at tick=" + actual.tick());
-        assertEquals(expected.digest(), actual.digest(), "digest at tick=" + actual.tick());
-        assertEquals(expected.signalsSent(), actual.signalsSent(), "signalsSent at tick=" + actual.tick());
-        var expectedOutput = new RecordedOutput();
-        reference.writeOutput(expectedOutput);
-        var actualOutput = new RecordedOutput();
-        actual.outputs().forEach(output -> OutputDecoder.decodeOutput(model, actual.tick(), output, actualOutput));
-        assertEquals(expectedOutput, actualOutput);
-    }
-
-    static List<Object> describeTick(TickTotals totals, boolean includeCosts) {
+    static List<Object> describeTick(TickTotals totals) {
         return List.of(
                 totals.tick(),
                 totals.digest(),
                 Arrays.toString(totals.counters()),
                 totals.signalsSent(),
                 totals.signalsApplied(),
-                includeCosts ? List.of(totals.batchBytes(), totals.executedShardCount()) : List.of(),
+                totals.batchBytes(),
+                totals.executedShardCount(),
                 totals.outputs().stream().map(HexFormat.of()::formatHex).toList());
-    }
-
-    private static void reloadRandomShards(
-            LocalRun run, ShardProgram program, int shardCount, SplittableRandom random) {
-        for (int shard = 0; shard < shardCount; shard++) {
-            while (random.nextBoolean()) {
-                if (random.nextInt(4) == 0) {
-                    run.reloadShard(shard, program);
-                } else {
-                    run.getExecutor(shard).prepareNextTick();
-                }
-            }
-        }
-    }
-
-    private static long computeFullDigest(LocalRun run, int shardCount) {
-        return IntStream.range(0, shardCount)
-                .mapToLong(shard -> run.getExecutor(shard).computeFullDigest())
-                .sum();
     }
 
     private TestGraph createGraph(int seed, int shardCount) throws IOException {
         return TestGraph.createRandom(directory, seed, VERTEX_COUNTS[seed % VERTEX_COUNTS.length], shardCount);
-    }
-
-    static String formatEarlyModelTable(int seed) {
-        return formatModelTable(seed) + "\nallows_early_updates = true";
-    }
-
-    static String formatModelTable(int seed) {
-        return "name = '" + EveryFeatureModel.class.getName() + "'\nmean_action_interval = "
-                + MEAN_ACTION_INTERVALS[seed % MEAN_ACTION_INTERVALS.length];
     }
 
     /** Lets every signal wake its recipient, which exposes a wake probability that is not an upper bound. */

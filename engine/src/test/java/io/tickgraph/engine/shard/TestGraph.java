@@ -3,9 +3,11 @@ package io.tickgraph.engine.shard;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.local.LocalRun;
+import io.tickgraph.engine.randommodel.RandomModel;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.testing.GraphRows;
+import io.tickgraph.engine.testing.ScriptedModel;
 import io.tickgraph.graph.Attribute;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphManifest;
@@ -101,8 +103,8 @@ record TestGraph(Graph graph, List<MemorySegment> shardFiles, Arena arena) imple
                 new byte[0]);
     }
 
-    ModelDefinition loadEveryFeatureModel() {
-        return loadModel(1, "name = '" + EveryFeatureModel.class.getName() + "'\nmean_action_interval = 1");
+    ModelDefinition loadRandomModel(long seed) {
+        return ScriptedModel.defineProgram(graph, seed, new RandomModel(seed, 0, 0));
     }
 
     ShardProgram createProgram(ModelDefinition model) {

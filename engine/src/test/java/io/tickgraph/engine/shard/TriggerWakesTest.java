@@ -56,8 +56,8 @@ final class TriggerWakesTest {
                     var restored = new LocalRun(program, graph.shardFiles(), 1)) {
                 for (int tick = 0; tick < 300; tick++) {
                     assertEquals(
-                            ReferenceEquivalenceTest.describeTick(restored.executeNextTick(), true),
-                            ReferenceEquivalenceTest.describeTick(deferring.executeNextTick(), true));
+                            ReferenceEquivalenceTest.describeTick(restored.executeNextTick()),
+                            ReferenceEquivalenceTest.describeTick(deferring.executeNextTick()));
                     restored.reloadShard(0, program);
                 }
                 assertArrayEquals(

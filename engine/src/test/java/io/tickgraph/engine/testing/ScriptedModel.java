@@ -13,11 +13,17 @@ import java.util.function.Function;
 
 /** A model defined by a lambda. It runs the same code as {@code initialize}, {@code update} and {@code adaptToFork}. */
 public final class ScriptedModel implements Model {
-    private static final ScopedValue<Function<ModelBuilder, Consumer<Vertex>>> CONFIGURATION =
-            ScopedValue.newInstance();
+    private static final ScopedValue<Function<ModelBuilder, VertexProgram>> CONFIGURATION = ScopedValue.newInstance();
 
     public static ModelDefinition defineModel(Graph graph, Function<ModelBuilder, Consumer<Vertex>> configuration) {
-        var scenario = Scenario.parseToml("seed = 1\nticks = 0\nmodel.name = '" + ScriptedModel.class.getName() + "'");
+        return defineProgram(graph, 1, configuration.andThen(Program::new));
+    }
+
+    /** Like {@link #defineModel}, with separate code for each method. */
+    public static ModelDefinition defineProgram(
+            Graph graph, long seed, Function<ModelBuilder, VertexProgram> configuration) {
+        var scenario = Scenario.parseToml(
+                "seed = " + seed + "\nticks = 0\nmodel.name = '" + ScriptedModel.class.getName() + "'");
         return ScopedValue.where(CONFIGURATION, configuration)
                 .call(() -> ModelLoader.loadModel(scenario, graph.getManifest(), new byte[0]));
     }
@@ -29,7 +35,7 @@ public final class ScriptedModel implements Model {
 
     @Override
     public VertexProgram configure(ModelBuilder builder) {
-        return new Program(CONFIGURATION.get().apply(builder));
+        return CONFIGURATION.get().apply(builder);
     }
 
     private record Program(Consumer<Vertex> code) implements VertexProgram {
