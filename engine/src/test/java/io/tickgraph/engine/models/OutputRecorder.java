@@ -39,14 +39,25 @@ final class OutputRecorder implements OutputSink {
 
     /** Each scenario is a fork of the previous one, at that one's last tick. Returns the model of each tick. */
     static List<ModelDefinition> loadLineage(Graph graph, List<Scenario> scenarios) {
+        return loadModels(graph, resolveLineage(scenarios));
+    }
+
+    /** Returns the scenarios as they are stored, with their ancestors. */
+    static List<Scenario> resolveLineage(List<Scenario> scenarios) {
+        var resolved = new ArrayList<>(scenarios.subList(0, 1));
+        for (Scenario fork : scenarios.subList(1, scenarios.size())) {
+            Scenario parent = resolved.getLast();
+            resolved.add(Scenario.parseJson(
+                    fork.asForkOf(parent, parent.getFinalTick()).toJson()));
+        }
+        return resolved;
+    }
+
+    /** Returns the model of each tick of a resolved lineage. */
+    static List<ModelDefinition> loadModels(Graph graph, List<Scenario> scenarios) {
         var models = new ArrayList<ModelDefinition>();
-        Scenario parent = null;
         for (Scenario scenario : scenarios) {
-            parent = parent == null
-                    ? scenario
-                    : Scenario.parseJson(
-                            scenario.asForkOf(parent, parent.getFinalTick()).toJson());
-            ModelDefinition model = ModelLoader.loadModel(parent, graph.getManifest(), new byte[0]);
+            ModelDefinition model = ModelLoader.loadModel(scenario, graph.getManifest(), new byte[0]);
             if (!models.isEmpty()) {
                 model.checkForkOf(models.getLast());
             }
@@ -97,7 +108,7 @@ final class OutputRecorder implements OutputSink {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private static boolean startsFork(List<ModelDefinition> models, int tick) {
+    static boolean startsFork(List<ModelDefinition> models, int tick) {
         return tick > 0 && models.get(tick) != models.get(tick - 1);
     }
 

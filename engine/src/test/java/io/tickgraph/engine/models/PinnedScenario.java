@@ -1,0 +1,76 @@
+package io.tickgraph.engine.models;
+
+import static io.tickgraph.engine.testing.Captures.drainCapture;
+
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.engine.jit.VectorSupport;
+import io.tickgraph.engine.local.LocalRun;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.engine.shard.ShardedEngine;
+import io.tickgraph.engine.testing.ExecutorInterceptor;
+import io.tickgraph.graph.Graph;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * A run of {@link ReleaseScenariosTest}.
+ *
+ * @param lineage scenarios in TOML, each a fork of the previous one at that one's last tick
+ * @param storedLineage the same scenarios in JSON, as release 0.2.0 stored them
+ */
+record PinnedScenario(int id, PinnedGraph graph, List<String> lineage, List<String> storedLineage) {
+    private static final int CAPTURE_INTERVAL_TICKS = 11;
+    private static final int RESTORE_INTERVAL_TICKS = 7;
+
+    List<Scenario> parseAsNewRuns() {
+        return OutputRecorder.resolveLineage(
+                lineage.stream().map(Scenario::parseToml).toList());
+    }
+
+    List<Scenario> parseAsStoredRuns() {
+        return storedLineage.stream().map(Scenario::parseJson).toList();
+    }
+
+    /** Executes {@code scenarios} on the sharded engine. {@code graphDirectory} must contain {@link #graph}. */
+    RunHashes computeHashes(List<Scenario> scenarios, Path graphDirectory) throws IOException {
+        var hashes = new RunHashes();
+        try (Graph opened = Graph.open(graphDirectory);
+                Arena arena = Arena.ofShared()) {
+            List<ModelDefinition> models = OutputRecorder.loadModels(opened, scenarios);
+            ShardProgram program = createProgram(opened, models.getFirst(), hashes);
+            try (var run =
+                    new LocalRun(program, LocalRun.mapShardFiles(graphDirectory, opened.getManifest(), arena), 2)) {
+                for (int tick = 0; tick < models.size(); tick++) {
+                    if (OutputRecorder.startsFork(models, tick)) {
+                        program = createProgram(opened, models.get(tick), hashes);
+                        run.continueAsFork(program);
+                    }
+                    hashes.addTotals(models.get(tick), run.executeNextTick());
+                    if ((models.size() - 1 - tick) % CAPTURE_INTERVAL_TICKS == 0) {
+                        addCaptures(run, tick, hashes);
+                    }
+                    if ((id + tick) % RESTORE_INTERVAL_TICKS == 0) {
+                        run.reloadShard(tick % graph.shardCount(), program);
+                    }
+                }
+            }
+        }
+        return hashes;
+    }
+
+    private void addCaptures(LocalRun run, int tick, RunHashes hashes) throws IOException {
+        for (int shard = 0; shard < graph.shardCount(); shard++) {
+            hashes.addCapture(tick, shard, drainCapture(run.getExecutor(shard).captureState(tick % 2 == 0)));
+        }
+    }
+
+    /** Even ids use the loops for wide vectors, whatever the processor has. */
+    private ShardProgram createProgram(Graph opened, ModelDefinition model, RunHashes hashes) {
+        ShardProgram program = VectorSupport.callWithWideVectors(
+                id % 2 == 0, () -> new ShardedEngine().createProgram(model, opened.getManifest()));
+        return ExecutorInterceptor.interceptProgram(program, hashes);
+    }
+}

@@ -1,0 +1,72 @@
+package io.tickgraph.engine.models;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tickgraph.engine.models.RunHashes.Kind;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
+import org.junit.jupiter.params.provider.CsvFileSource;
+
+/**
+ * Compares the sharded engine and the {@code epidemic} model with release 0.2.0, on stored random scenarios with forks.
+ * That release computed the hashes. Never regenerate them; delete a row only if its scenario uses a corrected rule.
+ */
+final class ReleaseScenariosTest {
+    private static final String RESOURCE_DIRECTORY = "/release-0.2.0/";
+
+    /** Each scenario is executed as a stored run, and those with an id that is a multiple of this also as a new run. */
+    private static final int NEW_RUN_INTERVAL = 3;
+
+    private static List<PinnedScenario> scenarios = List.of();
+
+    @BeforeAll
+    static void readScenarios() throws IOException {
+        try (InputStream input = new GZIPInputStream(Objects.requireNonNull(
+                ReleaseScenariosTest.class.getResourceAsStream(RESOURCE_DIRECTORY + "scenarios.json.gz")))) {
+            scenarios = List.of(new ObjectMapper().readValue(input, PinnedScenario[].class));
+        }
+    }
+
+    /** A row has the id of a scenario, and then a hash for each {@link Kind}. */
+    @Execution(ExecutionMode.CONCURRENT)
+    @ParameterizedTest(name = "id={0}")
+    @CsvFileSource(resources = RESOURCE_DIRECTORY + "hashes.csv", numLinesToSkip = 1)
+    void reproducesRelease(ArgumentsAccessor row, @TempDir Path directory) throws IOException {
+        assertEquals(1 + Kind.values().length, row.size());
+        PinnedScenario scenario = scenarios.stream()
+                .filter(candidate -> Objects.equals(candidate.id(), row.getInteger(0)))
+                .findFirst()
+                .orElseThrow();
+        scenario.graph().writeGraph(directory);
+        assertHashes(row, scenario, scenario.computeHashes(scenario.parseAsStoredRuns(), directory), Kind.values());
+        // A new run may have further validations, which change its globals.
+        if (scenario.id() % NEW_RUN_INTERVAL == 0) {
+            RunHashes hashes = scenario.computeHashes(scenario.parseAsNewRuns(), directory);
+            assertHashes(row, scenario, hashes, Kind.DIGESTS, Kind.COUNTERS, Kind.TABLES);
+        }
+    }
+
+    private static void assertHashes(ArgumentsAccessor row, PinnedScenario scenario, RunHashes hashes, Kind... kinds) {
+        List<Kind> changedKinds = Stream.of(kinds)
+                .filter(kind -> !hashes.formatHash(kind)
+                        .equals(row.getString(1 + List.of(Kind.values()).indexOf(kind))))
+                .toList();
+        assertTrue(
+                changedKinds.isEmpty(),
+                () -> changedKinds + " of scenario id=" + scenario.id() + " differ from release 0.2.0 on "
+                        + scenario.graph() + "\n" + String.join("# Fork\n", scenario.lineage()));
+    }
+}
