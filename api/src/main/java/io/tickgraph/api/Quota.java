@@ -1,7 +1,11 @@
 package io.tickgraph.api;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -9,13 +13,22 @@ import java.util.stream.IntStream;
  * {@code periodTicks}, counted from tick 0.
  *
  * @param weights one positive number per class, to sample in proportion to them; empty to exhaust the classes in order
+ * @param countsByTick each value replaces the count per period from its tick on; empty for a constant quota
  */
-public record Quota(long count, int periodTicks, int classCount, List<Double> weights) {
+public record Quota(
+        long count, int periodTicks, int classCount, List<Double> weights, NavigableMap<Integer, Long> countsByTick) {
     public static final int MAX_CLASS_COUNT = 64;
     public static final long MAX_COUNT = 1L << 32;
 
     public Quota {
         weights = List.copyOf(weights);
+        countsByTick = Collections.unmodifiableNavigableMap(new TreeMap<>(Map.copyOf(countsByTick)));
+        countsByTick.forEach((tick, value) -> {
+            if (tick < 0 || value < 0 || value > MAX_COUNT) {
+                throw new InvalidInputException("A quota requires countsByTick with ticks >= 0 and counts in 0.."
+                        + MAX_COUNT + ", found " + value + " at tick " + tick);
+            }
+        });
         if (count < 0 || count > MAX_COUNT || periodTicks < 1 || classCount < 1 || classCount > MAX_CLASS_COUNT) {
             throw new InvalidInputException(
                     "A quota requires count in 0.." + MAX_COUNT + ", periodTicks >= 1 and classCount in 1.."
@@ -29,6 +42,11 @@ public record Quota(long count, int periodTicks, int classCount, List<Double> we
         }
     }
 
+    /** Creates a constant quota. */
+    public Quota(long count, int periodTicks, int classCount, List<Double> weights) {
+        this(count, periodTicks, classCount, weights, Collections.emptyNavigableMap());
+    }
+
     public static Quota ofPriorities(long count, int periodTicks, int classCount) {
         return new Quota(count, periodTicks, classCount, List.of());
     }
@@ -39,7 +57,9 @@ public record Quota(long count, int periodTicks, int classCount, List<Double> we
 
     public long computeTickCount(int tick) {
         long phase = tick % periodTicks;
-        return count * (phase + 1) / periodTicks - count * phase / periodTicks;
+        Map.Entry<Integer, Long> change = countsByTick.floorEntry(tick);
+        long periodCount = change == null ? count : change.getValue();
+        return periodCount * (phase + 1) / periodTicks - periodCount * phase / periodTicks;
     }
 
     /**

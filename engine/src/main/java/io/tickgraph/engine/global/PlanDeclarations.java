@@ -15,6 +15,8 @@ import io.tickgraph.api.TriggerRule;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -50,13 +52,21 @@ record PlanDeclarations(
                 input.readList(index -> new Trigger(index, input.readString(), readRule(input, counters)));
         List<Long> sampleCounts = input.readList(_ -> input.readVarint());
         boolean isAtEnd = input.getRemainingBytes() == 0; // Release 0.1.0 stored no further lists.
+        List<GroupTrigger> groupTriggers =
+                isAtEnd ? List.of() : input.readList(index -> readGroupTrigger(input, index));
+        List<Selection> selections =
+                isAtEnd ? List.of() : input.readList(index -> readSelection(input, index, triggers));
         return new PlanDeclarations(
                 counters,
                 aggregates,
                 triggers,
                 sampleCounts,
-                isAtEnd ? List.of() : input.readList(index -> readGroupTrigger(input, index)),
-                isAtEnd ? List.of() : input.readList(index -> readSelection(input, index, triggers)));
+                groupTriggers,
+                input.getRemainingBytes() == 0
+                        ? selections
+                        : selections.stream()
+                                .map(selection -> readCountsByTick(input, selection))
+                                .toList());
     }
 
     byte[] encodeDeclarations() {
@@ -77,6 +87,11 @@ record PlanDeclarations(
         output.writeList(sampleCounts, output::writeVarint);
         output.writeList(groupTriggers, trigger -> writeGroupTrigger(output, trigger));
         output.writeList(selections, selection -> writeSelection(output, selection));
+        // With constant quotas, the bytes are those that release 0.2.0 stored.
+        if (selections.stream()
+                .anyMatch(selection -> !selection.quota().countsByTick().isEmpty())) {
+            selections.forEach(selection -> writeCountsByTick(output, selection.quota()));
+        }
         return output.copyBytes();
     }
 
@@ -127,6 +142,28 @@ record PlanDeclarations(
                         input.readList(_ -> readDouble(input))),
                 _ -> Selection.NO_CLASS,
                 input.readSigned());
+    }
+
+    private static void writeCountsByTick(ByteWriter output, Quota quota) {
+        output.writeList(List.copyOf(quota.countsByTick().entrySet()), entry -> {
+            output.writeVarint(entry.getKey());
+            output.writeVarint(entry.getValue());
+        });
+    }
+
+    /** Returns {@code selection} with the counts by tick that {@code input} has for it. */
+    private static Selection readCountsByTick(ByteReader input, Selection selection) {
+        var countsByTick = new TreeMap<Integer, Long>();
+        input.readList(_ -> Map.entry(input.readCount(), input.readVarint()))
+                .forEach(entry -> countsByTick.put(entry.getKey(), entry.getValue()));
+        Quota quota = selection.quota();
+        return new Selection(
+                selection.index(),
+                selection.name(),
+                selection.trigger(),
+                new Quota(quota.count(), quota.periodTicks(), quota.classCount(), quota.weights(), countsByTick),
+                selection.classifier(),
+                selection.key());
     }
 
     private static void writeDouble(ByteWriter output, double value) {

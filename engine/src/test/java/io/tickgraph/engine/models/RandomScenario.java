@@ -12,6 +12,7 @@ record RandomScenario(SplittableRandom random, String groupAttribute, boolean ha
     static final int PERSON_COUNT = 150;
     static final int LAST_TICK = 24;
 
+    private static final String CAPACITY_SERIES = "\"tick,count\\n2,3\\n5,0\\n7,45\\n12,1\"";
     private static final String[] FILTERS = {
         "{sex='f'}", "{sex='m'}", "{age={max=39}}", "{age={min=20}}", "{age={min=10, max=79}, sex='f'}"
     };
@@ -114,14 +115,14 @@ record RandomScenario(SplittableRandom random, String groupAttribute, boolean ha
                         selectRarely("contact_probability=0.5"));
             case 3 ->
                 joinKeys(
-                        "type='testing', tests_per_day=" + selectOption("7", "40", "200"),
+                        "type='testing', tests_per_day=" + selectOption("7", "40", "200", CAPACITY_SERIES),
                         selectOption("", "weights={I=20, A=3, E=3, S=0.5}"),
                         selectRarely("states='I'"),
                         selectRarely("sensitivity=0.6", "specificity=0.9"),
                         selectOption("", "delay=2"));
             case 4 ->
                 joinKeys(
-                        "type='vaccination', doses_per_day=" + selectOption("1", "9", "60"),
+                        "type='vaccination', doses_per_day=" + selectOption("1", "9", "60", CAPACITY_SERIES),
                         generateDose(),
                         selectOption("", "priority=[{age={min=65}}, {sex='f'}, {age={min=30}}]"),
                         selectRarely("repeat=true"));
@@ -197,7 +198,7 @@ record RandomScenario(SplittableRandom random, String groupAttribute, boolean ha
                         : "states=" + selectOption("'I'", "['E', 'A']"),
                 "duration=" + random.nextInt(1, 6),
                 selectOption("", "probability=0.5"),
-                selectRarely("cases_per_day=2"));
+                selectRarely("cases_per_day=2", "cases_per_day=" + CAPACITY_SERIES));
     }
 
     private String generateThreshold(boolean mayBeRegional) {

@@ -75,8 +75,7 @@ record InterventionEntry(Stage stage, Parameter table, int index) {
             int classCount,
             List<Double> weights,
             ToIntFunction<VertexState> classifier) {
-        var quota = new Quota(
-                table.get(key).asLongIn(0, Quota.MAX_COUNT), stage.calendar().ticksPerDay(), classCount, weights);
+        Quota quota = DailyCapacity.parseQuota(configuration, table.get(key), classCount, weights);
         return configuration
                 .builder()
                 .addSelection(

@@ -66,9 +66,9 @@ final class NaiveIntervention {
     }
 
     private List<Person> selectPeople(int tick) {
-        int countPerDay = keys.path("doses_per_day").asInt()
-                + keys.path("tests_per_day").asInt()
-                + keys.path("cases_per_day").asInt();
+        int countPerDay = readCapacity(keys.path("doses_per_day"), tick)
+                + readCapacity(keys.path("tests_per_day"), tick)
+                + readCapacity(keys.path("cases_per_day"), tick);
         var selection = NaiveSelection.createForTick(
                 draws, name, countPerDay, model.path("ticks_per_day").asInt(1), tick);
         if (keys.has("tests_per_day")) {
@@ -95,6 +95,19 @@ final class NaiveIntervention {
         return selection.selectByPriority(
                 candidates,
                 keys.has("priority") ? Keys.listElements(keys.get("priority")) : List.of(keys.path("priority")));
+    }
+
+    /** A series has the columns tick and count, and its ticks ascend. */
+    private static int readCapacity(JsonNode capacity, int tick) {
+        return capacity.isTextual()
+                ? capacity.asText()
+                        .lines()
+                        .skip(1)
+                        .map(line -> line.split(",", -1))
+                        .filter(row -> Integer.parseInt(row[0]) <= tick)
+                        .mapToInt(row -> Integer.parseInt(row[1]))
+                        .reduce(0, (_, later) -> later)
+                : capacity.asInt();
     }
 
     private String getGroup(Person person) {
