@@ -36,6 +36,13 @@ columns decide (`n`, `lx`, the name `nqx`), and intervals of five years without 
 remaining life expectancy of 9.5 years at 90 for a five-year `qx` of 0.41, about twice the usual value, and an extrapolation
 would be a guess. Published tables have `mx` or `ex`, so one of them is required.
 
+## Groups that no person has
+
+The graph's schema lists labels but not the values of an integer attribute, so samples count the people in the first tick.
+Refusing every unmatched number would break a national file on a regional graph, whose results were right. Refusing only
+when nothing matches would miss one mistyped county. The run fails if a group has no person while some person has no row.
+Each sample is a pass over all people, so groups are checked singly only up to 16, the size of a file that is typed by hand.
+
 ## Stored runs
 
 A table that was merely ambiguous is refused only in new submissions, and its stored run continues. One whose values are

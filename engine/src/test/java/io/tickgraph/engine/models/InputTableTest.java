@@ -96,6 +96,28 @@ class InputTableTest extends ModelTestBase {
                 computeDigests(graph, convertToStored(createSeriesScenario("", series))));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            tick,region,factor~0,1,0~0,3,0       | no person has any region of the series
+            tick,region,factor~0,1000,0~0,1071,0 | no person has region = 1071
+            """)
+    void refusesGroupsWithoutPeopleUnlessStored(String series, String expectedMessage) throws IOException {
+        Scenario scenario = createSeriesScenario("by='region',", series);
+        assertRefused(scenario, expectedMessage);
+        assertEquals(
+                10,
+                computeDigests(createContactGraph(), convertToStored(scenario)).size());
+    }
+
+    @Test
+    void acceptsFurtherGroupsIfAllPeopleHaveRows() throws IOException {
+        Graph graph = createContactGraph();
+        String series = "tick,region,factor~0,1000,0~0,1070,2~0,1140,0.5";
+        assertEquals(
+                computeDigests(graph, convertToStored(createSeriesScenario("by='region',", series))),
+                computeDigests(graph, createSeriesScenario("by='region',", series + "~0,7,0")));
+    }
+
     @Test
     void loadsButDoesNotContinueStoredRunsWithMisreadTables() throws IOException {
         Graph graph = createContactGraph();

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -21,7 +22,12 @@ record FilterValues(List<Check> checks) {
     /** Each sample costs one pass over all people before the first tick. */
     private static final int MAX_CHECK_COUNT = 256;
 
-    record Check(Sample matchingPeople, String message) {}
+    /** {@code isSatisfied} has the same result for every person. */
+    record Check(Predicate<Vertex> isSatisfied, String message) {
+        Check(Predicate<Vertex> isSatisfied, Parameter source, String cause) {
+            this(isSatisfied, String.valueOf(source.createError(cause).getMessage()));
+        }
+    }
 
     /** One element of a condition's list, or its only value or range. */
     private record Value(Parameter parameter, VertexAttribute attribute) {}
@@ -43,12 +49,14 @@ record FilterValues(List<Check> checks) {
             String description = value.parameter.getKind() == Parameter.Kind.TABLE
                     ? "in this range"
                     : "= " + value.parameter.asLong();
+            Sample matchingPeople =
+                    configuration.builder().addSample("filter_values." + checks.size(), Long.MAX_VALUE, filter);
             checks.add(new Check(
-                    configuration.builder().addSample("filter_values." + checks.size(), Long.MAX_VALUE, filter),
-                    String.valueOf(value.parameter
-                            .createError("no person has " + value.attribute.name() + " " + description)
-                            .getMessage())));
+                    person -> person.getSampleSize(matchingPeople) > 0,
+                    value.parameter,
+                    "no person has " + value.attribute.name() + " " + description));
         });
+        checks.addAll(SeriesGroups.declareChecks(configuration));
         return new FilterValues(List.copyOf(checks));
     }
 
@@ -83,7 +91,7 @@ record FilterValues(List<Check> checks) {
 
     void checkValues(Vertex person) {
         for (Check check : checks) {
-            if (person.getSampleSize(check.matchingPeople) == 0) {
+            if (!check.isSatisfied.test(person)) {
                 throw new InvalidInputException(check.message);
             }
         }
