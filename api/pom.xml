@@ -14,6 +14,72 @@
   </properties>
 
   <profiles>
+    <!-- Fails the build if a jar or a source file that was written for a release would no longer link or compile. -->
+    <profile>
+      <id>lint</id>
+      <activation>
+        <property>
+          <name>!quick</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>com.github.siom79.japicmp</groupId>
+            <artifactId>japicmp-maven-plugin</artifactId>
+            <version>0.27.0</version>
+            <configuration>
+              <newVersion>
+                <file>
+                  <path>${project.build.directory}/${project.build.finalName}.jar</path>
+                </file>
+              </newVersion>
+              <parameter>
+                <onlyModified>true</onlyModified>
+                <breakBuildOnBinaryIncompatibleModifications>true</breakBuildOnBinaryIncompatibleModifications>
+                <breakBuildOnSourceIncompatibleModifications>true</breakBuildOnSourceIncompatibleModifications>
+                <excludes>
+                  <!-- Release 0.2.0 extended these types. Only ModelBuilder creates the first, and only engines implement the second. -->
+                  <exclude>io.tickgraph.api.ModelDefinition#ModelDefinition(io.tickgraph.api.VertexProgram,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List)</exclude>
+                  <exclude>io.tickgraph.api.Vertex#addToGroup(io.tickgraph.api.GroupTrigger,long,io.tickgraph.api.GroupTrigger$Measure,long)</exclude>
+                  <exclude>io.tickgraph.api.Vertex#getActiveGroups(io.tickgraph.api.GroupTrigger)</exclude>
+                  <exclude>io.tickgraph.api.Vertex#isSelected(io.tickgraph.api.Selection)</exclude>
+                  <exclude>io.tickgraph.api.Vertex#wasActive(io.tickgraph.api.Trigger)</exclude>
+                </excludes>
+              </parameter>
+            </configuration>
+            <executions>
+              <execution>
+                <id>compare-with-0.1.0</id>
+                <goals>
+                  <goal>cmp</goal>
+                </goals>
+                <configuration>
+                  <oldVersion>
+                    <file>
+                      <path>${project.basedir}/releases/tickgraph-api-0.1.0.jar</path>
+                    </file>
+                  </oldVersion>
+                </configuration>
+              </execution>
+              <execution>
+                <id>compare-with-0.2.0</id>
+                <goals>
+                  <goal>cmp</goal>
+                </goals>
+                <configuration>
+                  <oldVersion>
+                    <file>
+                      <path>${project.basedir}/releases/tickgraph-api-0.2.0.jar</path>
+                    </file>
+                  </oldVersion>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Publishes the sources and a POM without a parent. Active unless -Dquick is given without -Prelease. -->
     <profile>
       <id>release</id>

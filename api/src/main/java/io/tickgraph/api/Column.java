@@ -12,6 +12,10 @@ public record Column(String name, ValueType type, List<String> labels, boolean h
     /** The missing value of an integer or category column. */
     public static final long NULL = Long.MIN_VALUE;
 
+    public Column(String name, ValueType type, List<String> labels) {
+        this(name, type, labels, false);
+    }
+
     public static Column ofInteger(String name) {
         return new Column(name, ValueType.INTEGER, List.of(), false);
     }

@@ -18,6 +18,10 @@ public record RandomWake(
     public static final int UNIT_BITS = 15;
     public static final int UNIT_COUNT = 1 << UNIT_BITS;
 
+    public RandomWake(RandomStream stream, double probability) {
+        this(stream, probability, null);
+    }
+
     /**
      * Returns the smallest sum of units that wakes {@code recipient}, given that it would without the scale. A scale
      * that fails or is NaN is ignored, since engines evaluate it for different vertices.

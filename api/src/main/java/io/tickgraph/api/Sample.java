@@ -11,6 +11,10 @@ import java.util.function.Predicate;
  */
 public record Sample(
         int index, String name, long count, Predicate<VertexView> predicate, long key, List<Sample> excluded) {
+    public Sample(int index, String name, long count, Predicate<VertexView> predicate, long key) {
+        this(index, name, count, predicate, key, List.of());
+    }
+
     /** Returns the rank of a vertex, compared as a signed number. Distinct ids have distinct ranks. */
     public long computeRank(long vertexId) {
         return RandomStream.drawWithKey(key, vertexId);
