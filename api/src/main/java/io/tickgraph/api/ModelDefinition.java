@@ -24,7 +24,8 @@ public record ModelDefinition(
         List<CounterTable> counterTables,
         @Nullable TickCalendar calendar,
         List<String> correctedRules,
-        List<RequiredVertex> requiredVertices) {
+        List<RequiredVertex> requiredVertices)
+        implements ResultSchema {
     /** Configures {@code model}. {@code parameters} is the scenario's {@code [model]} table. */
     public static ModelDefinition configure(Model model, Parameter parameters, GraphSchema graph, long seed) {
         var builder = new ModelBuilder(parameters, graph, seed);

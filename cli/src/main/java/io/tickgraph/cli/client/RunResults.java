@@ -3,6 +3,7 @@ package io.tickgraph.cli.client;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.ResultSchema;
 import io.tickgraph.engine.results.OutputParts;
 import io.tickgraph.engine.results.OutputTables;
 import io.tickgraph.engine.results.Provenance;
@@ -50,7 +51,8 @@ public final class RunResults {
     private final ClusterClient client;
     private final long runId;
     private final GraphManifest graph;
-    private final NavigableMap<Integer, ModelDefinition> modelsByFirstTick = new TreeMap<>();
+    private final NavigableMap<Integer, RunInputs.Segment> segmentsByFirstTick = new TreeMap<>();
+    private final NavigableMap<Integer, ResultSchema> schemasByFirstTick = new TreeMap<>();
     private final Provenance provenance;
     private @Nullable String selectedTable;
 
@@ -65,8 +67,9 @@ public final class RunResults {
         Provenance latest = null;
         for (RunInputs.Segment segment : inputs.segments()) {
             Scenario scenario = Scenario.parseJson(segment.scenarioJson());
-            modelsByFirstTick.put(
-                    segment.firstTick(), ModelLoader.loadModel(scenario, graph, client.downloadModelJar(segment)));
+            segmentsByFirstTick.put(segment.firstTick(), segment);
+            schemasByFirstTick.put(
+                    segment.firstTick(), ModelLoader.recoverSchema(scenario, graph, client.downloadModelJar(segment)));
             latest = latest == null
                     ? new Provenance(graph, scenario)
                     : latest.createFork(segment.firstTick() - 1, scenario);
@@ -122,15 +125,15 @@ public final class RunResults {
     private Extent writeFiles(
             Path outputDirectory, int lastTick, TransferListener listener, Consumer<String> waitListener)
             throws IOException {
-        ModelDefinition model = getModelAt(Integer.MAX_VALUE);
+        ResultSchema schema = getSchemaAt(Integer.MAX_VALUE);
         List<OutputFormat> formats =
                 selectedTable == null ? provenance.scenario().getOutputFormats() : List.of(OutputFormat.CSV);
         Set<String> fileNames =
-                selectedTable == null ? OutputTables.listFileNames(model, formats) : Set.of(selectedTable + ".csv");
-        boolean writesIds = model.rowTables().stream()
+                selectedTable == null ? OutputTables.listFileNames(schema, formats) : Set.of(selectedTable + ".csv");
+        boolean writesIds = schema.rowTables().stream()
                 .anyMatch(table -> selectedTable == null || table.name().equals(selectedTable));
         try (var results = ResultDirectory.open(outputDirectory, provenance, fileNames);
-                var ticks = new TicksWriter(outputDirectory, model);
+                var ticks = new TicksWriter(outputDirectory, schema);
                 var downloads = new DownloadDirectory(client, outputDirectory, listener);
                 var ids = new DownloadedIds();
                 var parts = new DownloadDirectory(client, results.getStagingDirectory(), listener);
@@ -139,12 +142,15 @@ public final class RunResults {
             // The download overlaps with opening the database and reading the ticks.
             Future<OutputStatus> outputs =
                     fileNames.isEmpty() ? null : executor.submit(() -> downloadOutputs(parts, waitListener));
-            try (var tables = new OutputTables(results.getStagingDirectory(), model, formats, dictionary)) {
-                modelsByFirstTick.headMap(modelsByFirstTick.lastKey()).values().forEach(tables::addAncestor);
+            try (var tables = new OutputTables(results.getStagingDirectory(), schema, formats, dictionary)) {
+                schemasByFirstTick
+                        .headMap(schemasByFirstTick.lastKey())
+                        .values()
+                        .forEach(tables::addAncestor);
                 if (selectedTable != null) {
                     tables.selectTable(selectedTable);
                 }
-                writeTicks(ticks, listCounterNames(model), lastTick);
+                writeTicks(ticks, listCounterNames(schema), lastTick);
                 int lastOutputTick = outputs == null
                         ? lastTick
                         : readOutputParts(tables, BlobTransfers.awaitResult(outputs), parts, lastTick);
@@ -176,7 +182,7 @@ public final class RunResults {
                 if (snapshot.ready() && downloads.tryDownload(snapshot.shards())) {
                     return StateFile.mergeCaptures(
                             file,
-                            getModelAt(tick),
+                            getSchemaAt(tick),
                             extractCaptures(downloads, snapshot.shards()),
                             ids.downloadDictionary(graph, downloads));
                 }
@@ -189,18 +195,25 @@ public final class RunResults {
         return graph;
     }
 
-    /** Returns the model under which {@code tick} was executed: in a fork, an ancestor's up to the fork's tick. */
-    ModelDefinition getModelAt(int tick) {
-        return Objects.requireNonNull(modelsByFirstTick.floorEntry(tick)).getValue();
+    /** Configures the model under which {@code tick} was executed: in a fork, an ancestor's up to the fork's tick. */
+    ModelDefinition loadModelAt(int tick) throws IOException {
+        RunInputs.Segment segment =
+                Objects.requireNonNull(segmentsByFirstTick.floorEntry(tick)).getValue();
+        return ModelLoader.loadModel(
+                Scenario.parseJson(segment.scenarioJson()), graph, client.downloadModelJar(segment));
+    }
+
+    private ResultSchema getSchemaAt(int tick) {
+        return Objects.requireNonNull(schemasByFirstTick.floorEntry(tick)).getValue();
     }
 
     boolean isFirstTickOfFork(int tick) {
-        return tick > 0 && modelsByFirstTick.containsKey(tick);
+        return tick > 0 && schemasByFirstTick.containsKey(tick);
     }
 
     /** Returns a non-empty prefix of the committed ticks {@code firstTick..lastTick}. */
     List<CommittedTick> readTickPage(int firstTick, int lastTick) throws IOException {
-        int counterCount = Math.max(1, getModelAt(lastTick).counters().size());
+        int counterCount = Math.max(1, getSchemaAt(lastTick).counters().size());
         int tickCount = Math.clamp(MAX_COUNTERS_PER_REQUEST / counterCount, 1, MAX_TICKS_PER_REQUEST);
         List<CommittedTick> ticks = client.getTicks(runId, firstTick, Math.min(lastTick, firstTick + tickCount - 1));
         if (ticks.isEmpty()) {
@@ -210,8 +223,8 @@ public final class RunResults {
         return ticks;
     }
 
-    static List<String> listCounterNames(ModelDefinition model) {
-        return model.counters().stream().map(Counter::name).toList();
+    static List<String> listCounterNames(ResultSchema schema) {
+        return schema.counters().stream().map(Counter::name).toList();
     }
 
     /** A counter that a fork adds is 0 in its parent's ticks. */
@@ -237,7 +250,7 @@ public final class RunResults {
         var reader = new OutputParts(tables);
         for (Archive.OutputPart part : outputs.parts()) {
             try (InputStream content = downloads.openBlob(part.blob())) {
-                reader.readPart(content, getModelAt(part.firstTick()), Math.min(lastOutputTick, part.lastTick()));
+                reader.readPart(content, getSchemaAt(part.firstTick()), Math.min(lastOutputTick, part.lastTick()));
             }
         }
         return lastOutputTick;

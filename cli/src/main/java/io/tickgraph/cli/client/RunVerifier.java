@@ -23,17 +23,18 @@ public final class RunVerifier {
     public static Optional<String> findMismatch(
             RunResults results, Path graphDirectory, int lastTick, IntConsumer tickListener) throws IOException {
         checkSameGraph(graphDirectory, GraphDirectory.readManifest(graphDirectory), results.getGraph());
+        ModelDefinition model = results.loadModelAt(0);
         try (Graph graph = Graph.load(graphDirectory);
-                var reference = new ReferenceEngine(graph, results.getModelAt(0))) {
+                var reference = new ReferenceEngine(graph, model)) {
             checkSameGraph(graphDirectory, graph.getManifest(), results.getGraph());
             long signalsInTransit = 0;
             int nextTick = 0;
             while (nextTick <= lastTick) {
                 for (CommittedTick actual : results.readTickPage(nextTick, lastTick)) {
-                    ModelDefinition model = results.getModelAt(nextTick);
                     TickSummary summary;
                     try {
                         if (results.isFirstTickOfFork(nextTick)) {
+                            model = results.loadModelAt(nextTick);
                             reference.continueAsFork(model);
                         }
                         summary = reference.executeTick();

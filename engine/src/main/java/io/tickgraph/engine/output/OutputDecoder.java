@@ -2,7 +2,7 @@ package io.tickgraph.engine.output;
 
 import io.tickgraph.api.Column;
 import io.tickgraph.api.CounterTable;
-import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.ResultSchema;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.scenario.OutputSink;
@@ -23,16 +23,16 @@ public final class OutputDecoder {
     private OutputDecoder() {}
 
     /**
-     * Decodes the output of a tick that {@code model} executed; throws {@link IllegalArgumentException} if malformed.
+     * Decodes the output of a tick that a model with {@code schema} executed; throws {@link IllegalArgumentException} if malformed.
      */
-    public static void decodeOutput(ModelDefinition model, int tick, byte[] output, OutputSink sink) {
+    public static void decodeOutput(ResultSchema schema, int tick, byte[] output, OutputSink sink) {
         if (output.length == 0) {
             return;
         }
         var input = new ByteReader(output);
         input.readVersion("tick output", FORMAT_VERSION);
-        model.rowTables().forEach(table -> decodeRows(tick, table, input, sink));
-        model.counterTables().forEach(table -> decodeGroups(tick, table, input, sink));
+        schema.rowTables().forEach(table -> decodeRows(tick, table, input, sink));
+        schema.counterTables().forEach(table -> decodeGroups(tick, table, input, sink));
         ByteReader.checkFormat(input.getRemainingBytes() == 0, "the tick output has more tables than the model");
     }
 

@@ -67,6 +67,7 @@ class ModelJarTest {
     @CsvSource(delimiter = '|', textBlock = """
             Math.exp(1)                        | [java.lang.Math.exp in class lab.Custom of the model jar]
             java.util.Set.of(1, 2).iterator()  | [java.util.Set.of in class lab.Custom of the model jar]
+            java.time.ZoneId.systemDefault()   | [java.time.ZoneId.systemDefault in class lab.Custom of the model jar]
             java.util.Set.of(1, 2).contains(1) | []
             StrictMath.exp(Math.sqrt(2))       | []
             """)

@@ -1,6 +1,6 @@
 package io.tickgraph.engine.results;
 
-import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.ResultSchema;
 import io.tickgraph.engine.output.OutputDecoder;
 import io.tickgraph.engine.scenario.OutputSink;
 import io.tickgraph.graph.GraphManifest;
@@ -32,11 +32,11 @@ public final class OutputParts {
     }
 
     /**
-     * Passes the output of the ticks up to {@code lastTick}, which {@code model} executed, to the sink.
+     * Passes the output of the ticks up to {@code lastTick}, which a model with {@code schema} executed, to the sink.
      *
      * @throws IOException if the part is malformed, or repeats a shard and tick that was already read
      */
-    public void readPart(InputStream part, ModelDefinition model, int lastTick) throws IOException {
+    public void readPart(InputStream part, ResultSchema schema, int lastTick) throws IOException {
         var input = new BufferedInputStream(part, BUFFER_BYTES);
         input.mark(1);
         // A record starts with the high byte of its shard, which is 0.
@@ -44,13 +44,13 @@ public final class OutputParts {
         input.reset();
         readRecords(
                 isCompressed ? new BufferedInputStream(new GZIPInputStream(input, BUFFER_BYTES)) : input,
-                model,
+                schema,
                 lastTick);
         // The source may verify its hash at its end.
         input.transferTo(OutputStream.nullOutputStream());
     }
 
-    private void readRecords(InputStream input, ModelDefinition model, int lastTick) throws IOException {
+    private void readRecords(InputStream input, ResultSchema schema, int lastTick) throws IOException {
         for (byte[] bytes = input.readNBytes(HEADER_BYTES); bytes.length > 0; bytes = input.readNBytes(HEADER_BYTES)) {
             ByteBuffer header = ByteBuffer.wrap(checkLength(bytes, HEADER_BYTES));
             int shard = header.getInt();
@@ -61,19 +61,19 @@ public final class OutputParts {
             }
             byte[] output = checkLength(input.readNBytes(length), length);
             if (tick <= lastTick) {
-                decodeRecord(model, shard, tick, output);
+                decodeRecord(schema, shard, tick, output);
             }
         }
     }
 
-    private void decodeRecord(ModelDefinition model, int shard, int tick, byte[] output) throws IOException {
+    private void decodeRecord(ResultSchema schema, int shard, int tick, byte[] output) throws IOException {
         BitSet readTicks = readTicksByShard.computeIfAbsent(shard, _ -> new BitSet());
         if (readTicks.get(tick)) {
             throw new IOException(describeRecord(shard, tick) + " occurs twice");
         }
         readTicks.set(tick);
         try {
-            OutputDecoder.decodeOutput(model, tick, output, sink);
+            OutputDecoder.decodeOutput(schema, tick, output, sink);
         } catch (IllegalArgumentException | IndexOutOfBoundsException exception) {
             throw new IOException(describeRecord(shard, tick) + " is malformed: " + exception.getMessage(), exception);
         }

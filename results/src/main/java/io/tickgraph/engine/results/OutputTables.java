@@ -2,7 +2,7 @@ package io.tickgraph.engine.results;
 
 import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.InvalidInputException;
-import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.ResultSchema;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.engine.scenario.OutputFormat;
 import io.tickgraph.engine.scenario.OutputSink;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes a model's output tables. The files depend on neither the order in which output arrives nor its sharding.
  * Tables are matched by name, so that a fork's files can include the output of each ancestor that
- * {@link ModelDefinition#checkTablesOf} accepts. Not thread-safe.
+ * {@link io.tickgraph.api.ModelDefinition#checkTablesOf} accepts. Not thread-safe.
  */
 public final class OutputTables implements OutputSink, AutoCloseable {
     private final Path outputDirectory;
@@ -36,10 +36,10 @@ public final class OutputTables implements OutputSink, AutoCloseable {
     private DateColumn dates = DateColumn.NONE;
     private boolean hasCompleteTransitions = true;
 
-    public OutputTables(Path outputDirectory, ModelDefinition model, List<OutputFormat> formats, IdDictionary ids)
+    public OutputTables(Path outputDirectory, ResultSchema schema, List<OutputFormat> formats, IdDictionary ids)
             throws IOException {
-        this(outputDirectory, model.rowTables(), model.counterTables(), formats, ids);
-        dates = new DateColumn(model.calendar());
+        this(outputDirectory, schema.rowTables(), schema.counterTables(), formats, ids);
+        dates = new DateColumn(schema.calendar());
     }
 
     OutputTables(
@@ -83,7 +83,7 @@ public final class OutputTables implements OutputSink, AutoCloseable {
     }
 
     /** Declares an ancestor of a fork. Rt is written only if every ancestor recorded the transition list. */
-    public void addAncestor(ModelDefinition ancestor) {
+    public void addAncestor(ResultSchema ancestor) {
         hasCompleteTransitions &=
                 ancestor.rowTables().stream().anyMatch(table -> table.name().equals(ReproductionTable.SOURCE_NAME));
     }
@@ -116,11 +116,11 @@ public final class OutputTables implements OutputSink, AutoCloseable {
         }
     }
 
-    /** Returns the names of all files that the tables of {@code model} can have. */
-    public static Set<String> listFileNames(ModelDefinition model, List<OutputFormat> formats) {
+    /** Returns the names of all files that the tables of {@code schema} can have. */
+    public static Set<String> listFileNames(ResultSchema schema, List<OutputFormat> formats) {
         var tableNames = new TreeSet<String>();
-        model.rowTables().forEach(table -> tableNames.add(table.name()));
-        model.counterTables().forEach(table -> tableNames.add(table.name()));
+        schema.rowTables().forEach(table -> tableNames.add(table.name()));
+        schema.counterTables().forEach(table -> tableNames.add(table.name()));
         if (tableNames.contains(ReproductionTable.SOURCE_NAME)) {
             tableNames.add(ReproductionTable.NAME);
         }

@@ -1,7 +1,7 @@
 package io.tickgraph.engine.results;
 
 import io.tickgraph.api.Field;
-import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.ResultSchema;
 import io.tickgraph.engine.results.TableColumn.SqlType;
 import io.tickgraph.engine.scenario.StateView;
 import io.tickgraph.engine.state.CaptureReader;
@@ -37,7 +37,7 @@ public final class StateFile {
 
     /** Like {@link #writeViews}, for files that each hold one shard's state capture with vertex ids. Returns the columns. */
     public static List<TableColumn> mergeCaptures(
-            Path file, ModelDefinition model, List<Path> captureFiles, IdDictionary ids) throws IOException {
+            Path file, ResultSchema schema, List<Path> captureFiles, IdDictionary ids) throws IOException {
         var inputs = new ArrayList<InputStream>();
         try {
             var cursors = new ArrayList<StateCursor>();
@@ -45,7 +45,7 @@ public final class StateFile {
                 inputs.add(new BufferedInputStream(Files.newInputStream(captureFile)));
                 cursors.add(StateCursor.of(new CaptureReader(inputs.getLast())));
             }
-            return writeMerged(file, model.fields(), cursors, ids);
+            return writeMerged(file, schema.fields(), cursors, ids);
         } finally {
             for (InputStream input : inputs) {
                 input.close();

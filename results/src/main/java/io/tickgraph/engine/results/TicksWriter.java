@@ -1,7 +1,7 @@
 package io.tickgraph.engine.results;
 
 import io.tickgraph.api.Counter;
-import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.ResultSchema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -24,8 +24,11 @@ public final class TicksWriter implements AutoCloseable {
         this(outputDirectory, counterNames, DateColumn.NONE);
     }
 
-    public TicksWriter(Path outputDirectory, ModelDefinition model) throws IOException {
-        this(outputDirectory, model.counters().stream().map(Counter::name).toList(), new DateColumn(model.calendar()));
+    public TicksWriter(Path outputDirectory, ResultSchema schema) throws IOException {
+        this(
+                outputDirectory,
+                schema.counters().stream().map(Counter::name).toList(),
+                new DateColumn(schema.calendar()));
     }
 
     private TicksWriter(Path outputDirectory, List<String> counterNames, DateColumn dates) throws IOException {

@@ -12,6 +12,8 @@ import java.util.regex.Pattern;
 final class CorrectedCalls {
     private static final Pattern MATH_INTRINSIC =
             Pattern.compile("java/lang/Math.(sin|cos|tanh?|exp|log|log10|pow|cbrt)");
+    private static final Pattern MACHINE_DEFAULT =
+            Pattern.compile("java/(time/ZoneId.systemDefault|util/(TimeZone|Locale).getDefault)");
     private static final Pattern RANDOM_ORDER_FACTORY =
             Pattern.compile("java/util/((Map|Set).(of|ofEntries|copyOf)|stream/Collectors.toUnmodifiable(Map|Set))");
     private static final Pattern ITERATION =
@@ -39,6 +41,7 @@ final class CorrectedCalls {
             boolean iterates = members.stream().anyMatch(ITERATION.asMatchPredicate());
             return members.stream()
                     .filter(member -> MATH_INTRINSIC.matcher(member).matches()
+                            || MACHINE_DEFAULT.matcher(member).matches()
                             || (iterates && RANDOM_ORDER_FACTORY.matcher(member).matches()))
                     .findFirst()
                     .map(member -> (member + " in class " + model.thisClass().asInternalName() + " of the model jar")

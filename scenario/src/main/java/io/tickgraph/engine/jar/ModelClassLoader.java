@@ -18,6 +18,7 @@ import java.util.Enumeration;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.TimeZone;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,16 +36,21 @@ public final class ModelClassLoader extends ClassLoader {
     }
 
     private final JarContent entries;
-    private final ClassRewriter rewriter;
+    private final UnaryOperator<byte[]> rewriter;
 
     public ModelClassLoader(byte[] jar) throws IOException {
+        this(jar, true);
+    }
+
+    /** Without {@code rewritesClasses}, the jar's code is not deterministic and must not execute a tick. */
+    public ModelClassLoader(byte[] jar, boolean rewritesClasses) throws IOException {
         super(NondeterminismError.JAR_LOADER_NAME, ClassLoader.getPlatformClassLoader());
         if (!Charset.defaultCharset().equals(StandardCharsets.UTF_8)) {
             throw new InvalidInputException("A model jar requires the default charset UTF-8, found "
                     + Charset.defaultCharset() + ". Remove the JVM option -Dfile.encoding.");
         }
         entries = new JarContent(jar);
-        rewriter = new ClassRewriter(entries);
+        rewriter = rewritesClasses ? new ClassRewriter(entries)::rewriteClass : UnaryOperator.identity();
         clearAssertionStatus();
     }
 
@@ -64,7 +70,7 @@ public final class ModelClassLoader extends ClassLoader {
             throw new ClassNotFoundException(name);
         }
         try {
-            classFile = rewriter.rewriteClass(classFile);
+            classFile = rewriter.apply(classFile);
         } catch (IllegalArgumentException exception) {
             throw new LinkageError(
                     "Cannot load class " + name + " of the model jar: " + exception.getMessage(), exception);

@@ -7,6 +7,7 @@ import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.Models;
 import io.tickgraph.api.Parameter;
+import io.tickgraph.api.ResultSchema;
 import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.api.VertexProgram;
 import io.tickgraph.engine.jar.ModelClassLoader;
@@ -51,11 +52,43 @@ public final class ModelLoader {
      */
     public static ModelDefinition loadModel(Scenario scenario, GraphSchema graph, byte[] modelJar) {
         TrackedParameter parameters = scenario.createModelParameters();
-        ModelDefinition definition;
+        ModelDefinition definition = configureModel(parameters, graph, scenario.getSeed(), modelJar, true);
+        parameters.checkAllKeysRead(scenario::isInlined);
+        return definition;
+    }
+
+    /**
+     * Returns the schema of a run that release 0.1.0 or 0.2.0 stored without a {@link StoredSchema}. A jar is loaded as
+     * in that release: 0.1.0 neither replaced nor refused any call.
+     */
+    public static ResultSchema recoverSchema(Scenario scenario, GraphManifest graph, byte[] modelJar) {
+        return configureModel(
+                scenario.createModelParameters(),
+                GraphSchemas.convertManifest(graph),
+                scenario.getSeed(),
+                modelJar,
+                !hasUnrewrittenJar(scenario));
+    }
+
+    /**
+     * Returns whether release 0.1.0 stored {@code scenario} with a jar. That release executed jars without rewriting
+     * them, under the time zone and locale of each machine, so a later release may compute other results.
+     */
+    public static boolean hasUnrewrittenJar(Scenario scenario) {
+        return scenario.createModelParameters().getHistory().version() == ScenarioHistory.FIRST_VERSION
+                && scenario.getModelJarSha256().isPresent();
+    }
+
+    private static ModelDefinition configureModel(
+            TrackedParameter parameters, GraphSchema graph, long seed, byte[] modelJar, boolean rewritesJar) {
         try {
-            definition = parameters.getKeys().contains(Scenario.JAR_HASH_KEY)
-                    ? configureJarModel(parameters, modelJar, graph, scenario.getSeed())
-                    : ModelDefinition.configure(findBuiltInModel(parameters), parameters, graph, scenario.getSeed());
+            return parameters.getKeys().contains(Scenario.JAR_HASH_KEY)
+                    ? configureJarModel(
+                            parameters,
+                            openJar(parameters.get(Scenario.JAR_HASH_KEY), modelJar, rewritesJar),
+                            graph,
+                            seed)
+                    : ModelDefinition.configure(findBuiltInModel(parameters), parameters, graph, seed);
         } catch (InvalidInputException exception) {
             throw parameters.findMisspelledKey(exception).orElse(exception);
         } catch (RuntimeException | Error exception) {
@@ -65,8 +98,6 @@ public final class ModelLoader {
             error.initCause(exception);
             throw error;
         }
-        parameters.checkAllKeysRead(scenario::isInlined);
-        return definition;
     }
 
     private static Model findBuiltInModel(Parameter parameters) {
@@ -78,8 +109,7 @@ public final class ModelLoader {
     }
 
     private static ModelDefinition configureJarModel(
-            Parameter parameters, byte[] modelJar, GraphSchema graph, long seed) {
-        ModelClassLoader loader = openJar(parameters.get(Scenario.JAR_HASH_KEY), modelJar);
+            Parameter parameters, ModelClassLoader loader, GraphSchema graph, long seed) {
         IdentityHashes.enterInitializer(CONFIGURE_SCOPE_NAME);
         try {
             return ModelDefinition.configure(
@@ -103,14 +133,14 @@ public final class ModelLoader {
         return models.getFirst();
     }
 
-    private static ModelClassLoader openJar(Parameter jarHash, byte[] modelJar) {
+    private static ModelClassLoader openJar(Parameter jarHash, byte[] modelJar, boolean rewritesClasses) {
         String actualHash = ScenarioFiles.computeSha256(modelJar);
         if (!actualHash.equals(jarHash.asString())) {
             throw jarHash.createError("expected a jar with SHA-256 " + jarHash.asString() + ", found "
                     + (modelJar.length == 0 ? "no jar" : actualHash));
         }
         try {
-            return new ModelClassLoader(modelJar);
+            return new ModelClassLoader(modelJar, rewritesClasses);
         } catch (IOException | IllegalArgumentException exception) {
             throw jarHash.createError("the model jar is invalid: " + exception.getMessage());
         }
