@@ -57,7 +57,7 @@ the second reached 19% of the people. The naive implementation had the same read
 now rescales its draw by what earlier fractions left.
 
 `count` with `from` still skips selected people in other states. It is documented, and `examples/wavefront.toml` depends
-on it. `among` was added for an exact count.
+on it. `among` was added for an exact count. (Such a seed is [now refused](epidemic-corrections-0.2.0.md#seeds).)
 
 ## Cases in `rt`
 

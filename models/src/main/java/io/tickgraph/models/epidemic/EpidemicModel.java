@@ -7,7 +7,7 @@ import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.VertexProgram;
 import org.jspecify.annotations.Nullable;
 
-/** A configurable compartmental model on a contact network. docs/epidemic-model.md is its specification. */
+/** A configurable compartmental model on a contact network. The pages docs/epidemic-*.md specify it. */
 public final class EpidemicModel implements Model {
     @Override
     public String getName() {

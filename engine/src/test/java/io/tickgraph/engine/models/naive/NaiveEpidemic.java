@@ -10,7 +10,7 @@ import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An implementation of docs/epidemic-model.md that shares no code with the model or an engine. It reads the scenario's
+ * An implementation of docs/epidemic-*.md that shares no code with the model or an engine. It reads the scenario's
  * JSON, and visits every person and edge in every tick.
  */
 public final class NaiveEpidemic {
