@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 class StoredHistoryTest {
@@ -51,6 +52,7 @@ class StoredHistoryTest {
             List<BlobRef> blobs = script.getRun(1).listBlobs().histories();
             assertFalse(blobs.isEmpty());
             for (Host host : script.cluster.coordinators) {
+                delayScrubbing(script, host);
                 host.kill();
                 ScriptedRun.damageBlobs(host, blobs);
                 host.start();
@@ -86,6 +88,37 @@ class StoredHistoryTest {
             String failure = script.getRun(forkId).lifecycle().failure();
             assertTrue(failure.contains("no process has the history blob"), failure);
         }
+    }
+
+    @Test
+    void failsOnlyTheForkIfRecomputedTicksHaveAnotherHash() {
+        try (var script = new ScriptedRun(1, EPIDEMIC_VARIANT, 3)) {
+            script.runUntil(
+                    "two resident ticks",
+                    () -> script.getRun(1).getHistory().tail().size() >= 2);
+            script.cluster.checker.isEnabled = false; // It rejects every failed run.
+            TickHistory history = script.getRun(1).getHistory();
+            var segment = new TickHistory.Segment(1, new BlobRef("1".repeat(64), 1), history.getLastTick());
+            script.cluster.commitLog.applyDirectly(
+                    new Command.StoreTicks(1, history.getFirstResidentTick(), List.of(segment)));
+            long forkId = script.forkRun(history.getFirstResidentTick());
+            script.runUntil(
+                    "the failure", () -> script.getRun(forkId).lifecycle().hasFailure());
+            long expectedRunId = script.cluster.commitLog.getState().nextRunId();
+            script.runFor(200 * SECOND_NANOS);
+            assertEquals(expectedRunId, script.cluster.commitLog.getState().nextRunId(), "The attempts continue");
+            assertEquals(RunState.COMPLETED, script.getRun(1).lifecycle().getState());
+            assertEquals("", script.getRun(1).lifecycle().getReason());
+        }
+    }
+
+    /** Stores small blobs, with which a scrub is busy for seconds before it reaches the histories. */
+    private static void delayScrubbing(ScriptedRun script, Host host) {
+        var coordinator = (Coordinator) Objects.requireNonNull(host.process).node;
+        IntStream.range(0, 256)
+                .forEach(value ->
+                        coordinator.getBlobNode().storeBlob(output -> output.write(value), _ -> {}, Assertions::fail));
+        script.runFor(5 * SECOND_NANOS);
     }
 
     private static List<BlobRef> destroyHistory(ScriptedRun script) throws IOException {

@@ -1,9 +1,12 @@
 package io.tickgraph.systemtests;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.storage.BlobFiles;
+import io.tickgraph.storage.BlobRef;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,6 +24,26 @@ class ArchiveTest extends SystemTestBase {
         assertExportMatches(run, 17);
         assertRunContinues(run);
         assertExportMatches(run, run.getCommittedTick());
+    }
+
+    @Test
+    void exportsTickAgainAfterLossOfItsSnapshot() throws Exception {
+        TestRun run = startAuditRun(1, 3);
+        run.waitForLogTruncation();
+        assertExportMatches(run, 17);
+        List<BlobRef> shards = cluster.getClient().requestSnapshot(run.id(), 17).shards();
+        assertFalse(shards.isEmpty());
+        List<String> names = cluster.listProcesses();
+        cluster.killProcesses(names);
+        for (String name : names) {
+            for (BlobRef shard : shards) {
+                Files.deleteIfExists(
+                        cluster.getDataDirectory(name).resolve("store").resolve(BlobFiles.getPath(shard)));
+            }
+        }
+        cluster.startProcesses(names);
+        assertExportMatches(run, 17);
+        assertRunContinues(run);
     }
 
     /** The scenario has a threshold trigger, so the global values must survive the restart too. */
