@@ -58,4 +58,4 @@ scheduler. A snapshot that is evicted today can still become irreproducible if a
 ## The simulated disk loss
 
 `SimulatedCommitLog.handleDiskLoss` gave a voter its history blobs back if a second voter lost its disk before the first had caught up. It
-had been added after one seed failed, and is removed.
+had been added after one seed failed, and is removed. Seeds 0 to 5,999 pass without it.
