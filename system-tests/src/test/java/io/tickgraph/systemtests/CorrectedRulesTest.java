@@ -45,7 +45,7 @@ class CorrectedRulesTest extends SystemTestBase {
         cluster.runCommand("resume", 5);
         assertRunContinues(observeRun("5", workload.withOverrides(UNREACHABLE_TICK_COUNT)));
 
-        String seed = "model.seeds.3={state='I', count=40}";
+        String seed = "model.seeds.3={state='I', among='S', count=40}";
         String forkId = cluster.runCommand("fork", 1, "--tick", 12, "--set", seed);
         assertRunCompletes(observeRun(forkId, workload.withOverrides(seed, "model.seeds.3.tick=13")));
     }
