@@ -5,6 +5,9 @@ import java.io.InputStream;
 
 /** The state of one shard and the code that advances it. Calls may come from any thread, but never concurrently. */
 public interface ShardExecutor extends AutoCloseable {
+    /** The number of executed ticks with setup rounds whose rounds {@link #computeSetup} can repeat. */
+    int MAX_REPEATABLE_SETUP_COUNT = 1024;
+
     /** Returns this shard's term of one setup round. Selections read the state; see {@link #verifyState}. */
     long[] computeSetup(long[] globals);
 

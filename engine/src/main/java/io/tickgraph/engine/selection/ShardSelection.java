@@ -1,6 +1,7 @@
 package io.tickgraph.engine.selection;
 
 import io.tickgraph.api.VertexState;
+import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.global.DeclaredPlan;
 import io.tickgraph.engine.global.GlobalsView;
 import io.tickgraph.engine.global.SelectionState;
@@ -14,9 +15,6 @@ import java.util.TreeMap;
 
 /** One selection in one shard. The index is a cache: it is built when first needed, and dropped after the last tick. */
 public final class ShardSelection {
-    /** The number of active ticks by which an executor can be ahead of a new coordinator without a replay. */
-    private static final int REMEMBERED_TICK_COUNT = 1024;
-
     private final SelectionState state;
     private final CandidateIndex index;
     private final BitSet selectedVertices = new BitSet();
@@ -95,7 +93,7 @@ public final class ShardSelection {
         if (state.getTick(view.globals()) != 0) {
             index.addSelectedVertices(view.globals(), selectedVertices);
             wordsByTick.put(view.tick(), state.copyWords(view.globals()));
-            if (wordsByTick.size() > REMEMBERED_TICK_COUNT) {
+            if (wordsByTick.size() > ShardExecutor.MAX_REPEATABLE_SETUP_COUNT) {
                 wordsByTick.pollFirstEntry();
             }
         }

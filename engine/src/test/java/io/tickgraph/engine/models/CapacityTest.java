@@ -2,6 +2,7 @@ package io.tickgraph.engine.models;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.Column;
@@ -20,6 +21,7 @@ import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.graph.Graph;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -100,19 +102,41 @@ class CapacityTest extends ModelTestBase {
             List<ShardExecutor> executors =
                     IntStream.range(0, 3).mapToObj(run::getExecutor).toList();
             var inbox = new BatchSet(new byte[0], new int[4]);
-            long[] initial = executeSetup(plan, executors, plan.createInitialGlobals());
-            long[] committed = plan.advanceGlobals(
-                    0,
-                    initial,
-                    executors.stream()
-                            .map(executor ->
-                                    executor.executeTick(0, initial, inbox).contributions())
-                            .toList());
+            long[] committed =
+                    executeTick(plan, executors, 0, executeSetup(plan, executors, plan.createInitialGlobals()));
             long[] expected = executeSetup(plan, executors, committed);
             for (ShardExecutor executor : executors) {
                 executor.executeTick(1, expected, inbox);
                 assertArrayEquals(expected, executeSetup(plan, executors, committed));
             }
+        }
+    }
+
+    /** {@code TickWindow} must hold no more ticks with setup rounds than this. */
+    @Test
+    void repeatsSelectionUpToLimitOfExecutedTicks() throws IOException {
+        Graph graph = createGraph(6000, List.of());
+        int lastTick = ShardExecutor.MAX_REPEATABLE_SETUP_COUNT + 1;
+        ShardProgram program = new ShardedEngine()
+                .loadProgram(
+                        ModelRun.createScenario(lastTick, VACCINATION, "interventions.0.doses_per_day=2")
+                                .toJson(),
+                        graph.getManifest().toJson(),
+                        new byte[0]);
+        GlobalPlan plan = program.getGlobalPlan();
+        try (Arena arena = Arena.ofShared();
+                var run =
+                        new LocalRun(program, LocalRun.mapShardFiles(getGraphPath(0), graph.getManifest(), arena), 1)) {
+            List<ShardExecutor> executors =
+                    IntStream.range(0, 3).mapToObj(run::getExecutor).toList();
+            var globalsBeforeSetup = new ArrayList<>(List.of(plan.createInitialGlobals()));
+            var globalsAfterSetup = new ArrayList<long[]>();
+            for (int tick = 0; tick <= lastTick; tick++) {
+                globalsAfterSetup.add(executeSetup(plan, executors, globalsBeforeSetup.getLast()));
+                globalsBeforeSetup.add(executeTick(plan, executors, tick, globalsAfterSetup.getLast()));
+            }
+            assertArrayEquals(globalsAfterSetup.get(2), executeSetup(plan, executors, globalsBeforeSetup.get(2)));
+            assertThrows(IllegalStateException.class, () -> executeSetup(plan, executors, globalsBeforeSetup.get(1)));
         }
     }
 
@@ -157,6 +181,17 @@ class CapacityTest extends ModelTestBase {
                 createGraph(1, List.of()).getManifest(),
                 new byte[0]);
         assertEquals(List.of(), model.triggers());
+    }
+
+    /** Executes a tick without signals on three shards, and returns the globals after it. */
+    private static long[] executeTick(GlobalPlan plan, List<ShardExecutor> executors, int tick, long[] globals) {
+        return plan.advanceGlobals(
+                tick,
+                globals,
+                executors.stream()
+                        .map(executor -> executor.executeTick(tick, globals, BatchSet.createEmpty(3))
+                                .contributions())
+                        .toList());
     }
 
     private static long[] executeSetup(GlobalPlan plan, List<ShardExecutor> executors, long[] initialGlobals) {

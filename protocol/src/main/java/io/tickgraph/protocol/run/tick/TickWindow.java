@@ -1,10 +1,13 @@
 package io.tickgraph.protocol.run.tick;
 
+import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.TickSummary;
 import io.tickgraph.protocol.state.TickTimings;
 import io.tickgraph.storage.LogPosition;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The committed frontier, and the ticks after it that have passed the barrier. */
@@ -20,6 +23,10 @@ public final class TickWindow {
     private static final long MAX_LOG_BYTES_PER_WORKER = 96L << 20;
 
     private final List<CompletedTick> ticks = new ArrayList<>();
+
+    /** The ticks that had setup rounds, which a new coordinator repeats on executors that have executed them. */
+    private final ArrayDeque<Integer> setupTicks = new ArrayDeque<>();
+
     private Frontier committed;
     private Frontier required;
     private long shardTickCount;
@@ -74,6 +81,9 @@ public final class TickWindow {
     }
 
     void addTick(CompletedTick tick) {
+        if (!Arrays.equals(tick.before().globals(), getCompleted().globals())) {
+            setupTicks.add(tick.after().tick());
+        }
         ticks.add(tick);
         lastTickLogBytes = tick.logBytes();
         shardTickCount += tick.summary().executedShardCount();
@@ -85,9 +95,10 @@ public final class TickWindow {
         int maxTickCount = Math.clamp(MAX_GLOBAL_WORDS / (committed.globals().length + 1L), 1, MAX_TICKS);
         double byteFraction =
                 ticks.size() < 2 ? 0 : (double) logBytes / MAX_LOG_BYTES_PER_WORKER / Math.max(1, workerCount);
+        double setupFraction = (double) setupTicks.size() / ShardExecutor.MAX_REPEATABLE_SETUP_COUNT;
         return Math.max(
                 Math.max((double) ticks.size() / maxTickCount, (double) shardTickCount / MAX_SHARD_TICKS),
-                byteFraction);
+                Math.max(byteFraction, setupFraction));
     }
 
     /** Marks the ticks up to {@code lastTick} as proposed, and returns them. */
@@ -104,6 +115,7 @@ public final class TickWindow {
             committedOutputBytes += tick.outputBytes();
         }
         ticks.subList(0, committedTick - committed.tick()).clear();
+        setupTicks.removeIf(tick -> tick <= committedTick);
         committed = required;
     }
 
