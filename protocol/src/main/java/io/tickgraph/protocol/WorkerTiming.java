@@ -17,6 +17,7 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
  * @param maxBackgroundReplayNanos after which the replay of a light shard stops yielding the CPU to ticks
  * @param checkpointReplayNanos the least execution time after which a shard is due for a checkpoint
  * @param warmStartDelayNanos before the graph files of replicas are loaded; a shorter run is unlikely to see a takeover
+ * @param blockedTaskTimeoutNanos without a finished task, before other threads and executors verify the last ticks
  */
 public record WorkerTiming(
         long verificationIntervalNanos,
@@ -29,7 +30,8 @@ public record WorkerTiming(
         long replaySliceNanos,
         long maxBackgroundReplayNanos,
         long checkpointReplayNanos,
-        long warmStartDelayNanos) {
+        long warmStartDelayNanos,
+        long blockedTaskTimeoutNanos) {
     static final WorkerTiming DEFAULTS = new WorkerTiming(
             100 * MILLISECOND_NANOS,
             40 * MILLISECOND_NANOS,
@@ -41,7 +43,8 @@ public record WorkerTiming(
             4 * MILLISECOND_NANOS,
             3 * SECOND_NANOS,
             250 * MILLISECOND_NANOS,
-            5 * SECOND_NANOS);
+            5 * SECOND_NANOS,
+            3 * SECOND_NANOS);
 
     /** Returns the time after which a peer has lost a message, or cannot be reached. */
     public long getPeerTimeoutNanos() {

@@ -56,7 +56,9 @@ final class FaultInjector {
         MISCALCULATION,
         USER_PAUSE,
         DRAIN,
-        SMALL_HEAP
+        SMALL_HEAP,
+        BLOCKED_TASKS,
+        EXECUTOR_START_FAILURE
     }
 
     FaultInjector(SimulatedCluster cluster, SimulatedClient client) {
@@ -159,6 +161,8 @@ final class FaultInjector {
                 enableFault(isOn -> host.disk.syncFailureProbability = isOn ? world.random.nextDouble() : 0);
             case SLOW_DISK -> enableFault(isOn -> host.diskSlowness = isOn ? 500 : 1);
             case SLOW_CPU -> enableFault(isOn -> host.computeSlowness = isOn ? 8 : 1);
+            case BLOCKED_TASKS -> blockTasks(host);
+            case EXECUTOR_START_FAILURE -> enableFault(isOn -> host.cannotStartExecutors = isOn);
             case CONGESTED_NETWORK ->
                 enableFault(isOn -> network.nanosPerBatchByte = isOn ? world.drawNanos(0.1, 10) : 0);
             case STATE_BIT_FLIP -> enableFault(_ -> flipStateBit());
@@ -171,6 +175,16 @@ final class FaultInjector {
                 });
             case USER_PAUSE -> enableFault(isOn -> client.pausesRun = isOn);
             case DRAIN -> enableFault(isOn -> cluster.commitLog.applyDirectly(new Command.SetDrained(host.name, isOn)));
+        };
+    }
+
+    /** Some compute tasks do not return until the repair, while the process still answers polls. */
+    private Runnable blockTasks(Host host) {
+        double probability = world.random.nextDouble(0.02, 0.5);
+        host.blocksTask = () -> world.drawChance(probability);
+        return () -> {
+            host.blocksTask = () -> false;
+            Optional.ofNullable(host.process).ifPresent(SimulatedProcess::unblockTasks);
         };
     }
 

@@ -1,5 +1,6 @@
 package io.tickgraph.simulation;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,10 @@ final class Host {
 
     double diskSlowness = 1;
     long wallClockOffsetMillis;
+    boolean cannotStartExecutors;
+
+    /** Asked after each task whether that task blocks, and so keeps its thread and withholds its callback. */
+    BooleanSupplier blocksTask = () -> false;
 
     /** Applies from the next start. */
     String rack = "";

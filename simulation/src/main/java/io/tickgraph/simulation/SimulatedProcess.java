@@ -4,21 +4,30 @@ import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.engine.CorruptStateException;
+import io.tickgraph.engine.ExecutorLostException;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.Node;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.ProtocolSettings;
+import io.tickgraph.protocol.worker.execution.LoadedShard;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** One start of a process. A task runs atomically at a random later time, and its callback runs later still. */
+/** One start of a process. A task runs atomically at a random later time, and its callback runs later still. Only
+ * blocked tasks occupy threads: once they hold all of a compute lane's, its other tasks wait.
+ */
 final class SimulatedProcess implements Environment {
+    private static final int COMPUTE_THREAD_COUNT = 2;
+
     final NodeIdentity identity;
     final Node node;
 
@@ -27,6 +36,11 @@ final class SimulatedProcess implements Environment {
     private final Host host;
     private final long clockOriginNanos;
     private final List<Runnable> deferredEvents = new ArrayList<>();
+    private final List<Lane> blockedThreads = new ArrayList<>();
+
+    /** The callbacks of blocked tasks, and the tasks that wait for their threads. */
+    private final List<Runnable> blockedEvents = new ArrayList<>();
+
     private boolean isPaused;
     private boolean isTerminated;
 
@@ -63,6 +77,13 @@ final class SimulatedProcess implements Environment {
         List<Runnable> events = List.copyOf(deferredEvents);
         deferredEvents.clear();
         events.forEach(this::deliverEvent);
+    }
+
+    /** Lets the blocked tasks return. */
+    void unblockTasks() {
+        blockedThreads.clear();
+        blockedEvents.forEach(event -> schedule(0, event));
+        blockedEvents.clear();
     }
 
     void terminate(boolean closesConnections) {
@@ -111,6 +132,11 @@ final class SimulatedProcess implements Environment {
                         ? host.computeSlowness * world.drawNanos(8, 30)
                         : host.diskSlowness * world.drawNanos(0.1, 10));
         schedule(durationNanos / 2, () -> {
+            if (Collections.frequency(blockedThreads, lane) >= COMPUTE_THREAD_COUNT) {
+                world.recordPath("observed: task waits for a blocked thread", host.name);
+                blockedEvents.add(() -> submit(lane, task, onSuccess, onFailure));
+                return;
+            }
             taskStepNanos = isCompute ? durationNanos : 0;
             Runnable callback = runTask(task, onSuccess, onFailure);
             taskStepNanos = 0;
@@ -118,17 +144,30 @@ final class SimulatedProcess implements Environment {
             if (host.disk.isPoweredOff()) {
                 world.recordPath("fault: power loss inside a task", host.name);
                 host.cutPower();
+            } else if (host.blocksTask.getAsBoolean() && isCompute) {
+                blockedThreads.add(lane);
+                blockedEvents.add(callback);
             } else {
                 schedule(durationNanos / 2, callback);
             }
         });
     }
 
-    private static <T> Runnable runTask(Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+    private <T> Runnable runTask(Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
         try {
             T result = task.call();
+            if (host.cannotStartExecutors
+                    && (result instanceof Optional<?> optional ? optional.orElse(null) : result)
+                            instanceof LoadedShard) {
+                throw new ExecutorLostException("Cannot create a socket", ExecutorLostException.Kind.LOCAL);
+            }
             return () -> onSuccess.accept(result);
-        } catch (IOException | ModelException | CorruptStateException | SimulatedDisk.PowerLoss failure) {
+        } catch (IOException
+                | ModelException
+                | CorruptStateException
+                | ExecutorLostException
+                | CancellationException
+                | SimulatedDisk.PowerLoss failure) {
             return () -> onFailure.accept(failure);
         } catch (Exception failure) {
             throw new AssertionError("A task failed for a reason that no injected fault explains", failure);

@@ -12,6 +12,8 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Registers each open executor in {@code closers}, because a simulated kill does not free a process's memory. */
@@ -22,9 +24,21 @@ final class TrackingEngine implements Engine {
     /** The shard whose next tick or setup round reports a wrong first count, as after a bit flip; or -1. */
     int miscountingShard = -1;
 
+    /** The tick that has reported the wrong count. */
+    int miscountedTick = -1;
+
     /** Whether {@code verifyState} has failed on the executor that reported the wrong count. */
     boolean hasDetectedMiscount;
 
+    /** The tick whose tasks never return, or -1; and the shards for which that holds. */
+    int blockedTick = -1;
+
+    IntPredicate isShardBlocked = _ -> true;
+
+    /** Whether the early work of {@link #blockedTick} blocks too. */
+    boolean blocksEarlyWork;
+
+    private boolean hasBlockedCall;
     private @Nullable ShardExecutor miscountingExecutor;
     private final Engine engine;
     private final Set<Runnable> closers;
@@ -50,6 +64,13 @@ final class TrackingEngine implements Engine {
                 .shardFile();
     }
 
+    /** Returns whether a call since the last invocation stands for one that never returns. */
+    boolean takeBlockedCall() {
+        boolean result = hasBlockedCall;
+        hasBlockedCall = false;
+        return result;
+    }
+
     @Override
     public ShardProgram loadProgram(String scenarioJson, String graphManifestJson, byte[] modelJar) {
         return interceptCalls(
@@ -69,7 +90,14 @@ final class TrackingEngine implements Engine {
         var open = new OpenExecutor(shard, shardFile, executor::close);
         openExecutors.add(open);
         closers.add(open.closer());
-        return interceptCalls(ShardExecutor.class, executor, (methodName, _, result) -> {
+        var lastTick = new AtomicInteger(Integer.MIN_VALUE);
+        return interceptCalls(ShardExecutor.class, executor, (methodName, arguments, result) -> {
+            if (methodName.equals("executeTick")) {
+                lastTick.set((int) arguments[0]);
+                hasBlockedCall |= lastTick.get() == blockedTick && isShardBlocked.test(shard);
+            } else if (methodName.equals("prepareNextTick") && blocksEarlyWork) {
+                hasBlockedCall |= lastTick.get() + 1 == blockedTick && isShardBlocked.test(shard);
+            }
             if (methodName.equals("close")) {
                 openExecutors.remove(open);
                 closers.remove(open.closer());
@@ -79,6 +107,7 @@ final class TrackingEngine implements Engine {
             } else if (result instanceof TickResult tick && shard == miscountingShard) {
                 miscountingShard = -1;
                 miscountingExecutor = executor;
+                miscountedTick = lastTick.get();
                 long[] contributions = tick.contributions().clone();
                 contributions[0]++;
                 return copyResult(tick, tick.digest(), contributions);

@@ -23,6 +23,7 @@ class SimulationTest {
                 "event: CORRUPTION",
                 "event: REPLAY by a standby",
                 "event: REPLAY from a checkpoint",
+                "observed: task waits for a blocked thread",
                 "observed: delta file",
                 "observed: delta downloaded with its base",
                 "recovery: stored history compared",

@@ -139,24 +139,16 @@ class UserModelTest extends SystemTestBase {
     @Test
     void continuesOtherRunsBesideModelWithInfiniteLoop() throws Exception {
         TestRun healthy = startAuditRun(1, 3);
-        Path jar = buildFaultyJar(
-                "long loopTick = builder.getParameters().get(\"loop_tick\").asLong();",
-                "if (vertex.getTick() == loopTick) {" + INFINITE_LOOP + "}");
-        // A looping executor cannot verify its last ticks, so only a fork has a known committed tick when the loop
-        // starts.
-        TestRun parent =
-                submitRun(createJarWorkload(jar, "FaultyModel").withOverrides("model.loop_tick=-1", "ticks=29"));
-        parent.waitForState(RunState.COMPLETED);
-        long loopingId = Long.parseLong(cluster.runCommand(
-                        "fork", parent.id(), "--tick", 29, "--set", "model.loop_tick=30", "--set", "ticks=100")
-                .strip());
+        TestRun looping = submitRun(createJarWorkload(
+                buildFaultyJar("", "if (vertex.getTick() == 30) {" + INFINITE_LOOP + "}"), "FaultyModel"));
+        looping.waitForTick(29);
         Polling.waitUntil(
                 "the awaited shard in the status",
-                () -> cluster.getClient().getRun(loopingId).reason(),
+                () -> looping.getStatus().reason(),
                 reason -> reason.matches("Tick 30 .*shard.*"));
 
         healthy.waitForProgress();
-        assertEquals(29, cluster.getClient().cancelRun(loopingId).committedTick());
+        assertEquals(29, cluster.getClient().cancelRun(looping.id()).committedTick());
         assertRunContinues(healthy);
         Polling.waitUntil(
                 "the exit of the model processes", () -> listModelProcesses().isEmpty());
@@ -185,6 +177,27 @@ class UserModelTest extends SystemTestBase {
                         .allMatch(process -> process.info().command().isEmpty()));
         cluster.startProcesses(workers);
         assertRunContinues(run);
+    }
+
+    @Test
+    void continuesBesidePausedModelProcess() throws Exception {
+        cluster.createCluster(1, 3);
+        TestRun run = submitRun(createJarWorkload(
+                buildFaultyJar("", "vertex.setLong(value, 3 * vertex.getLong(value) + vertex.getId());"),
+                "FaultyModel"));
+        run.waitForProgress();
+        ProcessHandle paused = listModelProcesses().getFirst();
+        try {
+            assertEquals(
+                    0,
+                    new ProcessBuilder("bash", "-c", "kill -s STOP " + paused.pid())
+                            .start()
+                            .waitFor());
+            Polling.waitUntil("the replacement of the paused process", () -> !paused.isAlive());
+            assertRunContinues(run);
+        } finally {
+            paused.destroyForcibly();
+        }
     }
 
     private List<ProcessHandle> listModelProcesses() {

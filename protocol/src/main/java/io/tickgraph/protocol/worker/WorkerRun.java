@@ -12,6 +12,7 @@ import io.tickgraph.protocol.worker.common.LocalPlacement;
 import io.tickgraph.protocol.worker.common.PeerMonitor;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.exchange.TickExchange;
+import io.tickgraph.protocol.worker.execution.BlockedTaskMonitor;
 import io.tickgraph.protocol.worker.execution.CheckpointWriter;
 import io.tickgraph.protocol.worker.execution.JobRunner;
 import io.tickgraph.protocol.worker.execution.LoadedShard;
@@ -124,6 +125,8 @@ final class WorkerRun implements ReplicaStore.Listener {
                 checkpointServer::isBeingDownloaded,
                 settings.minDeltaStateBytes());
         jobs = new JobRunner(scope, run, session, services.blobs(), store.getDirectory(), transfers, this::getRunner);
+        var blockedTasks = new BlockedTaskMonitor(scope, this::listPrimaries);
+        scope.scheduleRepeatedly(blockedTasks.getCheckIntervalNanos(), blockedTasks::checkPrimaries);
     }
 
     /** Handles an order of the current epoch. */
@@ -321,6 +324,13 @@ final class WorkerRun implements ReplicaStore.Listener {
 
     private void advanceRunner(int shard) {
         getRunner(shard).startNextTask();
+    }
+
+    private List<ShardRunner> listPrimaries() {
+        return session.getPlacement().memberShards.stream()
+                .filter(shard -> session.getPlacement().hasRole(shard, Role.PRIMARY))
+                .map(this::getRunner)
+                .toList();
     }
 
     private int getExecutorTick(int shard) {

@@ -24,6 +24,10 @@ final class ExecutorSlot {
 
     private long nextLoadNanos;
     private boolean isThrottled;
+    private @Nullable PendingTask<?> pendingTask;
+
+    /** Without the tasks that were moved to the background. */
+    private long finishedTaskCount;
 
     /** The slot passes through these in order, but alternates between {@link #IDLE} and {@link #BUSY}. */
     private enum State {
@@ -41,6 +45,13 @@ final class ExecutorSlot {
     /** Starts a task, and later calls exactly one of the callbacks. */
     interface Launcher<T> {
         void startTask(Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure);
+    }
+
+    private record LaneLauncher<T>(Environment environment, Environment.Lane lane) implements Launcher<T> {
+        @Override
+        public void startTask(Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+            environment.submit(lane, task, onSuccess, onFailure);
+        }
     }
 
     ExecutorSlot(Environment environment, ShardLoader loader, int shard, Runnable onIdle) {
@@ -141,7 +152,22 @@ final class ExecutorSlot {
     }
 
     <T> Launcher<T> createLauncher(Environment.Lane lane) {
-        return (task, onSuccess, onFailure) -> environment.submit(lane, task, onSuccess, onFailure);
+        return new LaneLauncher<>(environment, lane);
+    }
+
+    long getFinishedTaskCount() {
+        return finishedTaskCount;
+    }
+
+    /**
+     * Offers the task to the background threads too, if no thread has started it. Returns whether it did.
+     *
+     * @param includesTickWork whether also to move a task that executes part of a new tick, and so may block
+     */
+    boolean moveQueuedTask(boolean includesTickWork) {
+        return pendingTask != null
+                && (includesTickWork || !pendingTask.isTickWork())
+                && pendingTask.tryMove(environment);
     }
 
     /** A damaged graph copy can cause any exception, so the returned task checks it after one. */
@@ -193,14 +219,17 @@ final class ExecutorSlot {
     private <T> void submitTask(
             Launcher<T> launcher, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
         addUser();
-        launcher.startTask(
+        var pending = new PendingTask<>(
                 task,
+                !(launcher instanceof LaneLauncher),
                 result -> {
+                    finishPendingTask();
                     onSuccess.accept(result);
                     state = state == State.BUSY ? State.IDLE : state;
                     removeUser();
                 },
                 failure -> {
+                    finishPendingTask();
                     state = failure instanceof OutOfMemoryError ? State.OUT_OF_MEMORY : State.RELEASING;
                     if (failure instanceof OutOfMemoryError
                             || failure instanceof Topologies.UnreadableException
@@ -211,6 +240,13 @@ final class ExecutorSlot {
                     onFailure.accept(failure);
                     removeUser();
                 });
+        pendingTask = pending;
+        pending.startTask(launcher);
+    }
+
+    private void finishPendingTask() {
+        finishedTaskCount += Objects.requireNonNull(pendingTask).isMoved() ? 0 : 1;
+        pendingTask = null;
     }
 
     private void freeIfUnused() {

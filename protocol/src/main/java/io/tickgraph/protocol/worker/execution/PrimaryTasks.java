@@ -5,7 +5,10 @@ import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.heap.SignalHeap;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
+import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -31,6 +34,10 @@ final class PrimaryTasks {
     private final int shard;
     private final RunDescription run;
     private final SignalHeap heap;
+    private final ShardLoader loader;
+
+    /** The records of the executor that are not in the log. */
+    private final List<LogRecord> unloggedRecords = new ArrayList<>();
 
     /** The executor verifies its state when it is idle, and at the latest after this tick. */
     private int verificationDeadlineTick = NO_DEADLINE;
@@ -53,6 +60,7 @@ final class PrimaryTasks {
         this.slot = slot;
         this.faults = faults;
         this.shard = shard;
+        this.loader = loader;
         run = loader.run;
         heap = loader.heap;
     }
@@ -76,10 +84,12 @@ final class PrimaryTasks {
         TickSource.ReadyTick ready = store.getLog().isCongested()
                 ? null
                 : ticks.findReadyTick(shard, loaded.getPosition().tick());
-        Supplier<BatchSet> batches = ready == null ? findEarlyBatches(loaded) : null;
+        // Early work after the final tick would execute model code that may never return.
+        boolean hasNextTick = loaded.getPosition().tick() < run.spec().finalTick();
+        Supplier<BatchSet> batches = ready == null && hasNextTick ? findEarlyBatches(loaded) : null;
         if (ready != null) {
             executeTick(loaded, ready);
-        } else if (loaded.needsPreparation()) {
+        } else if (hasNextTick && loaded.needsPreparation()) {
             runEarlyWork(loaded, loaded.executor::prepareNextTick, loaded::recordPreparation);
         } else if (batches != null) {
             runEarlyWork(loaded, () -> loaded.executor.prepareBatches(batches.get()), loaded::recordBatchPreparation);
@@ -110,6 +120,10 @@ final class PrimaryTasks {
                         verificationDeadlineTick = ready.tick();
                     }
                     if (slot.findLoaded() != null) {
+                        if (!loaded.hasUnverifiedRecords()) {
+                            unloggedRecords.clear();
+                        }
+                        unloggedRecords.add(executed.record());
                         loaded.addTick(executed, false);
                         faults.recordExecutedTick(ready.tick());
                         ticks.handleOutbox(shard, ready.tick());
@@ -150,10 +164,35 @@ final class PrimaryTasks {
                 Executors.callable(loaded.executor::verifyState),
                 _ -> {
                     verificationDeadlineTick = NO_DEADLINE;
+                    unloggedRecords.clear();
                     loaded.takeVerifiedRecords().forEach(this::appendRecord);
                     verifications.handleVerified(shard);
                 },
                 failure -> faults.handleFailure(loaded.getPosition().tick(), failure));
+    }
+
+    /**
+     * Logs the records that a busy executor cannot verify, once a second executor has reproduced them. Returns false, and
+     * never calls back, if there are none or that executor does not fit.
+     */
+    boolean startSecondExecution(Consumer<Boolean> onFinished) {
+        LoadedShard loaded = slot.findLoaded();
+        if (loaded == null || slot.isIdle() || !loaded.hasUnverifiedRecords()) {
+            return false;
+        }
+        LogPosition logged = store.getReplica(shard).getLastPosition();
+        List<LogRecord> records = unloggedRecords.stream()
+                .dropWhile(record -> !record.decodeHeader().previous().equals(logged))
+                .toList();
+        return !records.isEmpty()
+                && new SecondExecution(environment, store, loader, faults, records, isVerified -> {
+                            if (isVerified && loaded.equals(slot.findLoaded())) {
+                                records.forEach(this::appendRecord);
+                                verifications.handleVerified(shard);
+                            }
+                            onFinished.accept(isVerified);
+                        })
+                        .tryStart();
     }
 
     private void appendRecord(LogRecord record) {

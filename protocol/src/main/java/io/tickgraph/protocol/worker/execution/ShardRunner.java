@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardRunner {
     private static final int PRIMARY_SLICE_FACTOR = 12;
-    private static final int MAX_SLICE_RECORDS = 256;
-    private static final long MAX_SLICE_BYTES = 16L << 20;
+    static final int MAX_SLICE_RECORDS = 256;
+    static final long MAX_SLICE_BYTES = 16L << 20;
 
     private final Environment environment;
     private final RunDescription run;
@@ -128,6 +128,21 @@ public final class ShardRunner {
                 onAbort,
                 environment.getNanos()));
         startNextTask();
+    }
+
+    long getFinishedTaskCount() {
+        return slot.getFinishedTaskCount();
+    }
+
+    /** Moves a queued task to the background threads, unless it would work on a tick after {@code lastUnblockedTick}. */
+    boolean moveQueuedTask(int lastUnblockedTick) {
+        LoadedShard loaded = slot.findLoaded();
+        return slot.moveQueuedTask(loaded == null || loaded.getPosition().tick() < lastUnblockedTick);
+    }
+
+    /** See {@link PrimaryTasks#startSecondExecution}. */
+    boolean startSecondExecution(Consumer<Boolean> onFinished) {
+        return primaryTasks.startSecondExecution(onFinished);
     }
 
     boolean canCapture() {

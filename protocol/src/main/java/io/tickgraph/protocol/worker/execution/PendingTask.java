@@ -1,0 +1,61 @@
+package io.tickgraph.protocol.worker.execution;
+
+import io.tickgraph.protocol.Environment;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/** A task that may be queued on two lanes. The first thread that takes it executes it. */
+final class PendingTask<T> {
+    private final Callable<T> task;
+    private final boolean isTickWork;
+    private final Consumer<T> onSuccess;
+    private final Consumer<Throwable> onFailure;
+    private final AtomicBoolean isTaken = new AtomicBoolean();
+    private boolean isMoved;
+
+    PendingTask(Callable<T> task, boolean isTickWork, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+        this.task = task;
+        this.isTickWork = isTickWork;
+        this.onSuccess = onSuccess;
+        this.onFailure = onFailure;
+    }
+
+    boolean isTickWork() {
+        return isTickWork;
+    }
+
+    boolean isMoved() {
+        return isMoved;
+    }
+
+    void startTask(ExecutorSlot.Launcher<T> launcher) {
+        var isDuplicate = new AtomicBoolean();
+        launcher.startTask(
+                () -> {
+                    if (isTaken.getAndSet(true)) {
+                        isDuplicate.set(true);
+                        throw new CancellationException("Another thread has taken the task");
+                    }
+                    return task.call();
+                },
+                onSuccess,
+                failure -> {
+                    if (!isDuplicate.get()) {
+                        onFailure.accept(failure);
+                    }
+                });
+    }
+
+    /** Queues the task for the background threads too, unless it has started or is queued there. */
+    boolean tryMove(Environment environment) {
+        if (isMoved || isTaken.get()) {
+            return false;
+        }
+        isMoved = true;
+        startTask((work, success, failure) ->
+                environment.submit(Environment.Lane.BACKGROUND_COMPUTE, work, success, failure));
+        return true;
+    }
+}

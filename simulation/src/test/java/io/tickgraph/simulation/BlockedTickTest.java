@@ -1,0 +1,85 @@
+package io.tickgraph.simulation;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Models that do not return from one tick. */
+class BlockedTickTest {
+    /** Seven shards whose vertices all send in every tick. */
+    private static final int DENSE_VARIANT = 20;
+
+    static LongStream generateSeeds() {
+        return LongStream.range(0, Integer.getInteger("seedCount", 40));
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void commitsEveryTickBeforeBlockedOne(long seed) {
+        var random = new SplittableRandom(seed);
+        try (var run = new ScriptedRun(seed, DENSE_VARIANT, random.nextInt(1, 5))) {
+            int blockedTick = random.nextInt(2, 60);
+            int shardMask = random.nextBoolean() ? -1 : random.nextInt(1, 1 << 7);
+            blockTick(run, blockedTick, random.nextBoolean());
+            run.cluster.engine.isShardBlocked = shard -> (shardMask >> shard & 1) == 1;
+
+            run.runUntilTick(blockedTick - 1);
+            run.runFor(5 * SECOND_NANOS);
+            assertEquals(blockedTick - 1, run.getRun(1).getCommittedTick());
+
+            unblockTasks(run);
+            run.finishRuns();
+        }
+    }
+
+    @Test
+    void completesRunWhoseModelWouldBlockAfterFinalTick() {
+        try (var run = new ScriptedRun(1, DENSE_VARIANT, 3)) {
+            blockTick(run, run.cluster.workload.spec.finalTick() + 1, true);
+            run.finishRuns();
+        }
+    }
+
+    /** The cluster's checker compares every committed tick with the reference. */
+    @Test
+    void commitsNoMiscountedTickThatBlockedExecutorCannotVerify() {
+        try (var run = new ScriptedRun(1, DENSE_VARIANT, 1)) {
+            TrackingEngine engine = run.cluster.engine;
+            run.runUntilTick(10);
+            engine.miscountingShard = 0;
+            run.runUntil("the wrong count", () -> engine.miscountingShard < 0);
+            int wrongTick = engine.miscountedTick;
+            blockTick(run, wrongTick + 1, true);
+
+            run.runUntil(
+                    "the mismatch of the second execution",
+                    () -> run.world.pathCounts.containsKey("event: CORRUPTION"));
+            run.runFor(30 * SECOND_NANOS);
+            assertFalse(engine.hasDetectedMiscount);
+            assertTrue(run.getRun(1).getCommittedTick() < wrongTick);
+
+            unblockTasks(run);
+            run.finishRuns();
+        }
+    }
+
+    private static void blockTick(ScriptedRun run, int tick, boolean blocksEarlyWork) {
+        run.cluster.engine.blockedTick = tick;
+        run.cluster.engine.blocksEarlyWork = blocksEarlyWork;
+        run.cluster.workers.forEach(worker -> worker.blocksTask = run.cluster.engine::takeBlockedCall);
+    }
+
+    private static void unblockTasks(ScriptedRun run) {
+        run.cluster.engine.blockedTick = -1;
+        run.cluster.workers.forEach(
+                worker -> Objects.requireNonNull(worker.process).unblockTasks());
+    }
+}
