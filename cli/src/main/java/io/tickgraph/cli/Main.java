@@ -46,7 +46,8 @@ public final class Main {
         }
         try {
             System.exit(createCommandLine(arguments).execute(arguments));
-        } catch (OutOfMemoryError error) {
+        } catch (Error error) {
+            // The threads that a server has started would keep the JVM alive.
             exitWithError(error);
         }
     }
