@@ -23,7 +23,8 @@ final class CohortIndex {
     }
 
     void visitCohort(int cohort, IntConsumer visitor) {
-        if (!entries.isAllocated()) {
+        // Fault injection can allocate the array before it is sorted.
+        if (!entries.isAllocated() || entries.getAndMark(0) == 0) {
             sortVertices();
         }
         int start = (int) entries.getAndMark(cohort);

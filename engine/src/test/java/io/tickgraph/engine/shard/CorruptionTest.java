@@ -9,7 +9,10 @@ import io.tickgraph.api.Counter;
 import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
 import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.api.Quota;
 import io.tickgraph.api.Timer;
+import io.tickgraph.api.Trigger;
+import io.tickgraph.api.TriggerRule;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.local.LocalRun;
@@ -52,7 +55,7 @@ final class CorruptionTest {
     }
 
     @ParameterizedTest(name = "seed={0}")
-    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
     void everyFlipIsDetectedOrHarmlessInRandomModel(int seed) throws IOException {
         assertFlipsDetectedOrHarmless(5, 90, graph -> graph.loadRandomModel(seed), TRIAL_COUNT);
     }
@@ -120,6 +123,33 @@ final class CorruptionTest {
                     run.verifyState();
                 } catch (CorruptStateException exception) {
                     detectedCount += exception.toString().contains("index of timer") ? 1 : 0;
+                }
+            }
+            assertTrue(detectedCount > 0);
+        }
+    }
+
+    /** The flip is in the last page of the cohort index, which is first used in tick 2. */
+    @Test
+    void flipBeforeFirstSelectionIsDetectedOrHarmless() throws IOException {
+        try (TestGraph graph = TestGraph.createStar(directory, 1000, 1)) {
+            ModelDefinition model = defineModel(graph.graph(), builder -> {
+                Counter updates = builder.addCounter("updates");
+                Trigger trigger = builder.addTrigger("late", TriggerRule.ALWAYS.withTicks(2, 2));
+                builder.addSelection("few", trigger, Quota.ofPriorities(7, 1, 1), _ -> 0);
+                return vertex -> vertex.addToCounter(updates, 1);
+            });
+            int detectedCount = 0;
+            for (long part = 0; part < 20; part++) {
+                try (LocalRun run = graph.startRun(model)) {
+                    run.executeNextTick();
+                    run.getExecutor(0).flipStateBit((part << Integer.SIZE) + 2000 * Integer.SIZE);
+                    run.executeNextTick();
+                    long updateCount = run.executeNextTick().counters()[0];
+                    run.verifyState();
+                    assertEquals(7, updateCount, "part=" + part);
+                } catch (CorruptStateException exception) {
+                    detectedCount += exception.toString().contains("cohorts") ? 1 : 0;
                 }
             }
             assertTrue(detectedCount > 0);
