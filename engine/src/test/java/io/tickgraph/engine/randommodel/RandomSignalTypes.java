@@ -102,14 +102,16 @@ final class RandomSignalTypes {
         };
     }
 
-    /** The probability depends on the payload only, on an attribute too, or on the ends of the edge. */
+    /** The probability depends on the payload only, on attributes too, or on the ends of the edge. */
     private WakeFunction createWakeFunction(SplittableRandom options) {
         double maxProbability = selectDouble(options, 0.001, 0.1, 0.1, 1.5);
-        int kind = options.nextInt(3);
+        int kind = options.nextInt(5);
         return (edge, payload) -> maxProbability
                 * switch (kind) {
                     case 0 -> (1 + (payload & 3)) / 4.0;
                     case 1 -> (payload & 7) == 0 ? edge.getDouble(weight) : 1;
+                    case 2 -> (1 + edge.getLong(layer) + (payload & 1)) / 3.0;
+                    case 3 -> edge.getLong(layer) * edge.getDouble(weight);
                     default ->
                         RandomStream.toUnitInterval(
                                 RandomStream.drawWithKey(edge.getSourceId(), edge.getTargetId() + payload));

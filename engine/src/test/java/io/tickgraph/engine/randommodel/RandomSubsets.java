@@ -17,6 +17,7 @@ import io.tickgraph.api.VertexView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** The samples and selections of a {@link RandomModel}. */
@@ -63,12 +64,18 @@ final class RandomSubsets {
         int count = selectInt(random, 0, 1, 1 + vertexCount / 10, 1 + vertexCount / 2, 3 * vertexCount);
         int periodTicks = selectInt(random, 1, 3);
         int classCount = selectInt(random, 1, 2, 5, Quota.MAX_CLASS_COUNT);
-        return random.nextBoolean()
+        Quota quota = random.nextBoolean()
                 ? Quota.ofPriorities(count, periodTicks, classCount)
                 : Quota.ofWeights(
                         count,
                         periodTicks,
                         random.doubles(classCount, 0.01, 10).boxed().toList());
+        if (random.nextInt(3) > 0) {
+            return quota;
+        }
+        var countsByTick = new TreeMap<Integer, Long>();
+        random.ints(4, 0, 40).forEach(tick -> countsByTick.put(tick, random.nextInt(2) * random.nextLong(vertexCount)));
+        return new Quota(count, periodTicks, classCount, quota.weights(), countsByTick);
     }
 
     private TriggerRule createRule(SplittableRandom random, RandomGlobals globals) {

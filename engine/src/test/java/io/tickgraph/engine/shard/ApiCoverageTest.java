@@ -22,10 +22,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Fails if the default seeds of {@link ReferenceEquivalenceTest} never call a public method of the API. To add a method,
+ * Fails if the first seeds of {@link ReferenceEquivalenceTest} never call a public method of the API. To add a method,
  * call it in the package of {@link RandomModel}, or exempt it here if no engine implements it.
  */
 final class ApiCoverageTest {
+    private static final int MAX_SEED_COUNT = 24;
+
     /** Classes and methods that only read a scenario or load a model, before an engine runs it. */
     private static final Set<String> LOADING = Set.of(
             "Model",
@@ -55,6 +57,7 @@ final class ApiCoverageTest {
             "RandomStream.drawForEdge",
             "RandomWake",
             "Reduction",
+            "ResultSchema",
             "Sample.computeRank",
             "Selection",
             "SignalType.findWakeFunction",
@@ -78,9 +81,7 @@ final class ApiCoverageTest {
         assertTrue(
                 uncalled.size() > uncalledEarly.size() && uncalledEarly.contains(Vertex.class.getMethod("stayActive")));
         var loader = new ApiCoverage();
-        for (int seed = 0;
-                seed < ReferenceEquivalenceTest.RANDOM_MODEL_COUNT && uncalled.size() + uncalledEarly.size() > 0;
-                seed++) {
+        for (int seed = 0; seed < MAX_SEED_COUNT && uncalled.size() + uncalledEarly.size() > 0; seed++) {
             ReferenceEquivalenceTest.compareRandomModel(directory, seed, loader);
             uncalled.removeIf(method -> ApiCoverage.wasCalled(method, false));
             uncalledEarly.removeIf(method -> ApiCoverage.wasCalled(method, true));

@@ -25,8 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the sharded engine with the reference engine; see {@link DifferentialRun}. */
 final class ReferenceEquivalenceTest {
-    static final int RANDOM_MODEL_COUNT = 150;
-
+    private static final int RANDOM_MODEL_COUNT = 150;
     private static final int TICK_COUNT = 40;
 
     /** Exceeds the longest deferral of trigger wakes, and the longest delay of most timers. */
