@@ -8,7 +8,7 @@ intrinsics that may differ between CPUs, and an enum's hash code is its identity
 
 | Option | Result |
 |---|---|
-| Audit in a second JVM | Not built. It only detects, and misses whatever is equal on one machine |
+| Audit in a second JVM | Rejected at first, because it only detects. [Built later](jar-replay.md), beside the rewriting |
 | Refuse a jar that contains such a call | Not built. Every sizeable library contains one |
 | `-XX:hashCode=2` (every identity hash code is 1) and a patched salt | Not built. It would cover arrays and lambdas too, but makes identity-keyed tables quadratic, including the JDK's own, and `reference` loads jars in the command's JVM |
 | Substitute `LinkedHashMap` for `HashMap` | Not built. It changes the correct results of models with string keys, and misses the tables of libraries |

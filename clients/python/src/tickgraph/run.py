@@ -31,6 +31,7 @@ class RunStatus:
     state: Literal["QUEUED", "RUNNING", "PAUSED", "COMPLETED", "FAILED", "CANCELLED"]
     reason: str
     committed_tick: int
+    verified_tick: int
     final_tick: int
     fork_tick: int
     coordinator: str

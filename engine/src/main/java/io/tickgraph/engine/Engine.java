@@ -11,5 +11,10 @@ public interface Engine {
      */
     ShardProgram loadProgram(String scenarioJson, String graphManifestJson, byte[] modelJar);
 
+    /** Like {@link #loadProgram}, for the second execution of a run. It shares no static state with the first. */
+    default ShardProgram loadSecondProgram(String scenarioJson, String graphManifestJson, byte[] modelJar) {
+        return loadProgram(scenarioJson, graphManifestJson, modelJar);
+    }
+
     GlobalPlan decodeGlobalPlan(byte[] encoded);
 }

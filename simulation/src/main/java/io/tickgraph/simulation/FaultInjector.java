@@ -256,7 +256,9 @@ final class FaultInjector {
 
     /** Only {@code verify = "all"} promises to catch this before its commit, and a recurring fault fails the run. */
     private void miscalculateTick() {
-        if (cluster.workload.spec.verifiesAll() && !cluster.checker.hasMiscalculation) {
+        if (cluster.workload.spec.verifiesAll()
+                && !cluster.workload.spec.replaysAll()
+                && !cluster.checker.hasMiscalculation) {
             cluster.checker.hasMiscalculation = true;
             cluster.engine.miscalculatingShard = world.random.nextInt(cluster.workload.spec.getShardCount());
         }

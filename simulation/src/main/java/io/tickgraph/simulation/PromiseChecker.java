@@ -37,14 +37,16 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
     private final World world;
     private final Workload workload;
     private final DurabilityOracle durability;
+    private final TrackingEngine engine;
 
     /** For the first tick of a fork, whose predecessor may be in a stored segment. */
     private final Map<Integer, Long> signalsSentByTick = new HashMap<>();
 
-    PromiseChecker(World world, Workload workload, DurabilityOracle durability) {
+    PromiseChecker(World world, Workload workload, DurabilityOracle durability, TrackingEngine engine) {
         this.world = world;
         this.workload = workload;
         this.durability = durability;
+        this.engine = engine;
     }
 
     @Override
@@ -127,7 +129,20 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
             checkTicks(run, previous.getCommittedTick() + 1);
             run.progress()
                     .frontier()
+                    .filter(_ -> run.getSpec().executesTwice())
+                    .ifPresent(frontier -> checkSecondExecution(previous.getCommittedTick(), frontier));
+            run.progress()
+                    .frontier()
                     .ifPresent(frontier -> checkDurability(run, previous.getCommittedTick(), frontier));
+        }
+    }
+
+    private void checkSecondExecution(int previousCommittedTick, Frontier frontier) {
+        for (int shard = 0; shard < frontier.shards().size(); shard++) {
+            LogPosition position = frontier.getPosition(shard);
+            world.checkInvariant(
+                    position.tick() <= previousCommittedTick || engine.countPrograms(shard, position.tick()) >= 2,
+                    () -> position + " was committed after one execution");
         }
     }
 

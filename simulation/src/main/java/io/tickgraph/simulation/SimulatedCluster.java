@@ -60,7 +60,7 @@ final class SimulatedCluster implements AutoCloseable {
                 world.recordPath("recovery: forked replica rejected", message);
             }
         });
-        checker = new PromiseChecker(world, workload, durability);
+        checker = new PromiseChecker(world, workload, durability, engine);
         commitLog = new SimulatedCommitLog(world, network, coordinators, checker);
         for (int index = 0; index < 4; index++) {
             addHost(

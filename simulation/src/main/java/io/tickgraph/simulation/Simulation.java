@@ -19,13 +19,16 @@ public final class Simulation {
     /** What one seed exercised. Equal seeds give equal results. */
     public record Result(long traceHash, long eventCount, Map<String, Long> pathCounts) {}
 
-    /** Throws {@link AssertionError} if a promise or an invariant is violated. */
+    /**
+     * Throws {@link AssertionError} if a promise or an invariant is violated. The runs of a negative seed replay all ticks,
+     * like those of a jar.
+     */
     public static Result runSeed(long seed) {
         var world = new World(seed);
         if (world.drawChance(0.7)) {
             world.settings = RandomSettings.drawSettings(world.random.split());
         }
-        Workload workload = Workload.getVariant(world.random.nextInt(Workload.VARIANT_COUNT));
+        Workload workload = Workload.getVariant(world.random.nextInt(Workload.VARIANT_COUNT), seed < 0);
         try (var cluster = new SimulatedCluster(world, workload)) {
             addWorkers(cluster);
             IntSupplier optionalTick =

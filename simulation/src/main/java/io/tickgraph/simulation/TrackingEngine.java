@@ -10,7 +10,10 @@ import java.lang.foreign.MemorySegment;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
@@ -39,6 +42,14 @@ final class TrackingEngine implements Engine {
     boolean blocksEarlyWork;
 
     private boolean hasBlockedCall;
+
+    /** From this tick on, the digest of shard 0 depends on the program that executes it, as on a jar's JVM. */
+    int firstIrreproducibleTick = Integer.MAX_VALUE;
+
+    /** By shard and tick, the numbers of the programs that have executed it. */
+    private final Map<List<Integer>, BitSet> programsByShardTick = new HashMap<>();
+
+    private int programCount;
     private @Nullable ShardExecutor miscountingExecutor;
     private final Engine engine;
     private final Set<Runnable> closers;
@@ -71,13 +82,22 @@ final class TrackingEngine implements Engine {
         return result;
     }
 
+    /** Returns how many programs, each of which stands for a JVM, have executed {@code tick} of {@code shard}. */
+    int countPrograms(int shard, int tick) {
+        return programsByShardTick
+                .getOrDefault(List.of(shard, tick), new BitSet())
+                .cardinality();
+    }
+
     @Override
     public ShardProgram loadProgram(String scenarioJson, String graphManifestJson, byte[] modelJar) {
+        int programNumber = ++programCount;
         return interceptCalls(
                 ShardProgram.class,
                 engine.loadProgram(scenarioJson, graphManifestJson, modelJar),
                 (methodName, arguments, result) -> methodName.equals("createExecutor")
-                        ? trackExecutor((ShardExecutor) result, (int) arguments[0], (MemorySegment) arguments[1])
+                        ? trackExecutor(
+                                (ShardExecutor) result, (int) arguments[0], (MemorySegment) arguments[1], programNumber)
                         : result);
     }
 
@@ -86,7 +106,7 @@ final class TrackingEngine implements Engine {
         return engine.decodeGlobalPlan(encoded);
     }
 
-    private ShardExecutor trackExecutor(ShardExecutor executor, int shard, MemorySegment shardFile) {
+    private ShardExecutor trackExecutor(ShardExecutor executor, int shard, MemorySegment shardFile, int programNumber) {
         var open = new OpenExecutor(shard, shardFile, executor::close);
         openExecutors.add(open);
         closers.add(open.closer());
@@ -97,6 +117,14 @@ final class TrackingEngine implements Engine {
                 hasBlockedCall |= lastTick.get() == blockedTick && isShardBlocked.test(shard);
             } else if (methodName.equals("prepareNextTick") && blocksEarlyWork) {
                 hasBlockedCall |= lastTick.get() + 1 == blockedTick && isShardBlocked.test(shard);
+            }
+            if (result instanceof TickResult tick) {
+                programsByShardTick
+                        .computeIfAbsent(List.of(shard, lastTick.get()), _ -> new BitSet())
+                        .set(programNumber);
+                if (shard == 0 && lastTick.get() >= firstIrreproducibleTick) {
+                    return copyResult(tick, tick.digest() + programNumber, tick.contributions());
+                }
             }
             if (methodName.equals("close")) {
                 openExecutors.remove(open);

@@ -24,8 +24,18 @@ class BlockedTickTest {
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
     void commitsEveryTickBeforeBlockedOne(long seed) {
+        assertCommitsBeforeBlockedTick(seed, Workload.getVariant(DENSE_VARIANT));
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void replaysAndCommitsEveryTickBeforeBlockedOne(long seed) {
+        assertCommitsBeforeBlockedTick(seed, Workload.getVariant(DENSE_VARIANT, true));
+    }
+
+    private static void assertCommitsBeforeBlockedTick(long seed, Workload workload) {
         var random = new SplittableRandom(seed);
-        try (var run = new ScriptedRun(seed, DENSE_VARIANT, random.nextInt(1, 5))) {
+        try (var run = new ScriptedRun(seed, workload, random.nextInt(1, 5), SimulatedCluster.AMPLE_MEMORY_BYTES)) {
             int blockedTick = random.nextInt(2, 60);
             int shardMask = random.nextBoolean() ? -1 : random.nextInt(1, 1 << 7);
             blockTick(run, blockedTick, random.nextBoolean());

@@ -22,9 +22,15 @@ final class ScriptedRun implements AutoCloseable {
     private final SimulatedClient client;
 
     ScriptedRun(long seed, int variant, int machineCount) {
+        this(seed, Workload.getVariant(variant), machineCount, SimulatedCluster.AMPLE_MEMORY_BYTES);
+    }
+
+    ScriptedRun(long seed, Workload workload, int machineCount, long workerMemoryBytes) {
         world = new World(seed);
-        cluster = new SimulatedCluster(world, Workload.getVariant(variant));
-        cluster.addMachines(machineCount);
+        cluster = new SimulatedCluster(world, workload);
+        for (int machine = 0; machine < machineCount; machine++) {
+            cluster.addWorker("machine-" + machine, workerMemoryBytes);
+        }
         client = new SimulatedClient(cluster, -1, -1);
         cluster.getHosts().forEach(Host::start);
         client.start();

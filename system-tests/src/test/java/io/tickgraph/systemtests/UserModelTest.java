@@ -20,6 +20,19 @@ class UserModelTest extends SystemTestBase {
     private static final String HEAP_EXHAUSTION =
             "for (var list = new java.util.ArrayList<long[]>(); ; ) list.add(new long[10_000_000]);";
     private static final String STATIC_STATE_READ = "vertex.setLong(value, COUNTER.incrementAndGet());";
+    private static final String VERTEX_NUMBERING =
+            "if (vertex.getTick() == 300) vertex.setLong(value, HISTORY.add(1) ? HISTORY.size() : 0);";
+
+    /** No refused call sees this iteration over a table whose keys have identity hash codes. */
+    private static final String IDENTITY_ORDER = """
+            var table = new java.util.HashMap<int[], Integer>();
+            for (int index = 0; index < 100; index++) table.put(new int[0], index);
+            var copy = new java.util.LinkedHashMap<int[], Integer>();
+            copy.putAll(table);
+            var order = java.util.List.copyOf(copy.values());
+            """;
+
+    private static final String IDENTITY_ORDER_READ = "vertex.setLong(value, order.get((int) (vertex.getId() % 100)));";
     private static final String INFINITE_LOOP =
             "while (true) java.util.concurrent.locks.LockSupport.parkNanos(1_000_000);";
 
@@ -38,6 +51,7 @@ class UserModelTest extends SystemTestBase {
         cluster.destroyProcesses(List.of("worker-1", "worker-2"));
         cluster.addMachine();
         assertRunCompletes(run);
+        assertEquals(3000, cluster.getClient().getRun(run.id()).verifiedTick());
         assertExportMatches(run, 500);
         cluster.runCommand("verify", run.id(), "--graph", run.workload().graph());
     }
@@ -64,11 +78,11 @@ class UserModelTest extends SystemTestBase {
     }
 
     @Test
-    void servesOnlyTicksBeforeIrreproducibleOne() throws Exception {
+    void servesOnlySampledTicksBeforeIrreproducibleOne() throws Exception {
         Path jar = buildFaultyJar(
                 "", "vertex.setLong(value, vertex.getTick()); if (vertex.getTick() == 30) " + STATIC_STATE_READ);
         cluster.createCluster(1, 3);
-        TestRun run = submitRun(createJarWorkload(jar, "FaultyModel").withOverrides("ticks=30"));
+        TestRun run = submitRun(createJarWorkload(jar, "FaultyModel").withOverrides("ticks=30", "verify=sampled"));
         assertEquals(30, run.waitForState(RunState.FAILED).firstSuspectTick());
 
         Path results = createPath("results");
@@ -81,9 +95,55 @@ class UserModelTest extends SystemTestBase {
         cluster.startCommand("fork", run.id(), "--tick", 30).waitForExit(2);
     }
 
+    /** With eight machines, each worker has one primary. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8})
+    void commitsNoTickThatDependsOnOrderOfShards(int machineCount) throws Exception {
+        cluster.createCluster(1, machineCount);
+        TestRun run = submitRun(createJarWorkload(buildFaultyJar("", VERTEX_NUMBERING), "FaultyModel"));
+
+        RunStatus failed = run.waitForState(RunState.FAILED);
+
+        assertMatches("at tick 300 .*not deterministic", failed.reason());
+        assertTrue(failed.committedTick() < 300, failed::toString);
+        assertEquals(failed.committedTick(), failed.verifiedTick());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"run", "sweep"})
+    void failsOnOneMachineIfResultDependsOnIdentityHashes(String commandName) throws Exception {
+        assertMatches(
+                "at tick 1\\b.*not deterministic",
+                runLocally(commandName, buildFaultyJar(IDENTITY_ORDER, IDENTITY_ORDER_READ), 1));
+    }
+
+    @Test
+    void failsLocalSweepThatDependsOnOrderOfShards() throws Exception {
+        assertMatches("at tick 300\\b", runLocally("sweep", buildFaultyJar("", VERTEX_NUMBERING), 1));
+    }
+
+    @Test
+    void completesLocalSweepOfReproducibleJar() throws Exception {
+        runLocally("sweep", buildFaultyJar("", "vertex.setLong(value, vertex.getId() * vertex.getTick());"), 0);
+    }
+
+    /** Returns the stderr of a {@code run} or {@code sweep} of 400 ticks without a cluster. */
+    private String runLocally(String commandName, Path jar, int expectedExitStatus) throws Exception {
+        Workload workload = createJarWorkload(jar, "FaultyModel");
+        Path sweep = Files.writeString(
+                createPath("sweep.toml"), "scenario = '" + workload.scenario() + "'\nset.ticks = 400");
+        List<?> arguments = commandName.equals("run")
+                ? workload.withOverrides("ticks=400").listArguments()
+                : List.of(sweep, "--graph", workload.graph());
+        return cli.startCommand(commandName, arguments, "--output", createPath("output"))
+                .waitForExit(expectedExitStatus)
+                .stderr();
+    }
+
     @Test
     void discardsLocalClusterOfIrreproducibleRun() throws Exception {
-        Workload workload = createJarWorkload(buildFaultyJar("", STATIC_STATE_READ), "FaultyModel");
+        Workload workload = createJarWorkload(buildFaultyJar("", STATIC_STATE_READ), "FaultyModel")
+                .withOverrides("verify=sampled");
         Path results = createPath("results");
 
         Cli.Invocation command = cli.startCommand("run", workload.listArguments(), "--output", results);

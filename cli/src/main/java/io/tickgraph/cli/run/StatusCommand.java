@@ -104,6 +104,9 @@ public final class StatusCommand extends ClientCommand {
         table.addRow("Owner", run.owner());
         table.addRow("Priority", run.priority());
         table.addRow("Committed tick", run.committedTick() + " of " + run.finalTick());
+        if (run.verifiedTick() >= 0) {
+            table.addRow("Verified tick", run.verifiedTick());
+        }
         table.addRow("Submitted", run.submittedAt());
         table.addRow("Graph", StoredGraphCommands.abbreviateId(run.graphId()));
         table.addRow("Coordinator", run.coordinator());

@@ -1,13 +1,11 @@
 package io.tickgraph.cli.sweep;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.tickgraph.api.Hashing;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.local.LocalRun;
-import io.tickgraph.engine.local.TickTotals;
 import io.tickgraph.engine.output.OutputDecoder;
 import io.tickgraph.engine.results.OutputTables;
 import io.tickgraph.engine.results.ResultDirectory;
@@ -18,7 +16,6 @@ import io.tickgraph.engine.shard.ShardedEngine;
 import io.tickgraph.graph.Graph;
 import io.tickgraph.graph.GraphManifest;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -27,7 +24,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Executes runs in this process, on one shared copy of the graph. */
@@ -39,21 +35,17 @@ final class LocalBackend implements RunBackend, AutoCloseable {
     private static final int MAX_ATTEMPT_COUNT = 3;
 
     private final ShardedEngine engine = new ShardedEngine();
+    private final Path graphDirectory;
     private final Graph graph;
+    private final int inputShardCount;
     private final int parallelism;
     private final int threadsPerRun;
 
-    /** One run of each jar is executed twice, as a cluster's audits would do, to reveal state outside its fields. */
+    /** The jars of which one run was repeated in this JVM, as a cluster's audits would do, to reveal static state. */
     private final Set<String> auditedJarHashes = ConcurrentHashMap.newKeySet();
 
-    private static final class HistoryHash {
-        private long value;
-
-        void addTick(TickTotals totals) {
-            value = Hashing.mix64(value + totals.digest()) + Arrays.hashCode(totals.counters());
-            totals.outputs().forEach(output -> value = Hashing.mix64(value) + Arrays.hashCode(output));
-        }
-    }
+    /** Started for the first run that needs it. */
+    private @Nullable ReplayProcess replayProcess;
 
     /** Prefers one thread per run, which needs no barrier, while the runs fit into half of the memory. */
     LocalBackend(
@@ -63,6 +55,8 @@ final class LocalBackend implements RunBackend, AutoCloseable {
             int runCount,
             @Nullable Integer requestedParallelism)
             throws IOException {
+        this.graphDirectory = graphDirectory;
+        inputShardCount = models.getGraph().shardCount();
         int coreCount = Runtime.getRuntime().availableProcessors();
         long budgetBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 2;
@@ -109,33 +103,30 @@ final class LocalBackend implements RunBackend, AutoCloseable {
         ModelDefinition initialModel = task.forkPoint()
                 .map(point -> loadModel(point.parent().scenario()))
                 .orElse(model);
-        int forkTick = task.forkPoint().map(RunTask.ForkPoint::tick).orElse(-1);
-        var history = new HistoryHash();
+        var execution = new LocalExecution(initialModel, model, task.getForkTick(), scenario.getFinalTick());
+        boolean isJar = scenario.getModelJarSha256().isPresent();
+        var hashes = new ResultHashes(execution);
         try (var results =
                         ResultDirectory.open(task.directory(), task.createProvenance(graph.getManifest()), Set.of());
                 var ticks = new TicksWriter(task.directory(), model);
                 var tables = new OutputTables(
                         results.getStagingDirectory(), model, scenario.getOutputFormats(), graph.getIdDictionary())) {
             tables.addAncestor(initialModel);
-            executeTicks(initialModel, model, forkTick, scenario.getFinalTick(), totals -> {
-                boolean isShared = totals.tick() <= forkTick;
+            execution.executeTicks(graph, threadsPerRun, LocalRun.ShardOrder.ASCENDING, totals -> {
+                boolean isShared = totals.tick() <= execution.forkTick();
                 ticks.writeTick(
                         totals.tick(),
                         totals.digest(),
                         isShared ? alignCounters(totals.counters(), initialModel, model) : totals.counters());
                 for (byte[] output : totals.outputs()) {
-                    OutputDecoder.decodeOutput(isShared ? initialModel : model, totals.tick(), output, tables);
+                    OutputDecoder.decodeOutput(execution.getModelAt(totals.tick()), totals.tick(), output, tables);
                 }
-                history.addTick(totals);
+                if (isJar) {
+                    hashes.addTick(totals);
+                }
             });
-            if (scenario.getModelJarSha256().filter(auditedJarHashes::add).isPresent()) {
-                var repetition = new HistoryHash();
-                executeTicks(initialModel, model, forkTick, scenario.getFinalTick(), repetition::addTick);
-                graph.checkUnchanged();
-                if (repetition.value != history.value) {
-                    throw new IOException("two executions gave different results, so the model is not deterministic. "
-                            + "Keep all of its mutable state in declared fields.");
-                }
+            if (isJar) {
+                verifyRun(task, execution, hashes.toArray());
             }
             graph.checkUnchanged();
             results.commitResults(ticks, tables.commitFiles(scenario.getFinalTick()));
@@ -145,30 +136,42 @@ final class LocalBackend implements RunBackend, AutoCloseable {
         }
     }
 
-    private void executeTicks(
-            ModelDefinition initialModel,
-            ModelDefinition model,
-            int forkTick,
-            int finalTick,
-            IOConsumer<TickTotals> listener)
-            throws IOException {
-        try (var run = new LocalRun(
-                engine.createProgram(initialModel, graph.getManifest()), graph.listShardFiles(), threadsPerRun)) {
-            for (int tick = 0; tick <= finalTick; tick++) {
-                if (Thread.interrupted()) {
-                    throw new InterruptedIOException("Interrupted before tick " + tick);
-                }
-                listener.accept(run.executeNextTick());
-                if (tick == forkTick) {
-                    run.continueAsFork(engine.createProgram(model, graph.getManifest()));
-                }
-            }
-            run.verifyState();
+    /** Follows the first execution, so that a run needs the memory of only one at a time. */
+    private void verifyRun(RunTask task, LocalExecution execution, long[] expectedHashes) throws IOException {
+        Scenario scenario = task.scenario();
+        if (scenario.replaysAll()) {
+            compareHashes(expectedHashes, openReplayProcess().replayRun(task, threadsPerRun));
+        }
+        // A single shard has no other order that could reveal static state.
+        if ((!scenario.replaysAll() || inputShardCount == 1)
+                && auditedJarHashes.add(scenario.getModelJarSha256().orElseThrow())) {
+            compareHashes(expectedHashes, execution.replayTicks(graph, threadsPerRun));
         }
     }
 
+    private void compareHashes(long[] expectedHashes, long[] actualHashes) throws IOException {
+        graph.checkUnchanged();
+        int tick = Arrays.mismatch(expectedHashes, actualHashes);
+        if (tick >= 0) {
+            throw new IOException("two executions gave different results at tick " + tick
+                    + ", so the model is not deterministic. Keep all of its mutable state in declared fields, "
+                    + "and do not iterate over hash tables.");
+        }
+    }
+
+    private synchronized ReplayProcess openReplayProcess() throws IOException {
+        if (replayProcess == null) {
+            replayProcess =
+                    new ReplayProcess(graphDirectory, graph.getManifest().contentHash());
+        }
+        return replayProcess;
+    }
+
     @Override
-    public void close() {
+    public synchronized void close() {
+        if (replayProcess != null) {
+            replayProcess.close();
+        }
         graph.close();
     }
 

@@ -11,6 +11,11 @@ record RunTask(Scenario scenario, Optional<ForkPoint> forkPoint, String hash, Pa
     /** The run shares the ticks {@code 0..tick} with {@code parent}, which is not itself a fork. */
     record ForkPoint(RunTask parent, int tick) {}
 
+    /** Returns -1 unless the run is a fork. */
+    int getForkTick() {
+        return forkPoint.map(ForkPoint::tick).orElse(-1);
+    }
+
     Provenance createProvenance(GraphManifest graph) {
         return forkPoint
                 .map(point -> point.parent().createProvenance(graph).createFork(point.tick(), scenario))

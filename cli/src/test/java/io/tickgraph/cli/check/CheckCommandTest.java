@@ -164,6 +164,7 @@ class CheckCommandTest {
                     tick == FINAL_TICK ? RunState.COMPLETED : RunState.RUNNING,
                     "",
                     tick,
+                    -1,
                     FINAL_TICK,
                     "",
                     "",

@@ -41,6 +41,12 @@ public final class LocalRun implements AutoCloseable {
     /** The value of {@link #hashRunState} after the last modification. */
     private long runStateHash;
 
+    /** The order in which the threads take the shards of a tick. It affects only an irreproducible model. */
+    public enum ShardOrder {
+        ASCENDING,
+        DESCENDING
+    }
+
     private record Outbox(int sourceShard, BatchSet batches, long checksum) {
         Outbox(int sourceShard, BatchSet batches) {
             this(sourceShard, batches, computeChecksum(batches));
@@ -61,8 +67,12 @@ public final class LocalRun implements AutoCloseable {
 
     /** Creates a run before tick 0. {@code shardFiles} must stay mapped until it is closed. */
     public LocalRun(ShardProgram program, List<MemorySegment> shardFiles, int threadCount) {
+        this(program, shardFiles, threadCount, ShardOrder.ASCENDING);
+    }
+
+    public LocalRun(ShardProgram program, List<MemorySegment> shardFiles, int threadCount, ShardOrder order) {
         this.shardFiles = List.copyOf(shardFiles);
-        pool = new ShardPool(threadCount);
+        pool = new ShardPool(threadCount, order == ShardOrder.DESCENDING);
         executors = new ShardExecutor[shardFiles.size()];
         nextWakeTicks = new int[executors.length];
         digests = new long[executors.length];

@@ -11,9 +11,11 @@ import org.jspecify.annotations.Nullable;
 /** Runs one task per index on a fixed number of threads, including the calling one. */
 final class ShardPool implements AutoCloseable {
     private final int threadCount;
+    private final boolean isDescending;
     private final ForkJoinPool pool;
 
-    ShardPool(int threadCount) {
+    ShardPool(int threadCount, boolean isDescending) {
+        this.isDescending = isDescending;
         this.threadCount = threadCount;
         pool = new ForkJoinPool(Math.max(1, threadCount - 1));
     }
@@ -25,7 +27,7 @@ final class ShardPool implements AutoCloseable {
         Runnable worker = () -> {
             try {
                 for (int index = nextIndex.getAndIncrement(); index < taskCount; index = nextIndex.getAndIncrement()) {
-                    task.accept(index);
+                    task.accept(isDescending ? taskCount - 1 - index : index);
                 }
             } catch (RuntimeException | Error failure) {
                 firstFailure.compareAndSet(null, failure);

@@ -96,8 +96,18 @@ public sealed interface Order extends Message {
      *
      * @param completedTick the last tick that has passed the barrier
      * @param sealedTick output rows up to this tick may be dropped
+     * @param localReplayShards the shards that the primary's worker must reproduce in a second JVM, for lack of a standby
+     * @param isBarrierAwaitingCommit whether no tick will be released before the next commit
      */
-    record Poll(RunEpoch run, long pollId, int committedTick, int completedTick, int sealedTick) implements Order {}
+    record Poll(
+            RunEpoch run,
+            long pollId,
+            int committedTick,
+            int completedTick,
+            int sealedTick,
+            BitSet localReplayShards,
+            boolean isBarrierAwaitingCommit)
+            implements Order {}
 
     /** Requests one {@link Report.JobResult} for {@code shards} together, whose executors must be at those ticks. */
     record JobRequest(RunEpoch run, long jobId, Job job, List<Integer> shards, List<Integer> positionTicks)

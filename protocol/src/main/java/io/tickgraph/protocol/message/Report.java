@@ -92,6 +92,7 @@ public sealed interface Report extends Message {
      * @param lastTick the last tick in the log, durable or not, or of an executor whose records are not yet verified
      * @param executor absent if no executor is loaded
      * @param lacksMemory whether the replica's role needs an executor that does not fit
+     * @param reproducedTick the last tick that both JVMs of this worker have executed, or -1
      */
     record ReplicaStatus(
             int shard,
@@ -100,7 +101,8 @@ public sealed interface Report extends Message {
             int checkpointTick,
             boolean hasInputs,
             Optional<ExecutorStatus> executor,
-            boolean lacksMemory) {}
+            boolean lacksMemory,
+            int reproducedTick) {}
 
     /**
      * One executor.
@@ -120,6 +122,8 @@ public sealed interface Report extends Message {
             CORRUPTION,
             /** A model exception or a differing result, which fails the run if it recurs or its tick is committed. */
             UNCONFIRMED,
+            /** A differing replay in a run that replays all ticks. It fails the run, since a retry could pass by chance. */
+            IRREPRODUCIBLE,
             /** The run fails without a second attempt. */
             PERMANENT
         }

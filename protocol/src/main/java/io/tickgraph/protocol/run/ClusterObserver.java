@@ -89,6 +89,7 @@ final class ClusterObserver {
                 new ClusterView.Requirements(
                         run.submission().getRequiredCopyCount(),
                         run.getSpec().verifiesAll(),
+                        run.getSpec().executesTwice(),
                         run.lifecycle().suspension()),
                 shards,
                 workers,

@@ -62,6 +62,7 @@ public final class RunCoordinator {
     private final TickTrace trace;
     private RunPhase phase = RunPhase.DISCOVERING;
 
+    private BitSet localReplayShards = new BitSet();
     private boolean hasNewStatus;
     private long lastReleaseNanos;
 
@@ -89,7 +90,7 @@ public final class RunCoordinator {
         barrier = new Barrier(scope, epoch, plan, window, globals, new BarrierHost());
         jobs = new Jobs(scope, epoch);
         gate = new ReleaseGate(window, scope.getNanos());
-        commitRule = new CommitRule(window, spec.verifiesAll());
+        commitRule = new CommitRule(window, spec.verifiesAll(), spec.replaysAll());
         commits = new CommitTracker(scope, window);
         detector = new FailureDetector(scope, run.id(), this::requestPlan);
         poller = new WorkerPoller(scope, services.directory(), detector, descriptor);
@@ -248,6 +249,7 @@ public final class RunCoordinator {
                         worker.getIdentity().machine(),
                         replica.durable(),
                         executorTick,
+                        replica.reproducedTick(),
                         !health.hasImpairment(WorkerHealth.Impairment.DISK)));
             }
         }
@@ -263,7 +265,13 @@ public final class RunCoordinator {
                         pollId,
                         window.getCommitted().tick(),
                         window.getCompleted().tick(),
-                        proposer.getRun().archive().sealedTick()));
+                        proposer.getRun().archive().sealedTick(),
+                        localReplayShards,
+                        isBarrierAwaitingCommit()));
+    }
+
+    private boolean isBarrierAwaitingCommit() {
+        return gate.isWindowFull() || window.getCompleted().tick() == spec.finalTick() || archiver.blocksRelease();
     }
 
     private void checkStatus(Report.Status status) {
@@ -273,8 +281,9 @@ public final class RunCoordinator {
         status.replicas()
                 .forEach(replica -> barrier.checkPosition(worker.getName(), replica.shard(), replica.durable()));
         status.fault()
-                .filter(fault ->
-                        fault.kind() != Report.Fault.Kind.UNCONFIRMED || concernsCommittedHistory(worker, fault))
+                .filter(fault -> fault.kind() == Report.Fault.Kind.CORRUPTION
+                        || fault.kind() == Report.Fault.Kind.PERMANENT
+                        || concernsCommittedHistory(worker, fault))
                 .ifPresent(fault -> reportFault(fault, worker.getName()));
     }
 
@@ -317,6 +326,10 @@ public final class RunCoordinator {
         long startNanos = scope.getNanos();
         placements.applyRound(round);
         phase = round.plan().isOperational() && !stalls.isCommitLogFull() ? RunPhase.OPERATIONAL : RunPhase.BLOCKED;
+        if (spec.replaysAll() && !spec.verifiesAll()) {
+            localReplayShards =
+                    round.view().findShardsWithoutStandby(round.plan().placement());
+        }
         Routing routing = placements.createRouting();
         barrier.setRouting(routing);
         jobs.setRouting(routing);

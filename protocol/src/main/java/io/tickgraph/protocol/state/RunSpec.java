@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
  * @param memoryBytes the estimated memory of each shard's executor, topology included
  * @param origin for a fork, what governs the ticks before the fork
  * @param maxTrafficBytes the size of one tick's signals between shards if every vertex sends; 0 if unknown
+ * @param replaysAll whether a second JVM reproduces every tick before it is committed, and one difference fails the run
  */
 public record RunSpec(
         String graphId,
@@ -30,7 +31,8 @@ public record RunSpec(
         long[] stateBytes,
         long[] memoryBytes,
         Optional<Origin> origin,
-        long maxTrafficBytes) {
+        long maxTrafficBytes,
+        boolean replaysAll) {
 
     /** Each ancestor nests two records, and {@code RecordCodec} decodes at most 64 levels. */
     public static final int MAX_ANCESTOR_COUNT = 25;
@@ -70,11 +72,12 @@ public record RunSpec(
                 stateBytes,
                 memoryBytes,
                 origin,
-                0);
+                0,
+                false);
     }
 
     /** The keys of a scenario that the protocol interprets. */
-    public record Schedule(int finalTick, List<Integer> snapshotTicks, boolean verifiesAll) {}
+    public record Schedule(int finalTick, List<Integer> snapshotTicks, boolean verifiesAll, boolean replaysAll) {}
 
     public static RunSpec create(
             GraphRecord graph,
@@ -99,11 +102,26 @@ public record RunSpec(
                 schedule.verifiesAll(),
                 stateBytes,
                 memoryBytes,
-                Optional.empty());
+                Optional.empty(),
+                0,
+                schedule.replaysAll());
     }
 
     public int getShardCount() {
         return stateBytes.length;
+    }
+
+    /** Returns whether a commit waits for a second execution of its ticks. */
+    public boolean executesTwice() {
+        return verifiesAll || replaysAll;
+    }
+
+    /** Returns the last tick up to the committed {@code lastTick} through which every tick was executed twice, or -1. */
+    public int findVerifiedTick(int lastTick) {
+        int sharedTick = Math.min(lastTick, getForkTick());
+        int inheritedTick =
+                origin.map(parent -> parent.spec().findVerifiedTick(sharedTick)).orElse(-1);
+        return inheritedTick == sharedTick && executesTwice() ? lastTick : inheritedTick;
     }
 
     /** Returns the memory without which the run cannot advance. */
@@ -221,7 +239,8 @@ public record RunSpec(
                 stateBytes,
                 memoryBytes,
                 newOrigin,
-                trafficBytes);
+                trafficBytes,
+                replaysAll);
     }
 
     /** Returns the spec of a recomputation, which is verified against the committed history instead of twice. */
@@ -237,6 +256,7 @@ public record RunSpec(
                 stateBytes,
                 memoryBytes,
                 origin,
-                maxTrafficBytes);
+                maxTrafficBytes,
+                false);
     }
 }

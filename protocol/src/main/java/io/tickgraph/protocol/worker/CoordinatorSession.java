@@ -4,6 +4,7 @@ import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.message.RunEpoch;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Submission;
@@ -27,6 +28,7 @@ final class CoordinatorSession implements CoordinatorView {
     /** The last placement of the current epoch. */
     private Order.@Nullable Placement lastOrder;
 
+    private Order.@Nullable Poll lastPoll;
     private int committedTick = -1;
     private int sealedTick = -1;
     private long lastCommitNanos;
@@ -71,6 +73,7 @@ final class CoordinatorSession implements CoordinatorView {
     }
 
     void acceptPoll(Order.Poll poll) {
+        lastPoll = poll;
         recordCommit(poll.committedTick());
         sealedTick = Math.max(sealedTick, poll.sealedTick());
     }
@@ -111,6 +114,16 @@ final class CoordinatorSession implements CoordinatorView {
                 && environment.getNanos() - lastCommitNanos
                         < environment.getSettings().worker().getPeerTimeoutNanos()
                 && placement.getShard(shard).members().size() >= Submission.FULL_REPLICA_COUNT;
+    }
+
+    @Override
+    public boolean needsLocalReplay(int shard) {
+        return lastPoll != null && lastPoll.localReplayShards().get(shard) && placement.hasRole(shard, Role.PRIMARY);
+    }
+
+    @Override
+    public boolean isBarrierAwaitingCommit() {
+        return lastPoll != null && lastPoll.isBarrierAwaitingCommit();
     }
 
     @Override

@@ -24,10 +24,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Obtains the blobs that this worker's replicas need, loads the model, and seeds replicas from snapshots. */
 final class RunInputs {
@@ -42,7 +42,7 @@ final class RunInputs {
     private final long backoffNanos;
     private final BitSet importingShards = new BitSet();
     private Set<BlobRef> required = Set.of();
-    private @Nullable ShardProgram program;
+    private List<ShardProgram> programs = List.of();
     private boolean isLoadingProgram;
     private Optional<Report.Fault> fault = Optional.empty();
 
@@ -65,9 +65,9 @@ final class RunInputs {
         scope.scheduleRepeatedly(backoffNanos / 4, this::acquireInputs);
     }
 
-    @Nullable
-    ShardProgram getProgram() {
-        return program;
+    /** Returns none until the model is loaded. A run that replays all ticks has a second one, for another JVM. */
+    List<ShardProgram> getPrograms() {
+        return programs;
     }
 
     Optional<Report.Fault> findFault() {
@@ -141,10 +141,9 @@ final class RunInputs {
     private void configureProgram(byte[] jar) {
         scope.submit(
                 Environment.Lane.COMPUTE,
-                () -> engine.loadProgram(
-                        run.spec().resolveScenarioJson(), run.graph().manifestJson(), jar),
+                () -> loadPrograms(jar),
                 loaded -> {
-                    program = loaded;
+                    programs = loaded;
                     onChange.run();
                 },
                 failure -> {
@@ -157,6 +156,15 @@ final class RunInputs {
                         setFault("cannot load the model: " + failure, Report.Fault.Kind.UNCONFIRMED);
                     }
                 });
+    }
+
+    private List<ShardProgram> loadPrograms(byte[] jar) {
+        String scenarioJson = run.spec().resolveScenarioJson();
+        String manifestJson = run.graph().manifestJson();
+        ShardProgram first = engine.loadProgram(scenarioJson, manifestJson, jar);
+        return run.spec().replaysAll()
+                ? List.of(first, engine.loadSecondProgram(scenarioJson, manifestJson, jar))
+                : List.of(first);
     }
 
     private void setFault(String cause, Report.Fault.Kind kind) {

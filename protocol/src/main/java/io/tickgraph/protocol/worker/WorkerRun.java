@@ -16,6 +16,9 @@ import io.tickgraph.protocol.worker.execution.BlockedTaskMonitor;
 import io.tickgraph.protocol.worker.execution.CheckpointWriter;
 import io.tickgraph.protocol.worker.execution.JobRunner;
 import io.tickgraph.protocol.worker.execution.LoadedShard;
+import io.tickgraph.protocol.worker.execution.LocalReplays;
+import io.tickgraph.protocol.worker.execution.MemoryBudget;
+import io.tickgraph.protocol.worker.execution.ProcessAssignment;
 import io.tickgraph.protocol.worker.execution.ShardLoader;
 import io.tickgraph.protocol.worker.execution.ShardRunner;
 import io.tickgraph.protocol.worker.execution.TickTasks;
@@ -34,8 +37,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the components that serve one generation of one run on a worker, and dispatches its messages to them. */
@@ -59,6 +65,7 @@ final class WorkerRun implements ReplicaStore.Listener {
     private final CheckpointDownloader checkpointDownloader;
     private final CheckpointWriter checkpointWriter;
     private final JobRunner jobs;
+    private final LocalReplays localReplays;
     private final @Nullable ShardRunner[] runners;
 
     WorkerRun(WorkerServices services, RunSlot.Generation generation, ReplicaRecovery recovery) {
@@ -85,14 +92,11 @@ final class WorkerRun implements ReplicaStore.Listener {
                 run.getId(),
                 store.getDirectory(),
                 new SignalHolders(scope, session, store, this::findLoaded, this::visitExchangeBuffers));
-        loader = new ShardLoader(
-                run,
-                topologies,
-                store.getDirectory(),
-                services.memory(),
-                heap,
-                generation.resources(),
-                inputs::getProgram);
+        var processes = new ProcessAssignment(session, inputs::getPrograms);
+        Function<MemoryBudget.Use, ShardLoader> createLoader = use -> new ShardLoader(
+                run, topologies, store.getDirectory(), services.memory(), heap, generation.resources(), processes, use);
+        loader = createLoader.apply(MemoryBudget.Use.MEMBER);
+        ShardLoader replayLoader = createLoader.apply(MemoryBudget.Use.LOCAL_REPLAY);
         tickTasks = new TickTasks(scope);
         peers = new PeerMonitor(scope);
         deferredSends = new DeferredSends(scope);
@@ -125,7 +129,15 @@ final class WorkerRun implements ReplicaStore.Listener {
                 checkpointServer::isBeingDownloaded,
                 settings.minDeltaStateBytes());
         jobs = new JobRunner(scope, run, session, services.blobs(), store.getDirectory(), transfers, this::getRunner);
-        var blockedTasks = new BlockedTaskMonitor(scope, this::listPrimaries);
+        localReplays = new LocalReplays(
+                scope,
+                session,
+                store,
+                services.memory(),
+                processes,
+                this::getRunner,
+                shard -> createRunner(replayLoader, shard));
+        var blockedTasks = new BlockedTaskMonitor(scope, this::listPrimaries, this::listAwaitedReplays);
         scope.scheduleRepeatedly(blockedTasks.getCheckIntervalNanos(), blockedTasks::checkPrimaries);
     }
 
@@ -166,13 +178,14 @@ final class WorkerRun implements ReplicaStore.Listener {
 
     /** Makes the tasks of a model in a child process end. */
     void stopExecutors() {
-        Optional.ofNullable(inputs.getProgram()).ifPresent(ShardProgram::stopExecutors);
+        inputs.getPrograms().forEach(ShardProgram::stopExecutors);
     }
 
     @Override
     public void handleAppend(int shard) {
         logSender.handleAppend(shard);
         advanceRunner(shard);
+        localReplays.handleAppend(shard);
     }
 
     @Override
@@ -224,6 +237,11 @@ final class WorkerRun implements ReplicaStore.Listener {
             }
             Optional.ofNullable(runners[shard]).map(ShardRunner::findFault).ifPresent(faults::add);
         }
+        localReplays
+                .streamRunners()
+                .map(ShardRunner::findFault)
+                .filter(Objects::nonNull)
+                .forEach(faults::add);
         session.sendReport(new Report.Status(
                 session.getSender(),
                 poll.pollId(),
@@ -234,12 +252,15 @@ final class WorkerRun implements ReplicaStore.Listener {
                 peers.getUnreachableAddresses(),
                 faults.stream().min(Comparator.comparing(Report.Fault::kind).thenComparingInt(Report.Fault::tick)),
                 computeLogHeadroomBytes(),
-                session.getPlacement().memberShards.stream()
-                        .map(shard -> getRunner(shard).getExecutorError())
+                Stream.concat(
+                                session.getPlacement().memberShards.stream().map(this::getRunner),
+                                localReplays.streamRunners())
+                        .map(ShardRunner::getExecutorError)
                         .filter(error -> !error.isEmpty())
                         .findFirst()
                         .orElse("")));
         session.getPlacement().memberShards.forEach(this::advanceRunner);
+        localReplays.advanceReplays();
         checkpointWriter.advanceCheckpoints();
         if (heap.hasSpillFiles()) {
             discardUnreadableBatches();
@@ -309,7 +330,8 @@ final class WorkerRun implements ReplicaStore.Listener {
                 replica.getCheckpoint().tick(),
                 inputs.hasInputs(shard),
                 Optional.ofNullable(loaded).map(LoadedShard::getStatus),
-                getRunner(shard).lacksMemory());
+                getRunner(shard).lacksMemory(),
+                localReplays.findReproducedTick(shard));
     }
 
     private void startBackgroundWork() {
@@ -333,15 +355,27 @@ final class WorkerRun implements ReplicaStore.Listener {
                 .toList();
     }
 
+    private List<ShardRunner> listAwaitedReplays() {
+        Stream<ShardRunner> standbys = session.getPlacement().memberShards.stream()
+                .filter(shard ->
+                        run.spec().executesTwice() && session.getPlacement().isStandby(shard))
+                .map(this::getRunner);
+        return Stream.concat(standbys, localReplays.streamRunners()).toList();
+    }
+
     private int getExecutorTick(int shard) {
         LoadedShard loaded = getRunner(shard).findLoaded();
         return loaded == null ? -1 : loaded.getPosition().tick();
     }
 
+    private ShardRunner createRunner(ShardLoader shardLoader, int shard) {
+        return new ShardRunner(scope, session, store, shardLoader, exchange, tickTasks, verifications, shard);
+    }
+
     private ShardRunner getRunner(int shard) {
         ShardRunner runner = runners[shard];
         if (runner == null) {
-            runner = new ShardRunner(scope, session, store, loader, exchange, tickTasks, verifications, shard);
+            runner = createRunner(loader, shard);
             runners[shard] = runner;
         }
         return runner;

@@ -400,7 +400,8 @@ class AdmissionTest {
                 new long[] {stateMib * MIB},
                 new long[] {memoryMib * MIB},
                 Optional.empty(),
-                stateMib * MIB / 20);
+                stateMib * MIB / 20,
+                false);
         fixture.applyCommand(new Command.SubmitRun(
                 "request-" + runId, 0, spec, 1, Optional.empty(), new RunLabels("", owner, priority)));
         return runId;

@@ -31,6 +31,7 @@ import io.tickgraph.storage.LogRecord;
 import io.tickgraph.storage.RunFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -98,7 +99,7 @@ final class ReplicaNode implements ReplicaStore.Listener, AutoCloseable {
     }
 
     void commitTick(int tick) {
-        session.acceptPoll(new Order.Poll(EPOCH, 1, tick, tick, -1));
+        session.acceptPoll(new Order.Poll(EPOCH, 1, tick, tick, -1, new BitSet(), false));
     }
 
     /** Starts installing a checkpoint of three chunks. */

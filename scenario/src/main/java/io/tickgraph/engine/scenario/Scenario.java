@@ -48,8 +48,7 @@ public final class Scenario {
         var settings = new TrackedParameter(root);
         seed = settings.get("seed").asLongIn(Long.MIN_VALUE, Long.MAX_VALUE, 0);
         tickCount = parseTick(settings.get("ticks"), MAX_TICK_COUNT);
-        Parameter verify = settings.get("verify");
-        verifyMode = verify.isPresent() ? readChoice(verify, List.of("sampled", "all")) : "sampled";
+        verifyMode = readVerifyMode(settings.get("verify"), hasModelJar());
         snapshotTicks = settings.get("snapshot_ticks").asList().stream()
                 .map(tick -> parseTick(tick, MAX_TICK_COUNT))
                 .distinct()
@@ -59,7 +58,7 @@ public final class Scenario {
         if (settings.get("model").getKind() != Parameter.Kind.TABLE) {
             throw settings.get("model").createError("expected a [model] table with 'name' or 'jar'");
         }
-        json = formatJson(history);
+        json = formatJson(history, verifyMode);
     }
 
     /** Reads a TOML file. Its paths are relative to its directory; those in overrides, to the working directory. */
@@ -129,7 +128,9 @@ public final class Scenario {
 
     /** Returns text that identifies the user's inputs. It is independent of the history, and equal in all releases. */
     public String formatInputs() {
-        return formatJson(new StoredHistory(ScenarioHistory.FIRST_VERSION, List.of()));
+        // "sampled" was the default for a jar too, and a repeated command must still find the run that it started.
+        return formatJson(
+                new StoredHistory(ScenarioHistory.FIRST_VERSION, List.of()), verifiesAll() ? verifyMode : "sampled");
     }
 
     /** Returns this scenario for a run from tick 0, without the history of the run that it was read from. */
@@ -172,6 +173,11 @@ public final class Scenario {
     /** Returns whether every shard executes on two machines before each commit. */
     public boolean verifiesAll() {
         return verifyMode.equals("all");
+    }
+
+    /** Returns whether a second JVM must reproduce every tick of the model jar, and a single difference fails the run. */
+    public boolean replaysAll() {
+        return hasModelJar() && !verifyMode.equals("sampled");
     }
 
     /** Returns the distinct snapshot ticks up to the last tick, ascending. */
@@ -228,6 +234,22 @@ public final class Scenario {
         }
     }
 
+    private boolean hasModelJar() {
+        return root.entries().get("model") instanceof Node.Table model
+                && model.entries().containsKey(JAR_HASH_KEY);
+    }
+
+    private static String readVerifyMode(Parameter verify, boolean hasModelJar) {
+        if (!verify.isPresent()) {
+            return hasModelJar ? "replay" : "sampled";
+        }
+        String mode = readChoice(verify, List.of("sampled", "replay", "all"));
+        if (mode.equals("replay") && !hasModelJar) {
+            throw verify.createError("'replay' applies to a model jar. For a built-in model, use 'sampled' or 'all'.");
+        }
+        return mode;
+    }
+
     private static List<OutputFormat> readOutputFormats(Parameter formats) {
         if (!formats.isPresent()) {
             return List.of(OutputFormat.values());
@@ -254,13 +276,13 @@ public final class Scenario {
         return value;
     }
 
-    private String formatJson(StoredHistory storedHistory) {
+    private String formatJson(StoredHistory storedHistory, String storedVerifyMode) {
         String text = JsonNodes.formatJson(storedHistory
                 .writeHistory(root)
                 .withEntry(INLINED_PATHS_KEY, createNode(inlinedPaths))
                 .withEntry("seed", createNode(seed))
                 .withEntry("ticks", createNode((long) tickCount))
-                .withEntry("verify", createNode(verifyMode))
+                .withEntry("verify", createNode(storedVerifyMode))
                 .withEntry(
                         "snapshot_ticks",
                         createNode(

@@ -33,8 +33,8 @@ public final class RunSpecs {
     /** Configures the model, which validates {@code scenario}. {@code modelJar} is empty for a built-in model. */
     public static RunSpec createSpec(Engine engine, GraphRecord graph, Scenario scenario, byte[] modelJar) {
         ShardProgram program = engine.loadProgram(scenario.toJson(), graph.manifestJson(), modelJar);
-        var schedule =
-                new RunSpec.Schedule(scenario.getFinalTick(), scenario.getSnapshotTicks(), scenario.verifiesAll());
+        var schedule = new RunSpec.Schedule(
+                scenario.getFinalTick(), scenario.getSnapshotTicks(), scenario.verifiesAll(), scenario.replaysAll());
         GraphManifest manifest = GraphManifest.parseJson(graph.manifestJson());
         return RunSpec.create(graph, scenario.toJson(), findJarBlob(scenario, modelJar), program, schedule)
                 .withMaxTraffic(estimateMaxTrafficBytes(ModelLoader.loadModel(scenario, manifest, modelJar), manifest));

@@ -7,6 +7,7 @@ import io.tickgraph.protocol.state.RunState;
  *
  * @param reason why the run is queued or paused, or has failed; otherwise empty
  * @param committedTick -1 before tick 0
+ * @param verifiedTick the last committed tick through which every tick was executed twice with one result, or -1
  * @param coordinator the process that coordinates the run, or last did; empty while it is queued
  * @param replicaCount the copies of each shard; below 3 if the cluster had fewer machines at submission
  * @param forkTick the last tick that a fork shares with its parent; -1 in any other run
@@ -19,6 +20,7 @@ public record RunStatus(
         RunState state,
         String reason,
         int committedTick,
+        int verifiedTick,
         int finalTick,
         String coordinator,
         String requestId,
@@ -39,6 +41,7 @@ public record RunStatus(
                 state,
                 value,
                 committedTick,
+                verifiedTick,
                 finalTick,
                 coordinator,
                 requestId,

@@ -99,6 +99,7 @@ final class RunViews {
                 run.lifecycle().getState(),
                 reason,
                 run.getCommittedTick(),
+                spec.findVerifiedTick(run.getLastTrustedTick()),
                 spec.finalTick(),
                 run.ownership().coordinator().map(NodeIdentity::name).orElse(""),
                 submission.requestId(),

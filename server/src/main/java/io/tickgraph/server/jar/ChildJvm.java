@@ -3,6 +3,7 @@ package io.tickgraph.server.jar;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** The command of a JVM that executes a jar's code. */
 public final class ChildJvm {
@@ -16,7 +17,19 @@ public final class ChildJvm {
             "--sun-misc-unsafe-memory-access=allow",
             "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED");
 
+    private static final int MAX_SKIPPED_HASH_COUNT = 1 << 14;
+
     private ChildJvm() {}
+
+    /**
+     * Skips a random number of the calling thread's identity hash codes. HotSpot seeds them from a constant, so two JVMs
+     * with the same start-up could otherwise assign equal ones, and agree on a result that depends on them.
+     */
+    public static void randomizeIdentityHashes() {
+        for (int count = ThreadLocalRandom.current().nextInt(MAX_SKIPPED_HASH_COUNT); count > 0; count--) {
+            var _ = System.identityHashCode(new Object());
+        }
+    }
 
     /** Returns the command that runs {@code mainClass} on the JDK and the class path of this process. */
     public static List<String> createCommand(List<String> options, long heapBytes, Class<?> mainClass) {

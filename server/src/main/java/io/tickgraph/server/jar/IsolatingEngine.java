@@ -11,14 +11,18 @@ public final class IsolatingEngine implements Engine, AutoCloseable {
     private final Engine localEngine;
     private final JarSupervisor supervisor;
 
+    /** Has a memory limit of its own, so that a second execution never ends a process that would fit without it. */
+    private final JarSupervisor secondSupervisor;
+
     /**
      * @param command starts {@link JarProcessMain}
      * @param socketDirectory holds the sockets to child processes if the temporary directory cannot
-     * @param memoryLimitBytes the resident memory of all child processes together
+     * @param memoryLimitBytes the resident memory of all child processes together, without those of second executions
      */
     public IsolatingEngine(Engine localEngine, List<String> command, Path socketDirectory, long memoryLimitBytes) {
         this.localEngine = localEngine;
         supervisor = new JarSupervisor(command, socketDirectory, memoryLimitBytes);
+        secondSupervisor = new JarSupervisor(command, socketDirectory, memoryLimitBytes);
     }
 
     /** For a jar, the first call of the program reports an invalid scenario. */
@@ -30,6 +34,11 @@ public final class IsolatingEngine implements Engine, AutoCloseable {
     }
 
     @Override
+    public ShardProgram loadSecondProgram(String scenarioJson, String graphManifestJson, byte[] modelJar) {
+        return new RemoteProgram(secondSupervisor, new Request.LoadProgram(scenarioJson, graphManifestJson, modelJar));
+    }
+
+    @Override
     public GlobalPlan decodeGlobalPlan(byte[] encoded) {
         return localEngine.decodeGlobalPlan(encoded);
     }
@@ -37,5 +46,6 @@ public final class IsolatingEngine implements Engine, AutoCloseable {
     @Override
     public void close() {
         supervisor.close();
+        secondSupervisor.close();
     }
 }

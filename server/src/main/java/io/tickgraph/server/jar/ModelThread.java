@@ -15,6 +15,12 @@ final class ModelThread extends Thread {
         super(task, "model");
     }
 
+    @Override
+    public void run() {
+        ChildJvm.randomizeIdentityHashes();
+        super.run();
+    }
+
     static void setCurrentCall(int shard, int tick) {
         ((ModelThread) currentThread()).call = new ExecutorLostException.Origin(shard, tick);
     }

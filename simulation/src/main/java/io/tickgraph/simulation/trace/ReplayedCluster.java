@@ -97,7 +97,7 @@ final class ReplayedCluster {
                 nowNanos,
                 versionNanos.size() - 1,
                 ProtocolSettings.DEFAULTS.placement(),
-                new ClusterView.Requirements(Math.min(2, names.size()), false, Lifecycle.Suspension.NONE),
+                new ClusterView.Requirements(Math.min(2, names.size()), false, false, Lifecycle.Suspension.NONE),
                 history.sizes().stream()
                         .map(size -> new ClusterView.ShardView(size, tick - 1, tick - 1, tick - 1))
                         .toList(),

@@ -4,6 +4,7 @@ import io.tickgraph.protocol.PlacementTiming;
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.storage.BlobRef;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,8 @@ public record ClusterView(
         Blobs blobs) {
 
     /** What the run demands of every shard. */
-    public record Requirements(int copyCount, boolean verifiesAll, Lifecycle.Suspension suspension) {}
+    public record Requirements(
+            int copyCount, boolean verifiesAll, boolean executesTwice, Lifecycle.Suspension suspension) {}
 
     /**
      * One shard. Its ticks are those of its positions, which stay behind while it sleeps.
@@ -89,6 +91,27 @@ public record ClusterView(
             }
         }
         return false;
+    }
+
+    /** Returns the shards whose log no unimpaired member on another machine than the primary's replays continuously. */
+    public BitSet findShardsWithoutStandby(Placement placement) {
+        var result = new BitSet();
+        for (ShardAssignment assignment : placement.shards()) {
+            String primaryMachine = assignment
+                    .findPrimary()
+                    .map(this::getWorker)
+                    .map(WorkerState::machine)
+                    .orElse("");
+            boolean hasStandby = assignment.members().stream()
+                    .filter(member -> member.role().hasExecutor() && member.role() != ReplicaRole.AUDITOR)
+                    .map(this::getWorker)
+                    .anyMatch(worker -> worker.health().isAvailable()
+                            && worker.health().impairments().isEmpty()
+                            && !worker.getReplica(assignment.shard()).lacksMemory()
+                            && !worker.machine().equals(primaryMachine));
+            result.set(assignment.shard(), !hasStandby);
+        }
+        return result;
     }
 
     boolean holdsState(WorkerState worker, int shard) {

@@ -33,12 +33,13 @@ final class FollowerRule {
         int shard = previous.shard();
         Optional<ShardMember> successor = SuccessionRule.findSuccessor(view, previous);
         boolean verifiesAll = view.requirements().verifiesAll();
-        boolean needsStandby = verifiesAll || view.getSize(shard).isHeavy();
+        boolean executesTwice = view.requirements().executesTwice();
+        boolean needsStandby = executesTwice || view.getSize(shard).isHeavy();
         boolean needsCandidate = primary.health().isSuspect() && preparesTakeovers && successor.isEmpty();
         Optional<WorkerState> follower = Optional.empty();
         if (needsStandby || needsCandidate) {
             // The run waits for the replays of primaries, with which restoring a standby would compete.
-            boolean mayStart = successor.isEmpty() && (verifiesAll || !view.isRebuilding(primary, shard));
+            boolean mayStart = successor.isEmpty() && (executesTwice || !view.isRebuilding(primary, shard));
             follower = findRunningFollower(previous, primary)
                     .or(() -> mayStart ? selectFollower(previous, primary, needsStandby) : Optional.empty());
         }

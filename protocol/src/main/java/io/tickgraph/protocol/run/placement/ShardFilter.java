@@ -25,7 +25,7 @@ final class ShardFilter {
         }
         for (int shard = 0; shard < view.shards().size(); shard++) {
             if (options.isExhaustive()
-                    || view.requirements().verifiesAll()
+                    || view.requirements().executesTwice()
                     || !isSteady(view, occupancy.getAssignment(shard))) {
                 selected.set(shard);
             }

@@ -15,6 +15,7 @@ public final class CommitRule {
 
     private final TickWindow window;
     private final boolean verifiesAll;
+    private final boolean replaysAll;
 
     /** A tick that is durable on the required machines but not on all in-sync replicas, and since when. */
     private int delayedTick = -1;
@@ -25,14 +26,24 @@ public final class CommitRule {
      * What the current process of a member has reported since it learned of its membership.
      *
      * @param executorTick {@link Integer#MIN_VALUE} without an executor
+     * @param reproducedTick the last tick that two JVMs of this member have executed, or -1
      * @param isAwaited false if the replica's disk is known to be slow
      */
-    public record Confirmation(String machine, LogPosition durable, int executorTick, boolean isAwaited) {}
+    public record Confirmation(
+            String machine, LogPosition durable, int executorTick, int reproducedTick, boolean isAwaited) {
+        private int getExecutedTick() {
+            return Math.min(durable.tick(), executorTick);
+        }
+    }
 
-    /** With {@code verifiesAll}, executors on two machines must also have reached a tick. */
-    public CommitRule(TickWindow window, boolean verifiesAll) {
+    /**
+     * With {@code verifiesAll}, executors on two machines must also have reached a tick. With {@code replaysAll}, two JVMs
+     * of one member suffice too. An executor starts from a committed tick, so it has executed all that it has reached.
+     */
+    public CommitRule(TickWindow window, boolean verifiesAll, boolean replaysAll) {
         this.window = window;
         this.verifiesAll = verifiesAll;
+        this.replaysAll = replaysAll;
     }
 
     /** Returns the last tick that may be committed, which is at least the committed one. */
@@ -44,15 +55,14 @@ public final class CommitRule {
         for (int shard = 0; shard < window.getCommitted().shards().size(); shard++) {
             List<Confirmation> confirmations = selectVerified(shard, confirmationsOfShard.apply(shard));
             int durableTick = verifiesAll
-                    ? findTickOnMachines(
-                            confirmations,
-                            2,
-                            replica -> Math.min(replica.durable().tick(), replica.executorTick()))
+                    ? findTickOnMachines(confirmations, 2, Confirmation::getExecutedTick)
                     : findTickOnMachines(
                             confirmations,
                             copyCount,
                             replica -> replica.durable().tick());
-            quorumTick = window.getLastCoveredTick(shard, durableTick, quorumTick);
+            int positionTick =
+                    replaysAll ? Math.min(durableTick, findReproducedTick(shard, confirmations)) : durableTick;
+            quorumTick = window.getLastCoveredTick(shard, positionTick, quorumTick);
             if (quorumTick == committedTick) {
                 return committedTick;
             }
@@ -68,6 +78,17 @@ public final class CommitRule {
             delayedSinceNanos = nowNanos;
         }
         return nowNanos - delayedSinceNanos > timeoutNanos ? quorumTick : Math.min(quorumTick, unanimousTick);
+    }
+
+    /** Returns the last tick of {@code shard} that two JVMs have executed, which is at least its committed one. */
+    private int findReproducedTick(int shard, List<Confirmation> confirmations) {
+        int tick = Math.max(
+                window.getCommitted().getPosition(shard).tick(),
+                findTickOnMachines(confirmations, 2, Confirmation::getExecutedTick));
+        for (Confirmation replica : confirmations) {
+            tick = Math.max(tick, Math.min(replica.durable().tick(), replica.reproducedTick()));
+        }
+        return tick;
     }
 
     private List<Confirmation> selectVerified(int shard, List<Confirmation> confirmations) {

@@ -42,14 +42,17 @@ public final class ReleaseGate {
         if (releasedTick > window.getCompleted().tick()) {
             return true;
         }
-        if (window.getFillFraction(workerCount) >= 1
-                || nowNanos - lastReleaseNanos < (long) (nanosPerLogByte * window.getLastTickLogBytes())) {
+        if (isWindowFull() || nowNanos - lastReleaseNanos < (long) (nanosPerLogByte * window.getLastTickLogBytes())) {
             logBoundUntilTick = (long) window.getCompleted().tick() + LOG_BOUND_TICK_COUNT;
             return false;
         }
         releasedTick = window.getCompleted().tick() + 1L;
         lastReleaseNanos = nowNanos;
         return true;
+    }
+
+    public boolean isWindowFull() {
+        return window.getFillFraction(workerCount) >= 1;
     }
 
     public boolean isWindowHalfFull() {

@@ -32,12 +32,16 @@ public final class RunUpdateProposer {
     private long proposedSequence;
     private boolean hasFault;
 
+    /** The last tick that is committed, or will be before any change that is added now. */
+    private int proposedTick;
+
     public RunUpdateProposer(
             Environment environment, CommitLog<ClusterState, Command> commitLog, ClusterState cluster, RunRecord run) {
         this.environment = environment;
         this.commitLog = commitLog;
         this.cluster = cluster;
         this.run = run;
+        proposedTick = run.getCommittedTick();
         liveRunCount = cluster.getLiveRuns().size();
     }
 
@@ -65,6 +69,9 @@ public final class RunUpdateProposer {
 
     /** Returns the sequence of the update that will carry {@code change}. */
     public long addChange(RunChange change) {
+        if (change instanceof RunChange.Commit commit) {
+            proposedTick = commit.frontier().tick();
+        }
         changes.add(change);
         return proposedSequence + 1;
     }
@@ -100,6 +107,8 @@ public final class RunUpdateProposer {
                     switch (fault.kind()) {
                         case CORRUPTION -> new RunChange.DiscardTicks(reason);
                         case UNCONFIRMED -> new RunChange.ReportFault(tick, reason);
+                        case IRREPRODUCIBLE ->
+                            tick <= proposedTick ? new RunChange.ReportFault(tick, reason) : new RunChange.Fail(reason);
                         case PERMANENT -> new RunChange.Fail(reason);
                     });
         }

@@ -17,6 +17,12 @@ public interface CoordinatorView {
     /** Returns whether copying a replica of {@code shard} would slow a run that commits without it. */
     boolean canDeferRepair(int shard);
 
+    /** Returns whether the primary's worker must reproduce the ticks of {@code shard} in a second JVM. */
+    boolean needsLocalReplay(int shard);
+
+    /** Returns whether no tick will be released before the next commit. */
+    boolean isBarrierAwaitingCommit();
+
     Report.Sender getSender();
 
     void sendReport(Report report);

@@ -15,6 +15,10 @@ public final class BlockedTaskMonitor {
     private static final int TICK_TIME_FACTOR = 4;
 
     private final Supplier<List<ShardRunner>> primaries;
+
+    /** The standbys and local replays that a commit waits for. */
+    private final Supplier<List<ShardRunner>> replays;
+
     private final long timeoutNanos;
     private long lastFinishedTaskCount;
     private long blockedNanos;
@@ -22,8 +26,10 @@ public final class BlockedTaskMonitor {
     /** One second executor at a time bounds the memory. */
     private boolean isVerifying;
 
-    public BlockedTaskMonitor(Environment environment, Supplier<List<ShardRunner>> primaries) {
+    public BlockedTaskMonitor(
+            Environment environment, Supplier<List<ShardRunner>> primaries, Supplier<List<ShardRunner>> replays) {
         this.primaries = primaries;
+        this.replays = replays;
         timeoutNanos = environment.getSettings().worker().blockedTaskTimeoutNanos();
     }
 
@@ -48,6 +54,7 @@ public final class BlockedTaskMonitor {
         blockedNanos = finishedTaskCount == lastFinishedTaskCount ? blockedNanos + getCheckIntervalNanos() : 0;
         lastFinishedTaskCount = finishedTaskCount;
         if (blockedNanos >= timeoutNanos + TICK_TIME_FACTOR * tickNanos) {
+            replays.get().forEach(runner -> runner.moveQueuedTask(-1));
             for (ShardRunner runner : runners) {
                 if (!runner.moveQueuedTask(maxTick) && !isVerifying) {
                     isVerifying = runner.startSecondExecution(isVerified -> {

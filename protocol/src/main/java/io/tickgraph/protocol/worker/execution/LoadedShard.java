@@ -191,6 +191,13 @@ public final class LoadedShard implements AutoCloseable {
         return records;
     }
 
+    /** For an executor that only checks the log, and so is never captured or promoted. */
+    void dropAllResults() {
+        outboxes.clear();
+        uncommittedReports.clear();
+        unsealedRows.clear();
+    }
+
     void dropObsoleteResults(int committedTick, int sealedTick) {
         while (outboxes.firstKey() < Math.min(committedTick, position.tick())) {
             outboxes.pollFirstEntry();

@@ -4,12 +4,19 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
 
-/** Divides a worker's native memory among the executors and the warm graph copies of its runs. */
+/** Divides a worker's native memory among the executors, the local replays and the warm graph copies of its runs. */
 public final class MemoryBudget {
     private final long limitBytes;
     private final LongSupplier machineShareBytes;
     private final Map<Long, Long> executorBytesByRun = new HashMap<>();
+    private final Map<Long, Long> replayBytesByRun = new HashMap<>();
     private final Map<Long, Long> warmBytesByRun = new HashMap<>();
+
+    /** What an executor is for. The coordinators do not count a local replay, which yields its memory to any other. */
+    public enum Use {
+        MEMBER,
+        LOCAL_REPLAY
+    }
 
     public MemoryBudget(long limitBytes, LongSupplier machineShareBytes) {
         this.limitBytes = limitBytes;
@@ -22,25 +29,37 @@ public final class MemoryBudget {
 
     public void releaseRun(long runId) {
         executorBytesByRun.remove(runId);
+        replayBytesByRun.remove(runId);
         warmBytesByRun.remove(runId);
     }
 
-    long getFreeExecutorBytes() {
-        return limitBytes - sumBytes(executorBytesByRun);
+    long getFreeBytes(Use use) {
+        return switch (use) {
+            case MEMBER -> limitBytes - sumBytes(executorBytesByRun);
+            case LOCAL_REPLAY -> getShareBytes() - sumExecutorBytes();
+        };
     }
 
     /** Warm copies get a quarter of this worker's share of memory, and less once executors use over a quarter. */
     long getFreeWarmBytes() {
-        long shareBytes = Math.min(limitBytes, machineShareBytes.getAsLong());
-        return Math.min(shareBytes / 4, shareBytes / 2 - sumBytes(executorBytesByRun)) - sumBytes(warmBytesByRun);
+        long shareBytes = getShareBytes();
+        return Math.min(shareBytes / 4, shareBytes / 2 - sumExecutorBytes()) - sumBytes(warmBytesByRun);
     }
 
-    void addExecutorBytes(long runId, long deltaBytes) {
-        executorBytesByRun.merge(runId, deltaBytes, Long::sum);
+    void addExecutorBytes(Use use, long runId, long deltaBytes) {
+        (use == Use.MEMBER ? executorBytesByRun : replayBytesByRun).merge(runId, deltaBytes, Long::sum);
     }
 
     void addWarmBytes(long runId, long deltaBytes) {
         warmBytesByRun.merge(runId, deltaBytes, Long::sum);
+    }
+
+    private long getShareBytes() {
+        return Math.min(limitBytes, machineShareBytes.getAsLong());
+    }
+
+    private long sumExecutorBytes() {
+        return sumBytes(executorBytesByRun) + sumBytes(replayBytesByRun);
     }
 
     private static long sumBytes(Map<Long, Long> bytesByRun) {

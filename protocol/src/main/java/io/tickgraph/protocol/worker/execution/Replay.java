@@ -1,6 +1,5 @@
 package io.tickgraph.protocol.worker.execution;
 
-import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.replica.PinnedRecords;
@@ -25,15 +24,20 @@ final class Replay {
     }
 
     /** Returns false at the first record that is not reproduced. Runs in a task, for about {@code sliceNanos}. */
-    boolean replayRecords(Environment clock, ShardExecutor executor, long sliceNanos) throws Exception {
+    boolean replayRecords(Environment clock, LoadedShard loaded, long sliceNanos) throws Exception {
         long startNanos = clock.getNanos();
         for (Callable<LogRecord> reader : records.readers()) {
             LogRecord record = reader.call();
             LogRecord.Header header = record.decodeHeader();
             var request = new ExecutedTick.Request(
                     header.shard(), header.previous(), header.position().tick(), record::decodeInputs, record, 0);
-            ExecutedTick executed = ExecutedTick.execute(clock, run, executor, request);
+            ExecutedTick executed = ExecutedTick.execute(clock, run, loaded.executor, request);
             if (!executed.getPosition().equals(header.position())) {
+                if (run.spec().replaysAll()) {
+                    // This mismatch will fail the run, unless these checks blame this executor's memory.
+                    loaded.verifyTopology();
+                    loaded.executor.verifyState();
+                }
                 return false;
             }
             reproducedTicks.add(executed);

@@ -81,7 +81,7 @@ final class SecondExecution {
         var replay = new Replay(loader.run, slice);
         environment.submit(
                 Environment.Lane.DISK,
-                () -> replay.replayRecords(environment, loaded.executor, SLICE_NANOS),
+                () -> replay.replayRecords(environment, loaded, SLICE_NANOS),
                 isReproduced -> {
                     slice.release().run();
                     if (isReproduced) {

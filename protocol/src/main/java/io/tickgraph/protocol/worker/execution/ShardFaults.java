@@ -21,6 +21,7 @@ final class ShardFaults {
     private final ReplicaStore store;
     private final Topologies topologies;
     private final int shard;
+    private final boolean replaysAll;
 
     /** Stops the shard for the rest of the generation. */
     private Report.@Nullable Fault fault;
@@ -36,11 +37,12 @@ final class ShardFaults {
     /** A record that a replay did not reproduce, in the history that the replica had after {@code resetCount} resets. */
     private record Mismatch(int tick, int resetCount) {}
 
-    ShardFaults(CoordinatorView coordinator, ReplicaStore store, Topologies topologies, int shard) {
+    ShardFaults(CoordinatorView coordinator, ReplicaStore store, Topologies topologies, int shard, boolean replaysAll) {
         this.coordinator = coordinator;
         this.store = store;
         this.topologies = topologies;
         this.shard = shard;
+        this.replaysAll = replaysAll;
     }
 
     Report.@Nullable Fault findFault() {
@@ -75,13 +77,16 @@ final class ShardFaults {
         }
     }
 
-    /** Allows one more replay from the files, because the error may be this executor's and not the record's. */
+    /**
+     * Allows one more replay from the files, because the error may be this executor's and not the record's. A run that
+     * replays all ticks gets none, because an irreproducible jar could pass it by chance.
+     */
     void handleMismatch(int tick, String cause) {
-        if (mismatch != null && mismatch.tick() == tick) {
+        if (replaysAll || (mismatch != null && mismatch.tick() == tick)) {
             setFault(
                     tick,
                     cause + "; the model is not deterministic, or a worker's memory is faulty",
-                    Report.Fault.Kind.UNCONFIRMED);
+                    replaysAll ? Report.Fault.Kind.IRREPRODUCIBLE : Report.Fault.Kind.UNCONFIRMED);
         } else {
             coordinator.reportCorruption(shard, tick, cause + "; it is replayed again");
         }

@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the executors of one run from their checkpoints, within the worker's memory, and frees them. */
@@ -23,12 +22,12 @@ public final class ShardLoader {
     final RunDescription run;
     final Topologies topologies;
     final SignalHeap heap;
+    final MemoryBudget.Use use;
     private final RunDirectory directory;
     private final MemoryBudget memory;
     private final OpenResources resources;
-    private final Supplier<@Nullable ShardProgram> program;
+    private final ProcessAssignment processes;
 
-    /** {@code program} yields null until the model is loaded. */
     public ShardLoader(
             RunDescription run,
             Topologies topologies,
@@ -36,18 +35,20 @@ public final class ShardLoader {
             MemoryBudget memory,
             SignalHeap heap,
             OpenResources resources,
-            Supplier<@Nullable ShardProgram> program) {
+            ProcessAssignment processes,
+            MemoryBudget.Use use) {
         this.run = run;
         this.topologies = topologies;
         this.directory = directory;
         this.heap = heap;
         this.memory = memory;
         this.resources = resources;
-        this.program = program;
+        this.processes = processes;
+        this.use = use;
     }
 
     boolean hasInputs(int shard) {
-        return program.get() != null && topologies.isStored(shard);
+        return processes.findProgram(shard, use) != null && topologies.isStored(shard);
     }
 
     /** Returns the part of the shard's memory estimate that is for signals, which assumes one on every edge. */
@@ -61,14 +62,14 @@ public final class ShardLoader {
 
     boolean tryReserveMemory(int shard) {
         long sizeBytes = run.spec().memoryBytes()[shard];
-        boolean fits = sizeBytes <= memory.getFreeExecutorBytes();
-        memory.addExecutorBytes(run.getId(), fits ? sizeBytes : 0);
+        boolean fits = sizeBytes <= memory.getFreeBytes(use);
+        memory.addExecutorBytes(use, run.getId(), fits ? sizeBytes : 0);
         return fits;
     }
 
     /** Releases the reserved memory, and closes the executor if its loading succeeded. */
     void releaseShard(int shard, @Nullable LoadedShard loaded) {
-        memory.addExecutorBytes(run.getId(), -run.spec().memoryBytes()[shard]);
+        memory.addExecutorBytes(use, run.getId(), -run.spec().memoryBytes()[shard]);
         if (loaded != null) {
             resources.closeResource(loaded);
         }
@@ -76,7 +77,7 @@ public final class ShardLoader {
 
     /** Returns the task that creates an executor from the shard's checkpoint file, or in the initial state. */
     Callable<LoadedShard> createLoadTask(int shard, boolean hasCheckpoint) {
-        ShardProgram model = Objects.requireNonNull(program.get());
+        ShardProgram model = Objects.requireNonNull(processes.findProgram(shard, use));
         return () -> {
             ResidentBlobs.Copy topology = topologies.loadCopy(shard);
             try {

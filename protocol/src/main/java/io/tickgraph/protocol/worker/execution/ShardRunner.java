@@ -34,6 +34,10 @@ public final class ShardRunner {
     private final ReplicaStore store;
     private final TickSource ticks;
     private final int shard;
+
+    /** Whether this is the primary's second executor, which only checks the log; see {@link LocalReplays}. */
+    private final boolean isLocalReplay;
+
     private final Replica replica;
     private final ExecutorSlot slot;
     private final ShardFaults faults;
@@ -61,9 +65,11 @@ public final class ShardRunner {
         this.ticks = ticks;
         this.shard = shard;
         run = loader.run;
+        isLocalReplay = loader.use == MemoryBudget.Use.LOCAL_REPLAY;
         replica = store.getReplica(shard);
         slot = new ExecutorSlot(environment, loader, shard, this::startNextTask);
-        faults = new ShardFaults(coordinator, store, loader.topologies, shard);
+        faults = new ShardFaults(
+                coordinator, store, loader.topologies, shard, run.spec().replaysAll());
         primaryTasks =
                 new PrimaryTasks(environment, store, loader, ticks, tickTasks, verifications, slot, faults, shard);
     }
@@ -88,7 +94,7 @@ public final class ShardRunner {
     /** Starts whatever the shard should do next. Called after every change that may enable something. */
     public void startNextTask() {
         faults.withdrawObsoleteMismatch();
-        boolean needsExecutor = coordinator.getPlacement().needsExecutor(shard) && faults.findFault() == null;
+        boolean needsExecutor = isAssigned() && faults.findFault() == null;
         LoadedShard loaded = slot.findLoaded();
         if (!needsExecutor || loaded != null) {
             faults.clearExecutorError();
@@ -103,7 +109,11 @@ public final class ShardRunner {
         if (needsExecutor && slot.canLoad() && !awaitsCheckpoint()) {
             loadExecutor();
         } else if (loaded != null && slot.isIdle()) {
-            loaded.dropObsoleteResults(coordinator.getCommittedTick(), coordinator.getSealedTick());
+            if (isLocalReplay) {
+                loaded.dropAllResults();
+            } else {
+                loaded.dropObsoleteResults(coordinator.getCommittedTick(), coordinator.getSealedTick());
+            }
             advanceExecutor(loaded);
         }
     }
@@ -181,8 +191,20 @@ public final class ShardRunner {
         slot.discardExecutor();
     }
 
+    private boolean isAssigned() {
+        return isLocalReplay
+                ? coordinator.needsLocalReplay(shard)
+                : coordinator.getPlacement().needsExecutor(shard);
+    }
+
+    private void publishOutbox(int tick) {
+        if (!isLocalReplay) {
+            ticks.handleOutbox(shard, tick);
+        }
+    }
+
     private boolean isPrimary() {
-        return coordinator.getPlacement().hasRole(shard, Role.PRIMARY);
+        return !isLocalReplay && coordinator.getPlacement().hasRole(shard, Role.PRIMARY);
     }
 
     /** An outdated replica of a light shard is about to be replaced, so an executor on it would be built in vain. */
@@ -196,7 +218,7 @@ public final class ShardRunner {
         boolean isOverdue = !run.spec().isHeavy(shard)
                 && environment.getNanos() - loadStartNanos
                         > environment.getSettings().worker().maxBackgroundReplayNanos();
-        return isPrimary() || run.spec().verifiesAll() || isOverdue
+        return isPrimary() || run.spec().executesTwice() || isOverdue
                 ? Environment.Lane.COMPUTE
                 : Environment.Lane.BACKGROUND_COMPUTE;
     }
@@ -240,7 +262,7 @@ public final class ShardRunner {
                 checkpoint.tick() >= 0,
                 loaded -> {
                     if (replica.contains(loaded.getPosition())) {
-                        ticks.handleOutbox(shard, loaded.getPosition().tick());
+                        publishOutbox(loaded.getPosition().tick());
                     } else if (replica.hasStableCheckpoint(checkpoint)) {
                         store.dropDamagedReplica(
                                 shard, new IOException("The checkpoint file is not the one that was installed"));
@@ -261,7 +283,7 @@ public final class ShardRunner {
                 environment.getSettings().worker().replaySliceNanos() * (isPrimary() ? PRIMARY_SLICE_FACTOR : 1);
         slot.runAllocatingTask(
                 slot.createLauncher(selectLane()),
-                () -> replay.replayRecords(environment, loaded.executor, sliceNanos),
+                () -> replay.replayRecords(environment, loaded, sliceNanos),
                 _ -> replay.getHeapBytes(),
                 records.release(),
                 isReproduced -> {
@@ -286,7 +308,7 @@ public final class ShardRunner {
         if (loaded != null) {
             loaded.addTick(executed, true);
             faults.recordReplayedTick(executed.getPosition().tick());
-            ticks.handleOutbox(shard, executed.getPosition().tick());
+            publishOutbox(executed.getPosition().tick());
         }
     }
 }

@@ -73,7 +73,7 @@ public final class PlannerFixture {
                 nowNanos,
                 1,
                 ProtocolSettings.DEFAULTS.placement(),
-                new ClusterView.Requirements(2, false, suspension),
+                new ClusterView.Requirements(2, false, false, suspension),
                 List.of(new ClusterView.ShardView(size, COMMITTED_TICK, requiredTick, COMMITTED_TICK + 1)),
                 workers,
                 new LoadMonitor(List.of(size), 0).getEstimate(),

@@ -23,7 +23,7 @@ class CommitRuleTest {
     private static final long TIMEOUT_NANOS = SECOND_NANOS;
 
     private final TickWindow window = new TickWindow(createFrontier(4, 4, new long[0]));
-    private CommitRule rule = new CommitRule(window, false);
+    private CommitRule rule = new CommitRule(window, false, false);
     private long nowNanos;
 
     CommitRuleTest() {
@@ -33,7 +33,7 @@ class CommitRuleTest {
 
     @Test
     void commitsOnlyWhatTwoMachinesHave() {
-        var forked = new CommitRule.Confirmation("c", new LogPosition(6, 999), 6, true);
+        var forked = new CommitRule.Confirmation("c", new LogPosition(6, 999), 6, -1, true);
         for (int round = 0; round < 2; round++) {
             assertEquals(4, findTick(confirmTick("a", 6), confirmTick("a", 6), confirmTick("b", 3), forked));
             nowNanos += 60 * TIMEOUT_NANOS;
@@ -57,7 +57,7 @@ class CommitRuleTest {
                 findTick(
                         confirmTick("a", 6),
                         confirmTick("b", 6),
-                        new CommitRule.Confirmation("c", getPosition(4), 4, false)));
+                        new CommitRule.Confirmation("c", getPosition(4), 4, -1, false)));
     }
 
     @Test
@@ -71,11 +71,22 @@ class CommitRuleTest {
 
     @Test
     void requiresTwoExecutionsIfAllTicksAreVerified() {
-        rule = new CommitRule(window, true);
-        var primary = new CommitRule.Confirmation("a", getPosition(6), 6, true);
+        rule = new CommitRule(window, true, false);
+        var primary = new CommitRule.Confirmation("a", getPosition(6), 6, -1, true);
 
         assertEquals(4, findTick(primary, confirmTick("b", 6)));
-        assertEquals(5, findTick(primary, new CommitRule.Confirmation("b", getPosition(6), 5, true)));
+        assertEquals(5, findTick(primary, new CommitRule.Confirmation("b", getPosition(6), 5, -1, true)));
+    }
+
+    @Test
+    void requiresSecondJvmOnAnyMachineIfAllTicksAreReplayed() {
+        rule = new CommitRule(window, false, true);
+        var primary = new CommitRule.Confirmation("a", getPosition(6), 6, -1, true);
+
+        assertEquals(4, findTick(primary, confirmTick("b", 6)));
+        assertEquals(5, findTick(primary, new CommitRule.Confirmation("b", getPosition(6), 5, -1, true)));
+        assertEquals(5, findTick(new CommitRule.Confirmation("a", getPosition(6), 6, 5, true), confirmTick("b", 6)));
+        assertEquals(4, findTick(new CommitRule.Confirmation("a", getPosition(6), 6, 6, true)));
     }
 
     @Test
@@ -112,7 +123,7 @@ class CommitRuleTest {
     }
 
     private static CommitRule.Confirmation confirmTick(String machine, int tick) {
-        return new CommitRule.Confirmation(machine, getPosition(tick), Integer.MIN_VALUE, true);
+        return new CommitRule.Confirmation(machine, getPosition(tick), Integer.MIN_VALUE, -1, true);
     }
 
     private static Frontier createFrontier(int tick, int positionTick, long[] globals) {

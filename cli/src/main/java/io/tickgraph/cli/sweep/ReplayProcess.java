@@ -1,0 +1,181 @@
+package io.tickgraph.cli.sweep;
+
+import io.tickgraph.api.ModelDefinition;
+import io.tickgraph.engine.CorruptStateException;
+import io.tickgraph.engine.jar.ExitReporter;
+import io.tickgraph.engine.scenario.ModelLoader;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.graph.Graph;
+import io.tickgraph.server.jar.ChildJvm;
+import io.tickgraph.storage.RecordCodec;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The second JVM of a local sweep, which executes each run of a model jar again. It maps the user's graph, serves each
+ * request on a thread of its own, and halts when its stdin closes. Thread-safe.
+ */
+final class ReplayProcess implements AutoCloseable {
+    private static final RecordCodec<Request> REQUEST_CODEC = RecordCodec.create(Request.class);
+    private static final RecordCodec<Response> RESPONSE_CODEC = RecordCodec.create(Response.class);
+
+    /** The process's stdout carries the responses. */
+    private static final List<String> JVM_OPTIONS = List.of("-Xlog:disable", "-XX:-UsePerfData");
+
+    private final Process process;
+    private final DataOutputStream requests;
+    private final AtomicLong requestCount = new AtomicLong();
+    private final Map<Long, CompletableFuture<Response>> responsesById = new ConcurrentHashMap<>();
+
+    /** Completes with the description of the process's exit, after its last response. */
+    private final CompletableFuture<String> exit = new CompletableFuture<>();
+
+    record Inputs(String scenarioJson, byte[] modelJar) {
+        private Inputs(Scenario scenario) {
+            this(scenario.toJson(), scenario.getModelJar());
+        }
+
+        private ModelDefinition loadModel(Graph graph) {
+            return ModelLoader.loadModel(Scenario.parseJson(scenarioJson), graph.getManifest(), modelJar);
+        }
+    }
+
+    /** {@code lineage} holds a fork's parent, if any, and then the run itself. */
+    record Request(long id, List<Inputs> lineage, int forkTick, int finalTick, int threadCount) {}
+
+    /** {@code error} is empty after a success. */
+    record Response(long id, long[] tickHashes, String error, boolean isCorruption) {}
+
+    ReplayProcess(Path graphDirectory, String graphContentHash) throws IOException {
+        var command = new ArrayList<>(
+                ChildJvm.createCommand(JVM_OPTIONS, Runtime.getRuntime().maxMemory(), ReplayProcess.class));
+        command.addAll(List.of(graphDirectory.toString(), graphContentHash));
+        process = new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        requests = new DataOutputStream(process.getOutputStream());
+        Thread.ofPlatform().daemon().name("replay-responses").start(this::receiveResponses);
+    }
+
+    /** Executes {@code task} and returns its {@link ResultHashes}. */
+    long[] replayRun(RunTask task, int threadCount) throws IOException {
+        var lineage = new ArrayList<Inputs>();
+        task.forkPoint()
+                .ifPresent(point -> lineage.add(new Inputs(point.parent().scenario())));
+        lineage.add(new Inputs(task.scenario()));
+        var request = new Request(
+                requestCount.incrementAndGet(),
+                lineage,
+                task.getForkTick(),
+                task.scenario().getFinalTick(),
+                threadCount);
+        var response = new CompletableFuture<Response>();
+        responsesById.put(request.id(), response);
+        try {
+            writeFrame(requests, REQUEST_CODEC.encode(request));
+        } catch (IOException _) {
+            process.destroyForcibly(); // It has closed its stdin, so the wait below ends with its exit status.
+        }
+        try {
+            return switch (CompletableFuture.anyOf(response, exit).get()) {
+                case Response result when result.error().isEmpty() -> result.tickHashes();
+                case Response result when result.isCorruption() -> throw new CorruptStateException(result.error());
+                case Response result ->
+                    throw new IOException("the second execution failed where the first did not: " + result.error());
+                case Object exitDescription -> throw new IOException(exitDescription.toString());
+            };
+        } catch (InterruptedException _) {
+            throw new InterruptedIOException("Interrupted while waiting for the second execution");
+        } catch (ExecutionException exception) {
+            throw new IOException(exception);
+        } finally {
+            responsesById.remove(request.id());
+        }
+    }
+
+    @Override
+    public void close() {
+        process.destroyForcibly();
+    }
+
+    private void receiveResponses() {
+        try (var input = new DataInputStream(process.getInputStream())) {
+            while (true) {
+                Response response = RESPONSE_CODEC.decode(readFrame(input));
+                responsesById
+                        .getOrDefault(response.id(), new CompletableFuture<>())
+                        .complete(response);
+            }
+        } catch (IOException | RuntimeException _) {
+            process.destroyForcibly();
+            exit.complete("the JVM of the second execution exited with status "
+                    + process.onExit().join().exitValue());
+        }
+    }
+
+    /** Takes the graph's directory and its expected content hash. */
+    public static void main(String[] arguments) {
+        var input = new DataInputStream(System.in);
+        var output = new DataOutputStream(System.out);
+        System.setIn(InputStream.nullInputStream());
+        System.setOut(System.err);
+        ExitReporter.keepExitStatus();
+        Graph graph = Graph.open(Path.of(arguments[0]));
+        try {
+            while (true) {
+                Request request = REQUEST_CODEC.decode(readFrame(input));
+                Thread.ofPlatform().start(() -> {
+                    try {
+                        writeFrame(output, RESPONSE_CODEC.encode(executeRequest(request, graph, arguments[1])));
+                    } catch (IOException | Error _) {
+                        Runtime.getRuntime().halt(1);
+                    }
+                });
+            }
+        } catch (IOException _) {
+            Runtime.getRuntime().halt(0);
+        }
+    }
+
+    private static Response executeRequest(Request request, Graph graph, String expectedContentHash) {
+        try {
+            if (!graph.getManifest().contentHash().equals(expectedContentHash)) {
+                throw new IOException("The graph directory was replaced during the sweep");
+            }
+            List<ModelDefinition> models = request.lineage().stream()
+                    .map(inputs -> inputs.loadModel(graph))
+                    .toList();
+            var execution =
+                    new LocalExecution(models.getFirst(), models.getLast(), request.forkTick(), request.finalTick());
+            return new Response(request.id(), execution.replayTicks(graph, request.threadCount()), "", false);
+        } catch (IOException | RuntimeException | Error failure) {
+            return new Response(
+                    request.id(), new long[0], failure.toString(), failure instanceof CorruptStateException);
+        }
+    }
+
+    private static void writeFrame(DataOutputStream output, byte[] content) throws IOException {
+        synchronized (ReplayProcess.class) {
+            output.writeInt(content.length);
+            output.write(content);
+            output.flush();
+        }
+    }
+
+    private static byte[] readFrame(DataInputStream input) throws IOException {
+        var content = new byte[input.readInt()];
+        input.readFully(content);
+        return content;
+    }
+}

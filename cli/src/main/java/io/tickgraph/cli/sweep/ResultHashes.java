@@ -1,0 +1,55 @@
+package io.tickgraph.cli.sweep;
+
+import io.tickgraph.api.CounterTable;
+import io.tickgraph.api.Hashing;
+import io.tickgraph.api.RowTable;
+import io.tickgraph.engine.local.TickTotals;
+import io.tickgraph.engine.output.OutputDecoder;
+import io.tickgraph.engine.scenario.OutputSink;
+import java.util.stream.LongStream;
+
+/** One hash per tick of an execution, over its digest, counters and output. It does not depend on the sharding. */
+final class ResultHashes implements OutputSink {
+    private final LocalExecution execution;
+    private final LongStream.Builder hashes = LongStream.builder();
+    private long outputHash;
+
+    ResultHashes(LocalExecution execution) {
+        this.execution = execution;
+    }
+
+    void addTick(TickTotals totals) {
+        outputHash = 0;
+        for (byte[] output : totals.outputs()) {
+            OutputDecoder.decodeOutput(execution.getModelAt(totals.tick()), totals.tick(), output, this);
+        }
+        hashes.add(hashValues(Hashing.mix64(totals.digest()) + outputHash, totals.counters()));
+    }
+
+    /** May be called once. */
+    long[] toArray() {
+        return hashes.build().toArray();
+    }
+
+    @Override
+    public void acceptRow(int tick, RowTable table, long vertexId, long[] values) {
+        outputHash += hashValues(Hashing.mix64(vertexId) + table.name().hashCode(), values);
+    }
+
+    /** The hash is linear in {@code deltas}, because each shard reports a part of a group's total. */
+    @Override
+    public void acceptCounterDeltas(int tick, CounterTable table, long[] groupValues, long[] deltas) {
+        long groupHash = hashValues(table.name().hashCode(), groupValues);
+        for (int index = 0; index < deltas.length; index++) {
+            outputHash += deltas[index] * (Hashing.mix64(groupHash + index) | 1);
+        }
+    }
+
+    private static long hashValues(long seed, long[] values) {
+        long hash = Hashing.mix64(seed);
+        for (long value : values) {
+            hash = Hashing.mix64(hash + Hashing.GAMMA + value);
+        }
+        return hash;
+    }
+}

@@ -1,0 +1,34 @@
+package io.tickgraph.engine.scenario;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.api.InvalidInputException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class VerifyModeTest {
+    private static final Scenario JAR = Scenario.parseToml("ticks = 1\nmodel.jar_sha256 = '00'");
+    private static final Scenario BUILT_IN = Scenario.parseToml("ticks = 1\nmodel.name = 'wcc'");
+
+    @Test
+    void replaysJarUnlessItIsTrusted() {
+        assertTrue(Scenario.parseJson(JAR.toJson()).replaysAll());
+        assertTrue(JAR.withOverrides(List.of("verify=all")).replaysAll());
+        assertFalse(JAR.withOverrides(List.of("verify=sampled")).replaysAll());
+        assertFalse(BUILT_IN.replaysAll());
+    }
+
+    @Test
+    void refusesReplayOfBuiltInModel() {
+        var error = assertThrows(InvalidInputException.class, () -> BUILT_IN.withOverrides(List.of("verify=replay")));
+        assertTrue(String.valueOf(error.getMessage()).contains("applies to a model jar"));
+    }
+
+    @Test
+    void identifiesInputsOfJarAsEarlierReleasesDid() {
+        assertEquals(JAR.withOverrides(List.of("verify=sampled")).formatInputs(), JAR.formatInputs());
+    }
+}

@@ -1,0 +1,71 @@
+# The second execution of a jar
+
+## Problem
+
+The [rewriting](model-determinism.md) of jars is a list of calls, and three jars got past it. A `HashSet` of 90,000 records with
+colliding hash codes gave three digests in three successful executions. A `HashMap<int[], Integer>` that was copied with `putAll`
+gave other counters than the reference. A static counter that is read in one tick ended `COMPLETED`, because no sampled audit
+covered that tick. Where an audit did find a difference, the earlier irreproducible ticks stayed served.
+
+## When the second execution happens
+
+| Option | Verdict |
+|---|---|
+| After the commit, with `verified_tick` trailing `committed_tick` | Not built. Checkpoints would have to keep the log until it is verified, a cancelled or pre-empted run would need executors, and every reader would have to wait. Committed ticks could be wrong, against P1 |
+| Before a record enters the log, inside the primary's verification | Not built. A standby could not serve as the second execution, and a worker with one shard has no other order of shards |
+| **Before the commit, as with `verify = "all"`** | Chosen. `verified_tick` equals `committed_tick`, so no reader changes. The window bounds what is unverified, and checkpoints already wait for the commit |
+
+The commit rule asks only that two JVMs have reached a position. An executor starts from a committed checkpoint, so it has
+executed everything between.
+
+## Where it happens
+
+`verify = "all"` needs two machines and twice the memory, so it could not become the default. Its standbys are used where they
+fit, and yield their memory like those of heavy shards. The poll names the shards without one, which their own worker reproduces:
+
+| Option | Verdict |
+|---|---|
+| A second executor in a second JVM | Chosen while memory is spare. It overlaps with the barrier, and works while a later tick blocks |
+| One second executor that visits the shards in turn | Not built. A run whose primaries fill the memory has no room for even one |
+| **Rebuild the primary itself in the other JVM** | Chosen otherwise. It takes no memory, and the rebuilt executor continues as the primary |
+
+A rebuild replays from the checkpoint, and so repeats some verified ticks. The interval between rounds follows the duration of the
+last round, from 0.5 to 10 s, and a round starts at once if the barrier waits for a commit. No other interval was measured.
+
+## Another order, other hashes
+
+With all primaries in one JVM and all replays in the other, a static counter agrees whenever both happen to take the shards in one
+order: half of the time for two shards. So the primaries alternate between the two JVMs, and each JVM sees its own primaries before
+the other's. A local sweep takes the shards in descending order, on the user's graph instead of the merged copy.
+
+HotSpot seeds identity hash codes from a constant, so each thread of a child skips a random number of them. This is a precaution;
+two children with equal hash codes were not observed.
+
+## One difference fails the run
+
+A mismatch used to be replayed again, and then the uncommitted ticks were executed again. A jar with two possible results would
+often pass one of these attempts. Now the replaying executor verifies its state and graph copy, and if they are intact the run fails.
+
+The first version failed the run at every unconfirmed fault. One of 700 simulated seeds then failed after a bit flip, which showed at
+the barrier as inexact delivery before the primary had verified its state. Only a replay's mismatch is between two verified
+executions, so only it is final. A primary's model exception keeps its second attempt, since a corrupt neighbour can cause it.
+
+## Cost
+
+`EdgeDrawModel` on 3 million people in 16 shards (583 MB of executors), alternating, with seeds 1 to 3. The digests of each pair
+were equal. Other work kept the load of the 32-core machine at 90 to 175, so the wall times are only indicative. CPU time is that of
+the workers and their children, including start-up and compilation.
+
+| Case | `"sampled"`: wall; CPU (s) | `"replay"`: wall; CPU (s) | CPU ratio |
+|---|---|---|--:|
+| One worker, 4 threads, 4 GiB, 400 ticks | 48, 34, 51; 116, 104, 147 | 97, 107, 162; 209, 239, 339 | 1.8 to 2.3 |
+| The same with 760 MiB: rebuilds only | 48, 35, 51; 113, 106, 152 | 108, 145, 194; 250, 330, 410 | 2.2 to 3.1 |
+| Three workers, 2 threads each, 150 ticks: standbys | 32, 28, 33; 128, 129, 112 | 41, 43, 52; 189, 179, 178 | 1.4 to 1.6 |
+
+The mean commit lag of the first pair of replayed runs was 0.4 s with second executors, and 12 s with rebuilds.
+
+## Not covered
+
+- The terms of setup rounds are computed once. A sample's predicate and a selection's classifier are called again in the ticks,
+  which are replayed, but a difference that shows only in a term is missed.
+- Static state on a worker with one shard and no standby is the same in both JVMs. Only the sampled audits can find it.

@@ -1,0 +1,187 @@
+package io.tickgraph.protocol.worker.execution;
+
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.worker.common.CoordinatorView;
+import io.tickgraph.protocol.worker.replica.Replica;
+import io.tickgraph.protocol.worker.replica.ReplicaStore;
+import io.tickgraph.storage.LogPosition;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+
+/**
+ * Reproduces the ticks of the primaries that have no standby, in this worker's second JVM. Where memory is spare, a second
+ * executor follows the shard's log. Otherwise the primary is periodically <em>swapped</em>: it is discarded and rebuilt
+ * from its checkpoint and log in the other JVM, which takes no further memory. See journal/jar-replay.md.
+ */
+public final class LocalReplays {
+    /** Between these bounds, the interval between two rounds of swaps is the duration of the last one. */
+    private static final long MIN_SWAP_INTERVAL_NANOS = 500 * MILLISECOND_NANOS;
+
+    private static final long MAX_SWAP_INTERVAL_NANOS = 10 * SECOND_NANOS;
+
+    private final Environment environment;
+    private final CoordinatorView coordinator;
+    private final ReplicaStore store;
+    private final MemoryBudget memory;
+    private final ProcessAssignment processes;
+    private final IntFunction<ShardRunner> primaryRunners;
+    private final IntFunction<ShardRunner> createReplayRunner;
+    private final Map<Integer, ShardReplay> replaysByShard = new TreeMap<>();
+
+    /** The tick that each shard of the current round must reproduce. The barrier waits once for all of them. */
+    private final Map<Integer, Integer> swapTicksByShard = new TreeMap<>();
+
+    private long roundStartNanos;
+    private long nextRoundNanos;
+
+    /** The two executions of one shard. */
+    private final class ShardReplay {
+        private final int shard;
+        private final ShardRunner primary;
+        private final ShardRunner runner;
+
+        /** The last logged position that each JVM has reached, which outlasts its executor. */
+        private final LogPosition[] positions = {LogPosition.INITIAL, LogPosition.INITIAL};
+
+        private boolean isSwapRequested;
+
+        ShardReplay(int shard) {
+            this.shard = shard;
+            primary = primaryRunners.apply(shard);
+            runner = createReplayRunner.apply(shard);
+        }
+
+        int findReproducedTick() {
+            recordPositions();
+            Replica replica = store.getReplica(shard);
+            return Arrays.stream(positions)
+                    .mapToInt(position -> replica.contains(position) ? position.tick() : -1)
+                    .min()
+                    .orElseThrow();
+        }
+
+        boolean needsSwap(int tick) {
+            return coordinator.needsLocalReplay(shard)
+                    && runner.lacksMemory()
+                    && tick > Math.max(coordinator.getCommittedTick(), findReproducedTick())
+                    && tick <= store.getReplica(shard).getLastPosition().tick();
+        }
+
+        /** Waits for a checkpoint in progress, which a swap would cancel. */
+        void requestSwap(int tick) {
+            LoadedShard loaded = primary.findLoaded();
+            if (!isSwapRequested
+                    && loaded != null
+                    && loaded.getVerifiedPosition().tick() >= tick
+                    && primary.canCapture()) {
+                isSwapRequested = true;
+                primary.runExclusively(_ -> () -> tick, _ -> swapPrimary(), () -> isSwapRequested = false);
+            }
+        }
+
+        private void swapPrimary() {
+            isSwapRequested = false;
+            if (runner.lacksMemory()) {
+                recordPositions();
+                primary.discardExecutor();
+                processes.swapProcesses(shard);
+            }
+        }
+
+        private void recordPositions() {
+            recordPosition(primary, processes.getProcessIndex(shard));
+            recordPosition(runner, 1 - processes.getProcessIndex(shard));
+        }
+
+        private void recordPosition(ShardRunner source, int processIndex) {
+            LoadedShard loaded = source.findLoaded();
+            if (loaded != null) {
+                // The records of a blocked primary enter the log without its own verification.
+                boolean isLogged = store.getReplica(shard).contains(loaded.getPosition());
+                positions[processIndex] = isLogged ? loaded.getPosition() : loaded.getVerifiedPosition();
+            }
+        }
+    }
+
+    public LocalReplays(
+            Environment environment,
+            CoordinatorView coordinator,
+            ReplicaStore store,
+            MemoryBudget memory,
+            ProcessAssignment processes,
+            IntFunction<ShardRunner> primaryRunners,
+            IntFunction<ShardRunner> createReplayRunner) {
+        this.environment = environment;
+        this.coordinator = coordinator;
+        this.store = store;
+        this.memory = memory;
+        this.processes = processes;
+        this.primaryRunners = primaryRunners;
+        this.createReplayRunner = createReplayRunner;
+        nextRoundNanos = environment.getNanos();
+    }
+
+    /** Returns the last tick of {@code shard} that both JVMs have executed, or -1. */
+    public int findReproducedTick(int shard) {
+        ShardReplay replay = replaysByShard.get(shard);
+        return replay == null ? -1 : replay.findReproducedTick();
+    }
+
+    /** Returns the runners of the second executors. */
+    public Stream<ShardRunner> streamRunners() {
+        return replaysByShard.values().stream().map(replay -> replay.runner);
+    }
+
+    public void handleAppend(int shard) {
+        ShardReplay replay = replaysByShard.get(shard);
+        if (replay != null) {
+            replay.runner.startNextTask();
+        }
+    }
+
+    /** Starts and stops second executors, and swaps the primaries that have none. Called after each poll. */
+    public void advanceReplays() {
+        coordinator.getPlacement().memberShards.stream()
+                .filter(coordinator::needsLocalReplay)
+                .forEach(shard -> replaysByShard.computeIfAbsent(shard, ShardReplay::new));
+        for (ShardReplay replay : replaysByShard.values()) {
+            if (memory.getFreeBytes(MemoryBudget.Use.LOCAL_REPLAY) < 0 && replay.runner.findLoaded() != null) {
+                replay.runner.discardExecutor(); // Admission has reserved this memory for a primary.
+            }
+            replay.runner.startNextTask();
+        }
+        advanceSwaps();
+    }
+
+    private void advanceSwaps() {
+        long nowNanos = environment.getNanos();
+        if (swapTicksByShard.isEmpty() && (nowNanos - nextRoundNanos >= 0 || coordinator.isBarrierAwaitingCommit())) {
+            roundStartNanos = nowNanos;
+            replaysByShard.forEach((shard, replay) -> {
+                int tick = store.getReplica(shard).getLastPosition().tick();
+                if (replay.needsSwap(tick)) {
+                    swapTicksByShard.put(shard, tick);
+                }
+            });
+        }
+        if (swapTicksByShard.isEmpty()) {
+            return;
+        }
+        replaysByShard.forEach((shard, replay) -> {
+            Integer tick = swapTicksByShard.get(shard);
+            if (tick != null && replay.needsSwap(tick)) {
+                replay.requestSwap(tick);
+            } else {
+                swapTicksByShard.remove(shard);
+            }
+        });
+        nextRoundNanos =
+                nowNanos + Math.clamp(nowNanos - roundStartNanos, MIN_SWAP_INTERVAL_NANOS, MAX_SWAP_INTERVAL_NANOS);
+    }
+}

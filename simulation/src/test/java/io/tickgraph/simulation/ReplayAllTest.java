@@ -1,0 +1,90 @@
+package io.tickgraph.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunState;
+import java.util.Arrays;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs that replay all ticks. The promise checker requires two executions of each tick at its commit. */
+class ReplayAllTest {
+    private static final int SEED_COUNT = Math.clamp(15L * Runtime.getRuntime().availableProcessors(), 60, 480);
+
+    /** {@code signal-audit} in 6 shards, none of which sleeps. */
+    private static final Workload WORKLOAD = Workload.getVariant(12, true);
+
+    private static final int IRREPRODUCIBLE_TICK = 100;
+
+    @Test
+    void keepsThePromisesUnderRandomFaults() {
+        SeedSweep sweep = SeedSweep.runSeeds(-SEED_COUNT, SEED_COUNT);
+
+        assertEquals(Map.of(), sweep.failures(), "Reproduce a seed with: simulation/run SEED 1 -Dtrace=true");
+    }
+
+    /** A worker with memory for {@code 6 / machineCount} shards has none for a second executor. */
+    @ParameterizedTest
+    @CsvSource({"1, 6", "1, 8", "1, 12", "3, 2", "3, 3", "3, 12"})
+    void completesInAnyMemoryThatHoldsThePrimaries(int machineCount, int shardsPerWorker) {
+        try (var script = startRun(machineCount, shardsPerWorker)) {
+            script.finishRuns();
+
+            RunRecord run = script.getRun(1);
+            assertEquals(RunState.COMPLETED, run.lifecycle().getState());
+            assertEquals(WORKLOAD.spec.finalTick(), run.getSpec().findVerifiedTick(run.getLastTrustedTick()));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 6", "1, 12", "3, 2", "3, 12"})
+    void commitsNoTickFromTheFirstDifferenceOn(int machineCount, int shardsPerWorker) {
+        try (var script = startRun(machineCount, shardsPerWorker)) {
+            script.cluster.engine.firstIrreproducibleTick = IRREPRODUCIBLE_TICK;
+
+            RunRecord run = waitForFailure(script);
+
+            assertTrue(run.getCommittedTick() < IRREPRODUCIBLE_TICK, "committedTick=" + run.getCommittedTick());
+            assertTrue(
+                    run.lifecycle().failure().contains("shard 0 at tick " + IRREPRODUCIBLE_TICK),
+                    run.lifecycle().failure());
+        }
+    }
+
+    /** Another attempt would succeed, as it can by chance for a jar with few possible results. */
+    @ParameterizedTest
+    @CsvSource({"1, 6", "1, 12", "3, 2", "3, 12"})
+    void failsAfterSingleDifference(int machineCount, int shardsPerWorker) {
+        for (int tick = 0; tick < 40; tick += 10) {
+            try (var script = startRun(machineCount, shardsPerWorker)) {
+                script.runUntilTick(tick - 1);
+                script.cluster.engine.miscalculatingShard = 1;
+
+                RunRecord run = waitForFailure(script);
+
+                assertTrue(run.progress().discards().isEmpty());
+            }
+        }
+    }
+
+    private static ScriptedRun startRun(int machineCount, int shardsPerWorker) {
+        long shardBytes = Arrays.stream(WORKLOAD.spec.memoryBytes()).max().orElseThrow();
+        return new ScriptedRun(1, WORKLOAD, machineCount, shardsPerWorker * shardBytes);
+    }
+
+    /** Returns the run after checking that it serves the reference's digests only. */
+    private static RunRecord waitForFailure(ScriptedRun script) {
+        script.cluster.checker.isEnabled = false;
+        script.runUntil("the end of the run", () -> script.getRun(1).lifecycle().isRetired());
+        RunRecord run = script.getRun(1);
+        assertEquals(RunState.FAILED, run.lifecycle().getState());
+        run.getHistory()
+                .getRange(run.getHistory().getFirstResidentTick(), run.getCommittedTick())
+                .forEach(summary -> assertEquals(WORKLOAD.expectedDigests.get(summary.tick()), summary.digest()));
+        return run;
+    }
+}
