@@ -84,7 +84,15 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
             case Command.AssignRun assign -> changeRun(state, assign.runId(), run -> assignRun(run, assign));
             case Command.UpdateRun update ->
                 Recomputations.applyRetirement(
-                        changeRun(state, update.runId(), run -> RunUpdates.applyUpdate(run, update)), update.runId());
+                        changeRun(
+                                state,
+                                update.runId(),
+                                run -> RunUpdates.applyUpdate(
+                                        run,
+                                        state.isBeforeVersionThree()
+                                                ? update
+                                                : UnrewrittenJars.convertFaults(run, update))),
+                        update.runId());
         };
     }
 

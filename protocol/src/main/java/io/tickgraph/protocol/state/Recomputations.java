@@ -136,15 +136,21 @@ final class Recomputations {
             ClusterState state, RunRecord run, RunRecord target, OptionalInt mismatchTick) {
         String reason = run.lifecycle().failure();
         Lifecycle lifecycle = target.lifecycle();
+        boolean isSuspect = mismatchTick.isPresent()
+                && (state.isBeforeVersionThree() || !UnrewrittenJars.hasUnrewrittenJar(run.getSpec()));
         if (mismatchTick.isPresent()) {
-            reason = "A recomputation of tick " + mismatchTick.getAsInt() + " differs from the committed result. "
-                    + "The model is not deterministic, or a worker's memory is faulty.";
-            lifecycle = lifecycle.withSuspectTick(mismatchTick.getAsInt());
+            reason = "A recomputation of tick " + mismatchTick.getAsInt() + " differs from the committed result";
+            if (isSuspect) {
+                reason += ". The model is not deterministic, or a worker's memory is faulty.";
+                lifecycle = lifecycle.withSuspectTick(mismatchTick.getAsInt());
+            } else {
+                reason = UnrewrittenJars.explainDifference(reason);
+            }
         }
         ClusterState marked = state.putRun(
                 run.withLifecycle(run.lifecycle().withFailure(reason)).withArchive(Archive.EMPTY));
         boolean isRequired = run.submission().hasGoal(Submission.Goal.RECOVERY) || target.isAwaitingSnapshot();
-        if (mismatchTick.isEmpty() && !isRequired && !state.isBeforeVersionThree()) {
+        if (!isSuspect && !isRequired && !state.isBeforeVersionThree()) {
             return marked; // The target can continue, and nothing contradicts its ticks.
         }
         RunRecord markedTarget = target.withLifecycle(lifecycle);

@@ -1,0 +1,37 @@
+package io.tickgraph.protocol.state;
+
+import io.tickgraph.engine.scenario.ModelLoader;
+import io.tickgraph.engine.scenario.Scenario;
+import java.util.List;
+
+/**
+ * Identifies the runs whose ticks this release may compute differently without a fault, as described in {@link
+ * ModelLoader#hasUnrewrittenJar}. A difference fails the execution that finds it, but makes no stored tick suspect.
+ */
+final class UnrewrittenJars {
+    private UnrewrittenJars() {}
+
+    static boolean hasUnrewrittenJar(RunSpec spec) {
+        return spec.modelJar().isPresent() && ModelLoader.hasUnrewrittenJar(Scenario.parseJson(spec.scenarioJson()));
+    }
+
+    /** Returns {@code update} with a plain failure in place of each fault in a committed tick of such a run. */
+    static Command.UpdateRun convertFaults(RunRecord run, Command.UpdateRun update) {
+        List<RunChange> changes = update.changes().stream()
+                .map(change -> change instanceof RunChange.ReportFault(int tick, String reason)
+                                && tick <= run.getCommittedTick()
+                                && hasUnrewrittenJar(run.getSpec())
+                        ? new RunChange.Fail(explainDifference(reason))
+                        : change)
+                .toList();
+        return new Command.UpdateRun(update.runId(), update.epoch(), update.sequence(), changes);
+    }
+
+    /** Appends the likely cause and the upgrade step to {@code difference}, a sentence without its period. */
+    static String explainDifference(String difference) {
+        return difference
+                + ". tickgraph 0.1.0 executed this run's jar under other rules, such as the machine's time zone "
+                + "and locale. 'tickgraph results' still writes the stored results, which this release cannot confirm. "
+                + "To upgrade, submit the scenario as a new run.";
+    }
+}
