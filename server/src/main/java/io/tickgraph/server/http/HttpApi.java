@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.LocalConnector;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
@@ -64,7 +65,7 @@ public final class HttpApi implements AutoCloseable {
         var cluster = new ClusterGateway(eventLoop, service);
         var blobs = new ClusterBlobs(eventLoop, service, cluster);
         var runs = new RunRepository(blobs);
-        return new HttpApi(Javalin.start(config -> {
+        Javalin server = Javalin.start(config -> {
             configureServer(config, options);
             config.routes.before(context -> authenticateRequest(context, options.credentials()));
             registerErrorHandlers(config.routes);
@@ -76,7 +77,9 @@ public final class HttpApi implements AutoCloseable {
             new RunRoutes(cluster, runs, blobs, engine).registerRoutes(config.routes);
             new ControlRoutes(cluster, runs).registerRoutes(config.routes);
             new ArchiveRoutes(cluster, runs, blobs).registerRoutes(config.routes);
-        }));
+        });
+        sendFirstRequest(server.jettyServer().server());
+        return new HttpApi(server);
     }
 
     public int getPort() {
@@ -111,7 +114,24 @@ public final class HttpApi implements AutoCloseable {
         }
         connector.setHost(options.bindHost());
         connector.setPort(options.port());
+        connector.setAccepting(false);
         return connector;
+    }
+
+    /**
+     * Sends one request in memory, then accepts connections. Javalin initializes its servlet and JSON mapper on first
+     * use without synchronization, so concurrent first requests would fail with status 500.
+     */
+    private static void sendFirstRequest(Server server) {
+        var connector = new LocalConnector(server);
+        try {
+            connector.start();
+            connector.getResponse("GET /api/v1/cluster HTTP/1.0\r\n\r\n");
+            connector.stop();
+        } catch (Exception exception) {
+            throw new IllegalStateException("Cannot initialize the HTTP API", exception);
+        }
+        ((ServerConnector) server.getConnectors()[0]).setAccepting(true);
     }
 
     private static void authenticateRequest(Context context, ClusterCredentials credentials) {
