@@ -66,7 +66,7 @@ public final class Planner {
     public static Plan planPlacement(ClusterView view, Placement previous, Options options) {
         var occupancy = new Occupancy(view, previous);
         return switch (view.requirements().suspension()) {
-            case NONE -> planExecution(view, occupancy, options);
+            case NONE -> planExecution(view, previous, occupancy, options);
             case EXECUTORS -> planStorage(view, occupancy);
             case REPLICAS ->
                 createSuspendedPlan(new Placement(previous.shards().stream()
@@ -76,7 +76,7 @@ public final class Planner {
         };
     }
 
-    private static Plan planExecution(ClusterView view, Occupancy occupancy, Options options) {
+    private static Plan planExecution(ClusterView view, Placement previous, Occupancy occupancy, Options options) {
         int[] examinedShards = ShardFilter.selectShards(view, occupancy, options);
         var shortages = new TreeMap<Integer, Stall.Resource>();
         var replicas = new ReplicaRule(view, occupancy);
@@ -104,7 +104,11 @@ public final class Planner {
                 continue;
             }
             assignment = successions.advanceSuccession(assignment, primary);
-            migratedShards.set(shard, !assignment.sourceName().equals(primary.name()));
+            // A handover from a primary that this plan has promoted is part of the takeover.
+            migratedShards.set(
+                    shard,
+                    primary.name().equals(previous.getPrimaryName(shard))
+                            && !assignment.sourceName().equals(primary.name()));
             Outcome outcome = followers.assignFollowers(
                     assignment, view.getWorker(assignment.findPrimary().orElseThrow()));
             outcome.shortage()

@@ -10,7 +10,10 @@ import io.tickgraph.protocol.run.health.WorkerHealth.Impairment;
 import io.tickgraph.protocol.run.health.WorkerHealth.Liveness;
 import io.tickgraph.protocol.state.Lifecycle;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class PlannerTest {
     private final PlannerFixture fixture = new PlannerFixture();
@@ -46,6 +49,20 @@ class PlannerTest {
         fixture.setReplica("c", COMMITTED_TICK, NO_TICK);
         fixture.setHealth("a", Liveness.FAILED);
         assertEquals("a=FORMER_PRIMARY b=PRIMARY c=STORAGE", fixture.planRoles());
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"RESPONSIVE", "FAILED"})
+    void reportsMigrationOnlyIfPreviousPrimaryIsAvailable(Liveness liveness) {
+        fixture.addMembers(ReplicaRole.PRIMARY, "a");
+        fixture.addMembers(ReplicaRole.CANDIDATE, "b");
+        fixture.addMembers(ReplicaRole.SUCCESSOR, "c");
+        fixture.setHealth("a", liveness);
+
+        Planner.Plan plan = fixture.planPlacement(Optional.empty());
+
+        assertEquals("c", plan.placement().getPrimaryName(0));
+        assertEquals(liveness == Liveness.RESPONSIVE, plan.migratedShards().get(0));
     }
 
     @Test
