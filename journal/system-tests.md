@@ -65,3 +65,21 @@ Tests are in `system-tests` unless the row names another module.
 One expectation was wrong. A flipped bit that no tick reads produces no `divergence` event, even with `verify = "all"`:
 both executors keep reporting the same, correct digest. The next checkpoint finds it as a `corruption` and rebuilds the
 shard. The test now covers a read and an unread bit separately.
+
+## The dashboard's takeover test
+
+It killed `worker-2` and once waited in vain for a takeover. The guess was that this worker had no shards, and the test was changed to
+kill the worker with the most shards on the page. But 100 samples showed no worker without shards, and the failure's logs were not kept.
+
+| Experiment, on two cores at a load average of 55 to 135 | Result |
+|---|---|
+| Layouts of 30 runs after 3 s, without kills | Every worker had a shard |
+| The old test on 10 new clusters | All passed. In one, `worker-1` had lost both shards by migration before tick 93 |
+| The old test four times on one cluster, so that `worker-2` was a new process from the second on | 3 failed at the takeover. Its shards had migrated, once at tick 22; the run continued and the page was right |
+| The present test, likewise | Once all three shards of the page's busiest worker had migrated before the kill, so the changed test would have failed too |
+
+So the guess is a real cause, which needs a worker that is much slower than the others in a run's first second. The balancer is right
+to empty such a worker. The test now kills another worker, at most twice, if the events show a migration for each shard of the first.
+
+Reading the planner showed a second way to miss a takeover. If a primary failed while its shard had a candidate and a successor, one plan
+promoted the first and handed over to the second, and recorded only a migration. It is now a takeover; `PlannerTest` has the case.

@@ -7,6 +7,7 @@ import shutil
 import signal
 import statistics
 from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -17,6 +18,8 @@ from selenium.webdriver.common.by import By
 
 from cluster_fixtures import ENDEMIC_SCENARIO, TIMEOUT_SECONDS, LocalCluster, wait_until
 from tickgraph import Cluster, Run
+
+MAX_KILL_COUNT = 3
 
 CHROMIUM_ARGUMENTS = [
     "--headless",
@@ -75,6 +78,13 @@ class Page:
         script = "return [...document.querySelectorAll(arguments[0])].map((element) => element[arguments[1]])"
         return list(self.browser.execute_script(script, selector, name))
 
+    def list_primary_names(self) -> list[str]:
+        """Returns the worker of each shard in the shard map."""
+        return re.findall(r"Worker: (\S+)", "\n".join(self.list_properties("#shard-map > *", "title")))
+
+    def wait_for_shard_removal(self, worker_name: str) -> None:
+        wait_until(lambda: worker_name not in self.list_primary_names())
+
     def count_elements(self, selector: str) -> int:
         return len(self.browser.find_elements(By.CSS_SELECTOR, selector))
 
@@ -102,6 +112,36 @@ def page(anonymous_page: Page, local_cluster: LocalCluster) -> Page:
     anonymous_page.submit_token(local_cluster.read_file()["token"])
     anonymous_page.wait_for_text("cluster-summary", "3 live workers")
     return anonymous_page
+
+
+@contextmanager
+def kill_primary_worker(page: Page, local_cluster: LocalCluster, run: Run) -> Iterator[str]:
+    """Yields the name of a killed worker that had primaries, and restarts it on exit.
+
+    The balancer may migrate all shards of a slow worker at any time, also between the page's refresh and the kill.
+    Another worker is killed only if the events show a migration for every shard.
+    """
+    for _ in range(MAX_KILL_COUNT):
+        primary_names = page.list_primary_names()
+        worker_name = statistics.mode(primary_names)
+        event_count = len(run.read_events())
+        with local_cluster.interrupt_processes([worker_name], signal.SIGKILL):
+            kill_tick = run.get_status().committed_tick
+            page.wait_for_shard_removal(worker_name)
+            wait_for_commit(run, kill_tick + 1)
+            events = run.read_events()
+            events = events[events["detail"] == f"from {worker_name}"]
+            shards = {shard for shard, name in enumerate(primary_names) if name == worker_name}
+            assert shards <= set(events["shard"])
+            if (events.loc[event_count:, "type"] == "takeover").any():
+                yield worker_name
+                return
+            assert set(events.groupby("shard")["type"].last()[list(shards)]) == {"migration"}
+    pytest.fail(f"None of {MAX_KILL_COUNT} kills caused a takeover")
+
+
+def wait_for_commit(run: Run, tick: int) -> None:
+    wait_until(lambda: run.get_status().committed_tick >= tick)
 
 
 @pytest.mark.usefixtures("active_run")
@@ -132,12 +172,7 @@ def test_page_follows_a_run_through_a_takeover_and_a_pause(
     assert page.count_elements("#shard-map > *") == 6
     wait_until(lambda: page.browser.execute_script(COUNT_CURVE_PIXELS_SCRIPT) > 100)
 
-    # Balancing can leave a worker without shards, and its failure then causes no takeover.
-    shard_titles = "\n".join(page.list_properties("#shard-map > *", "title"))
-    worker_name = statistics.mode(re.findall(r"Worker: (worker-\d)", shard_titles))
-    with local_cluster.interrupt_processes([worker_name], signal.SIGKILL):
-        kill_tick = active_run.get_status().committed_tick
-        wait_until(lambda: active_run.get_status().committed_tick > kill_tick)
+    with kill_primary_worker(page, local_cluster, active_run) as worker_name:
         page.wait_for_text("events", rf"takeover\s+from {worker_name}")
         page.wait_for_text("workers", rf"{worker_name}\s+unreachable")
         page.wait_for_text("shard-legend", r"replaying 0\s+lost 0\s+recovered [1-6]")
