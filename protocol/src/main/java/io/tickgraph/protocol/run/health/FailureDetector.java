@@ -24,6 +24,9 @@ public final class FailureDetector {
     /** With the half-life, this factor per false suspicion limits those to about one in three seconds. */
     private static final double SUSPICION_GROWTH = 1.5;
 
+    /** Each false failure doubles the half-life up to this factor; see journal/false-failures.md. */
+    private static final double MAX_HALF_LIFE_FACTOR = 16;
+
     private final Environment environment;
     private final HealthTiming timing;
     private final long runId;
@@ -33,6 +36,7 @@ public final class FailureDetector {
     private double loadingTimeoutNanos;
     private double longestResponseNanos;
     private double suspicionNanos;
+    private double halfLifeFactor = 1;
     private long retransmissionNanos;
     private long lastCheckNanos;
 
@@ -83,7 +87,8 @@ public final class FailureDetector {
         lastCheckNanos += elapsedNanos;
         double decay = isLoading ? 1 : StrictMath.pow(0.5, (double) elapsedNanos / (double) timing.halfLifeNanos());
         loadingTimeoutNanos *= decay;
-        longestResponseNanos *= decay;
+        longestResponseNanos *= StrictMath.pow(decay, 1 / halfLifeFactor);
+        halfLifeFactor = Math.max(1, halfLifeFactor * StrictMath.pow(decay, 1 / MAX_HALF_LIFE_FACTOR));
         long timeoutNanos = getTimeoutNanos();
         suspicionNanos =
                 Math.max((double) timing.minSuspicionNanos(), Math.min(suspicionNanos * decay, (double) timeoutNanos));
@@ -167,6 +172,9 @@ public final class FailureDetector {
             loadingTimeoutNanos = 0;
         }
         if ((entry.isConnected || hasExecutor) && !isLongSilent(name)) {
+            if (entry.unansweredNanos > getTimeoutNanos()) {
+                halfLifeFactor = Math.min(2 * halfLifeFactor, MAX_HALF_LIFE_FACTOR);
+            }
             longestResponseNanos = Math.max(longestResponseNanos, (double) entry.unansweredNanos);
             if (entry.unansweredNanos >= (long) suspicionNanos) {
                 suspicionNanos *= SUSPICION_GROWTH;

@@ -33,6 +33,7 @@ final class ImpairmentRules {
 
     private final HealthTiming timing;
     private final Map<String, Map<Impairment, Backoff>> backoffsByWorker = new HashMap<>();
+    private Map<Link, Long> firstReportNanosByLink = Map.of();
     private long lastConnectedNanos;
 
     /** After a fault of most disks, avoiding the recovered ones would move the whole run to a few others. */
@@ -44,6 +45,8 @@ final class ImpairmentRules {
             return reports.getStatus().orElseThrow();
         }
     }
+
+    private record Link(String sourceName, String targetName) {}
 
     private record BackoffRange(int min, int max) {}
 
@@ -66,8 +69,8 @@ final class ImpairmentRules {
                 .filter(subject -> !subject.reports().getExecutorError().isEmpty())
                 .forEach(subject -> startBackoff(subject, Impairment.EXECUTOR, nowNanos));
         checkDisks(subjects, timeoutNanos, nowNanos);
-        Map<Subject, Integer> brokenLinkCounts = isRebuilding ? Map.of() : countBrokenLinks(subjects, nowNanos);
-        if (brokenLinkCounts.isEmpty()) {
+        Map<Subject, Integer> brokenLinkCounts = updateBrokenLinks(subjects, timeoutNanos, nowNanos);
+        if (isRebuilding || brokenLinkCounts.isEmpty()) {
             lastConnectedNanos = nowNanos;
         } else if (nowNanos - lastConnectedNanos > timeoutNanos) {
             // Without the worker at the most broken links, the others may all reach each other.
@@ -129,7 +132,13 @@ final class ImpairmentRules {
         haveMostDisksFailed = failedMajority > 0;
     }
 
-    private Map<Subject, Integer> countBrokenLinks(List<Subject> subjects, long nowNanos) {
+    /**
+     * Returns each worker's number of links that have been reported for longer than {@code timeoutNanos} without a break.
+     * On overloaded cores some peer is nearly always late, but not the same one.
+     */
+    private Map<Subject, Integer> updateBrokenLinks(List<Subject> subjects, long timeoutNanos, long nowNanos) {
+        Map<Link, Long> previousNanosByLink = firstReportNanosByLink;
+        firstReportNanosByLink = new HashMap<>();
         var settledByAddress = new LinkedHashMap<String, Subject>();
         subjects.stream()
                 .filter(subject -> subject.availableNanos() > timing.peerReportAgeNanos()
@@ -141,8 +150,14 @@ final class ImpairmentRules {
             for (String address : subject.getStatus().unreachableAddresses()) {
                 Subject peer = settledByAddress.get(address);
                 if (peer != null && !peer.equals(subject)) {
-                    counts.merge(peer, 1, Integer::sum);
-                    counts.merge(subject, 1, Integer::sum);
+                    var link =
+                            new Link(subject.reports().getName(), peer.reports().getName());
+                    long firstReportNanos = previousNanosByLink.getOrDefault(link, nowNanos);
+                    firstReportNanosByLink.put(link, firstReportNanos);
+                    if (nowNanos - firstReportNanos > timeoutNanos) {
+                        counts.merge(peer, 1, Integer::sum);
+                        counts.merge(subject, 1, Integer::sum);
+                    }
                 }
             }
         }

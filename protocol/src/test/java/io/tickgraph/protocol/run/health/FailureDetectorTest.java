@@ -83,6 +83,33 @@ class FailureDetectorTest {
     }
 
     @Test
+    void isolatesNoWorkerWhileDifferentPeersAreLateInTurn() {
+        endLoading();
+        for (int index = 0; index < 100; index++) {
+            sendStatus("a", 0, index % 2 == 0 ? "b" : "c");
+            assertEquals(List.of(), listImpaired(Impairment.NETWORK, false));
+            advanceTime(10 * STEP_NANOS);
+        }
+    }
+
+    @Test
+    void rarelyFailsWorkerWhoseShortPausesRecur() {
+        endLoading();
+        int failureCount = 0;
+        for (int pause = 0; pause < 40; pause++) {
+            detector.recordPoll("a");
+            advanceTime(300 * MILLISECOND_NANOS);
+            failureCount += detector.getHealth("a").isAvailable() ? 0 : 1;
+            sendStatus("a", 0);
+            advanceTime(15 * SECOND_NANOS);
+        }
+        assertTrue(failureCount <= 10, "failureCount=" + failureCount);
+
+        advanceTime(120 * SECOND_NANOS);
+        assertEquals(120 * MILLISECOND_NANOS, detector.getTimeoutNanos());
+    }
+
+    @Test
     void toleratesLongerSilenceAndLogBacklogUnderDenseTraffic() {
         endLoading();
         sendStatus("a", 4 * SECOND_NANOS);
@@ -115,6 +142,13 @@ class FailureDetectorTest {
     private void endLoading() {
         services.nowNanos += 60 * SECOND_NANOS;
         detector.checkTimeouts(false, 0);
+    }
+
+    private void advanceTime(long durationNanos) {
+        for (long elapsedNanos = 0; elapsedNanos < durationNanos; elapsedNanos += STEP_NANOS) {
+            services.nowNanos += STEP_NANOS;
+            detector.checkTimeouts(false, 0);
+        }
     }
 
     private int countStepsUntil(Liveness liveness, long stepNanos) {
