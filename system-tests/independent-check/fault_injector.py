@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from pathlib import Path
 
-from local_cluster import RECOVERY_TIMEOUT_SECONDS, LocalCluster, wait_until
+from local_cluster import LocalCluster, wait_until
 
 PROCESS_FAULTS = ["pause", "kill", "empty_disk", "old_disk", "corrupt_files"]
 VOTING_MESSAGE = re.compile("Joined the voters|starting the stored Raft member")
@@ -56,35 +56,22 @@ class FaultInjector:
                     self._restart_processes([name])
 
     def _wait_for_commits(self) -> None:
-        """Waits until every admitted run has committed a tick, ended or been pre-empted.
+        """Waits until every admitted run has committed a tick, ended or been pre-empted."""
 
-        A recomputation takes time in proportion to the run's length, so each further 10% of it restarts the timeout.
-        """
+        def get_admitted_runs() -> set[tuple[int, int]]:
+            runs = self.cluster.get_json("/runs")
+            return {(run["run_id"], run["committed_tick"]) for run in runs if run["state"] in ("RUNNING", "PAUSED")}
 
-        def get_recomputed_percentages() -> dict[tuple[int, int], int]:
-            return {
-                (run["run_id"], run["committed_tick"]): max(
-                    map(int, re.findall(r"(\d+)% complete", run["reason"])), default=0
-                )
-                for run in self.cluster.get_json("/runs")
-                if run["state"] in ("RUNNING", "PAUSED")
-            }
+        stalled_runs = get_admitted_runs()
 
-        percentages = get_recomputed_percentages()
-        deadlines = dict.fromkeys(percentages, time.monotonic() + RECOVERY_TIMEOUT_SECONDS)
-        while deadlines:
-            time.sleep(0.2)
-            current_percentages = get_recomputed_percentages()
-            for run in list(deadlines):
-                if run not in current_percentages:
-                    del deadlines[run]
-                elif current_percentages[run] > percentages[run]:
-                    percentages[run] = current_percentages[run]
-                    deadlines[run] = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
-                elif time.monotonic() > deadlines[run]:
-                    raise TimeoutError(
-                        f"No progress for {RECOVERY_TIMEOUT_SECONDS} s at (run_id, committed_tick)={run}"
-                    )
+        def have_all_advanced() -> bool:
+            stalled_runs.intersection_update(get_admitted_runs())
+            return not stalled_runs
+
+        try:
+            wait_until("a commit of each run", have_all_advanced)
+        except TimeoutError as error:
+            raise TimeoutError(f"{error}; (run_id, committed_tick): {stalled_runs}") from error
 
     def _inject_overlapping_faults(self) -> None:
         leader = self.cluster.get_json("/cluster")["leader"]

@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.coordinator;
 
 import io.tickgraph.protocol.blob.LocalBlobs;
+import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.RunBlobs;
@@ -57,12 +58,15 @@ final class BlobReferences {
         return streamPageBlobs(state).allMatch(runsByPage::containsKey);
     }
 
-    /** Returns the blobs that cannot be recomputed: graphs, pages, histories and model jars. */
+    /** Returns the blobs that must survive all workers: graphs, pages, histories, model jars and live runs' backups. */
     List<List<BlobRef>> listInputGroups(ClusterState state) {
         Stream<BlobRef> runBlobs =
                 streamRuns(state).flatMap(run -> Stream.concat(run.histories().stream(), run.modelJars().stream()));
+        Stream<List<BlobRef>> backups = state.getLiveRuns().stream()
+                .flatMap(run -> run.archive().listBackups().stream())
+                .map(Archive.Snapshot::shards);
         return Stream.concat(
-                        state.graphs().stream().map(GraphRecord::listBlobs),
+                        Stream.concat(state.graphs().stream().map(GraphRecord::listBlobs), backups),
                         Stream.concat(streamPageBlobs(state), runBlobs)
                                 .distinct()
                                 .map(List::of))

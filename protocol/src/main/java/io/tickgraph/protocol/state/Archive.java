@@ -20,8 +20,19 @@ public record Archive(List<Snapshot> snapshots, List<OutputPart> outputParts, in
     /** How many snapshots are kept beside the pinned ones, so that concurrent exports can download theirs. */
     private static final int UNPINNED_SNAPSHOT_COUNT = 4;
 
-    /** The state of every shard after {@code frontier.tick()}; {@code CheckpointFile} reads the blobs. */
-    public record Snapshot(Frontier frontier, List<BlobRef> shards) {
+    /** The older backup serves while coordinators are fetching the newer one. */
+    private static final int BACKUP_COUNT = 2;
+
+    /**
+     * The state of every shard after {@code frontier.tick()}; {@code CheckpointFile} reads the blobs.
+     *
+     * @param isBackup whether the run took it only to shorten a recovery; coordinators then keep a copy
+     */
+    public record Snapshot(Frontier frontier, List<BlobRef> shards, boolean isBackup) {
+        public Snapshot(Frontier frontier, List<BlobRef> shards) {
+            this(frontier, shards, false);
+        }
+
         public int getTick() {
             return frontier.tick();
         }
@@ -47,20 +58,33 @@ public record Archive(List<Snapshot> snapshots, List<OutputPart> outputParts, in
                 .max(Comparator.comparingInt(Snapshot::getTick));
     }
 
+    /** Returns the backups, the oldest first. */
+    public List<Snapshot> listBackups() {
+        return snapshots.stream().filter(Snapshot::isBackup).toList();
+    }
+
     Archive addSnapshot(Snapshot added, RunSpec spec) {
+        if (added.isBackup() && findSnapshot(added.getTick()).isPresent()) {
+            return this;
+        }
         var kept = new ArrayList<>(removeSnapshot(added.getTick()).snapshots());
         kept.add(added);
-        int forkTick = spec.getForkTick();
-        List<Integer> unpinnedTicks = kept.stream()
+        return new Archive(kept, outputParts, sealedTick)
+                .removeOldestUnpinned(spec, false, UNPINNED_SNAPSHOT_COUNT)
+                .removeOldestUnpinned(spec, true, added.getTick() == spec.finalTick() ? 0 : BACKUP_COUNT);
+    }
+
+    private Archive removeOldestUnpinned(RunSpec spec, boolean isBackup, int retainedCount) {
+        List<Integer> ticks = snapshots.stream()
+                .filter(snapshot -> snapshot.isBackup() == isBackup)
                 .map(Snapshot::getTick)
                 .filter(tick -> tick != spec.finalTick()
-                        && tick != forkTick
+                        && tick != spec.getForkTick()
                         && !spec.snapshotTicks().contains(tick))
                 .toList();
-        var archive = new Archive(kept, outputParts, sealedTick);
-        return unpinnedTicks.size() > UNPINNED_SNAPSHOT_COUNT
-                ? archive.removeSnapshot(unpinnedTicks.getFirst())
-                : archive;
+        // An entry must keep its effect, and other snapshots have always been removed one at a time.
+        int removedCount = Math.clamp(ticks.size() - retainedCount, 0, isBackup ? ticks.size() : 1);
+        return removeSnapshots(ticks.subList(0, removedCount));
     }
 
     Archive removeSnapshot(int tick) {

@@ -28,6 +28,9 @@ public final class Archiver {
     /** Executors keep unsealed rows on the heap and in their checkpoints. */
     private static final long SEAL_BYTES_PER_WORKER = 16L << 20;
 
+    /** A worker holds two backups, and replaced ones until they are collected. They must not cause disk pressure. */
+    private static final int BACKUP_FREE_DISK_FACTOR = 32;
+
     private final Environment environment;
     private final RunUpdateProposer proposer;
     private final RunSpec spec;
@@ -37,6 +40,8 @@ public final class Archiver {
     private final NodeDirectory directory;
     private final Step sealing = new Step();
     private final Step snapshotting = new Step();
+    private final Step backingUp = new Step();
+    private final BackupSchedule backups;
     private long lastSealNanos;
     private long sealedOutputBytes;
     private int skippedSnapshotTick = -1;
@@ -60,8 +65,15 @@ public final class Archiver {
         }
 
         void startJob(Job job, Frontier frontier, Function<List<BlobRef>, Optional<RunChange>> toChange) {
+            startJob(job, frontier, () -> {}, toChange);
+        }
+
+        /** {@code onStored} is called before the blobs are replicated. */
+        void startJob(
+                Job job, Frontier frontier, Runnable onStored, Function<List<BlobRef>, Optional<RunChange>> toChange) {
             isRunning = true;
             jobs.startJob(job, frontier, results -> {
+                onStored.run();
                 List<BlobRef> blobs = results.stream()
                         .flatMap(result -> result.blob().stream())
                         .toList();
@@ -89,12 +101,14 @@ public final class Archiver {
         this.locations = locations;
         this.directory = directory;
         spec = proposer.getRun().getSpec();
+        backups = new BackupSchedule(proposer.getRun());
         lastSealNanos = environment.getNanos();
     }
 
     /** Returns whether the barrier must wait for a snapshot, or for the unsealed rows to shrink. */
     public boolean blocksRelease() {
-        return needsSnapshot(window.getCompleted().tick()) || getUnsealedFraction() > 6;
+        int completedTick = window.getCompleted().tick();
+        return needsSnapshot(completedTick) || backups.isSelected(completedTick) || getUnsealedFraction() > 6;
     }
 
     /**
@@ -125,6 +139,9 @@ public final class Archiver {
         boolean lacksSnapshot = phase != RunState.CANCELLED && needsSnapshot(committed.tick());
         if (lacksSnapshot && snapshotting.isIdle() && (!isAtEnd || phase == RunState.COMPLETED)) {
             storeSnapshot(committed);
+        }
+        if (!run.isInternal()) {
+            advanceBackup(run, committed);
         }
         boolean isCompleting = isAtEnd && run.lifecycle().acceptsCommits();
         boolean isCancelledWithTicks = phase == RunState.CANCELLED && committed.tick() >= 0;
@@ -189,6 +206,42 @@ public final class Archiver {
             sealedOutputBytes = outputBytes;
             return Optional.of(new RunChange.SealOutputs(firstTick, lastTick, parts));
         });
+    }
+
+    private void advanceBackup(RunRecord run, Frontier committed) {
+        int completedTick = window.getCompleted().tick();
+        backups.checkTimeout(completedTick, environment.getNanos());
+        if (!backingUp.isIdle() || !run.lifecycle().acceptsCommits()) {
+            return;
+        }
+        if (backups.isSelected(committed.tick())) {
+            backingUp.startJob(
+                    new Job.StoreSnapshot(),
+                    committed,
+                    backups::clearSelection,
+                    blobs -> blobs.size() < committed.shards().size()
+                            ? Optional.empty()
+                            : Optional.of(new RunChange.AddSnapshot(new Archive.Snapshot(committed, blobs, true))));
+        } else if (!needsSnapshot(completedTick + 1)) {
+            backups.selectTickIfDue(run, completedTick, window.getLastTickLogBytes(), this::canStoreBackup);
+        }
+    }
+
+    /** A new backup replaces the oldest, so the latest must have reached the coordinators, unless it is lost. */
+    private boolean canStoreBackup(long sizeBytes) {
+        RunRecord run = proposer.getRun();
+        List<Archive.Snapshot> stored = run.archive().listBackups();
+        return (stored.isEmpty()
+                        || stored.getLast().shards().stream().allMatch(this::hasCopyOnCoordinator)
+                        || stored.getLast().hasMissingBlob(locations::isMissing))
+                && run.activity().workerNames().stream()
+                        .flatMap(name -> directory.findWorker(name).stream())
+                        .allMatch(worker -> worker.capacity().freeDiskBytes() / BACKUP_FREE_DISK_FACTOR > sizeBytes);
+    }
+
+    private boolean hasCopyOnCoordinator(BlobRef blob) {
+        return locations.getHolderNames(blob).stream()
+                .anyMatch(name -> directory.findWorker(name).isEmpty());
     }
 
     private void storeSnapshot(Frontier committed) {

@@ -1,0 +1,71 @@
+package io.tickgraph.simulation;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.protocol.state.Archive;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs on slow workers, which execute for several minutes. */
+class BackupTest {
+    /** Four shards, 390 ticks and output rows. */
+    private static final int VARIANT = 3;
+
+    private static final int LOSS_TICK = 300;
+
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(ints = {1, 2, 3})
+    void boundsRecoveryTimeAfterLossOfAllWorkerDisks(int seed) {
+        try (ScriptedRun run = createSlowRun(seed)) {
+            run.runUntilTick(LOSS_TICK);
+            long lossNanos = run.world.queue.getNanos();
+            assertTrue(lossNanos > 120 * SECOND_NANOS, "lossNanos=" + lossNanos);
+            for (Host worker : run.cluster.workers) {
+                worker.kill();
+                worker.disk.restoreImage(new TreeMap<>());
+                worker.start();
+            }
+            run.runFor(SECOND_NANOS);
+            run.runUntilTick(run.getRun(1).getCommittedTick() + 1);
+
+            long recoveryNanos = run.world.queue.getNanos() - lossNanos;
+            assertTrue(recoveryNanos < 40 * SECOND_NANOS, "recoveryNanos=" + recoveryNanos);
+            run.cluster.workers.forEach(worker -> worker.computeSlowness = 1);
+            run.finishRuns();
+            assertEquals(List.of(), run.getRun(1).archive().listBackups());
+        }
+    }
+
+    @Test
+    void retainsTwoBackupsAndTheSnapshotFromWhichForkStarts() {
+        try (ScriptedRun run = createSlowRun(1)) {
+            run.runUntilTick(100);
+            List<Archive.Snapshot> backups = run.getRun(1).archive().listBackups();
+            assertEquals(2, backups.size());
+            assertEquals(backups, run.getRun(1).archive().snapshots());
+
+            int forkTick = backups.getLast().getTick();
+            long forkId = run.forkRun(forkTick);
+            run.runUntil("three backups of the fork", () -> run.getRun(forkId).getCommittedTick() > forkTick + 100);
+            run.cluster.workers.forEach(worker -> worker.computeSlowness = 1);
+            run.finishRuns();
+
+            assertEquals(
+                    List.of(forkTick, run.cluster.workload.spec.finalTick()),
+                    run.getRun(forkId).archive().snapshots().stream()
+                            .map(Archive.Snapshot::getTick)
+                            .toList());
+        }
+    }
+
+    private static ScriptedRun createSlowRun(int seed) {
+        var run = new ScriptedRun(seed, VARIANT, 5);
+        run.cluster.workers.forEach(worker -> worker.computeSlowness = 10);
+        return run;
+    }
+}
