@@ -14,6 +14,9 @@ Each moves the worker's shards and replays them on cores that are already short.
 | The timeout forgets a late answer with a half-life of 5 s, so a pause that recurs every 15 s is a failure every time | Each false failure doubles that half-life, up to 80 s. The factor itself has a half-life of 80 s | 40 pauses of 300 ms: 40 failures; at most 10 |
 | A worker was isolated once *any* link had been reported for a whole timeout. Under overload some peer is nearly always late, but not the same one | A link counts only after it has been reported for a timeout without a break | Two peers late in turn: an isolation; none |
 
+With both changes and [backups](backups.md), the same experiment had 25 false failures and 2 isolations. That is one run each, under an
+outside load that differed, so it shows only a direction.
+
 ## Options
 
 | Option | Verdict |

@@ -216,11 +216,23 @@ request ids, pauses and deletions. Results are compared with the reference engin
 No checked round had a wrong tick or file, lost data, a failed run or a process that exited. Both timeouts followed the loss
 of all worker disks, and the two low-priority runs resumed by themselves.
 
-- In round 3 they recomputed about 7,000 ticks each, and the status did not show it. The reason now gives the percentage, and
-  the timeout of 120 s restarts at each further 10%. This is more lenient than the first rule, which round 4 would have failed.
+- In round 3 they recomputed about 7,000 ticks each, and the status did not show it. The reason now gives the percentage.
+  In rounds 4 to 7 the timeout of 120 s restarted at each further 10%. That weakened the check, which round 4 would have failed,
+  and it is a plain 120 s again.
 - Round 6 was started by mistake on the cores of round 5, whose recomputations fell to about one tick per second. Both runs
-  had resumed about a minute after round 6 was stopped. Round 5 was not repeated.
+  had resumed about a minute after round 6 was stopped.
 - The script first compared the `date` column of `covid` with the API, which has none. Rounds 3 and 4 were checked again.
+
+Round 5 was repeated with the plain timeout, seed 2027 and 600 s of faults, on 6 cores that 12 busy loops and other jobs shared.
+No second round ran beside it.
+
+| Build | Load average | Faults | Requests | Runs | Longest gaps after the loss of all disks | Outcome |
+|---|---|--:|--:|--:|---|---|
+| 0.2.0 | 55 to 80 | 202 | 40,343 | 28 | 221 and 243 s | **Timeout**, and **one status 500** |
+| With [backups](backups.md) and [fewer false failures](false-failures.md) | 90 to 135 | 327 | 40,210 | 29 | 47 and 48 s | No violation |
+
+The status 500 came from a coordinator that had just started. Javalin initializes its servlet on the first request without
+synchronization, and two arrived together. `HttpApi` now sends one request in memory before it accepts connections.
 
 | Fault in round 5 | On workers | On coordinators |
 |---|--:|--:|
@@ -258,6 +270,7 @@ were stopped or not recomputed, and the other unfinished ones continued and pass
 | The infinite loop in `UserModelTest` accepted any committed tick below 30 | Was weaker; it requires 29 again |
 | `RackTest` lost only racks with a primary | Was weaker; it loses every rack again |
 | `SimulatedCommitLog.handleDiskLoss` keeps history blobs if a second voter loses its disk before the first has caught up | Weaker, outside the tolerated losses |
+| `QueueSimulationTest` lost its tenfold slowdown and 12 of its 24 seeds | Was weaker; both are back. The last wait of the slow case allows 1,000 s of simulated time instead of 600, after which seed 3 was still committing |
 | `BitFlipTest` requires the run to continue | Stricter, but no longer compares a suspect run's tables with the reference |
 | `PromiseChecker` accepts a wrong recomputation after an injected miscalculation | A new fault; it requires that the snapshot is refused |
 | `OverloadTest` pauses at 1,000 bytes instead of 3,400; `AdmissionTest` reserves 120 instead of 150 | They follow changed rules; the run must now complete at 3,400 |
