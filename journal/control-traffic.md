@@ -29,7 +29,7 @@ workers took 119 s before and 73 s after the cache, the commit interval and the 
 
 ## Result
 
-[Sizing](../docs/sizing.md) has the figures. Tick rates and CPU met their targets. Status latency missed 100 ms at the 99th
+[The measurements](measurements-0.1.0-clusters.md#1000-machines) have the figures. Tick rates and CPU met their targets. Status latency missed 100 ms at the 99th
 percentile in three of five intervals without faults (62, 102, 103, 102 and 51 ms) and under faults (116 ms).
 
 A request that needs no quorum took 4 to 11 ms, and one that does 39 to 92 ms. TCP measured 8 to 20 ms for most round trips
