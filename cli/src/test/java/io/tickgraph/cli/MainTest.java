@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.server.jar.ChildJvm;
 import java.io.File;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,8 +20,15 @@ class MainTest {
     @Test
     void exitsAfterErrorDuringStartOfServer(@TempDir Path directory) throws Exception {
         String config = directory.resolve("config").toString();
-        String[] initArguments = {"cluster", "init", "--directory", config, "--coordinators", "127.0.0.1"};
-        assertEquals(0, Main.createCommandLine(initArguments).execute(initArguments));
+        try (var coordinator = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            String address = "127.0.0.1:" + coordinator.getLocalPort();
+            String[] initArguments = {"cluster", "init", "--directory", config, "--coordinators", address};
+            assertEquals(0, Main.createCommandLine(initArguments).execute(initArguments));
+            assertWorkerExits(directory, config);
+        }
+    }
+
+    private static void assertWorkerExits(Path directory, String config) throws Exception {
         Path classes = directory.resolve("classes");
         Path damagedClass = classes.resolve("io/tickgraph/server/jar/IsolatingEngine.class");
         Files.createDirectories(damagedClass.getParent());
