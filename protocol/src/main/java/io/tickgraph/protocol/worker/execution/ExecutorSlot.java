@@ -155,6 +155,11 @@ final class ExecutorSlot {
         return new LaneLauncher<>(environment, lane);
     }
 
+    /** Returns whether a task that executes part of a new tick is queued or running. */
+    boolean hasTickWork() {
+        return pendingTask != null && pendingTask.isTickWork();
+    }
+
     long getFinishedTaskCount() {
         return finishedTaskCount;
     }

@@ -177,7 +177,7 @@ final class PrimaryTasks {
      */
     boolean startSecondExecution(Consumer<Boolean> onFinished) {
         LoadedShard loaded = slot.findLoaded();
-        if (loaded == null || slot.isIdle() || !loaded.hasUnverifiedRecords()) {
+        if (loaded == null || !slot.hasTickWork() || !loaded.hasUnverifiedRecords()) {
             return false;
         }
         LogPosition logged = store.getReplica(shard).getLastPosition();
