@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +27,12 @@ final class BatchSender {
     /** A larger outbox gets frames of its own. */
     private static final int MAX_COMBINED_OUTBOX_BYTES = 512 << 10;
 
-    private static final long MAX_QUEUED_BYTES = 32L << 20;
     private static final int MAX_UNDEFERRED_FRAME_BYTES = 128 << 10;
 
     private final Environment environment;
     private final RunDescription run;
     private final CoordinatorView coordinator;
+    private final LongSupplier queueLimitBytes;
     private final IntFunction<@Nullable LoadedShard> primaries;
     private final LocalReceiver localReceiver;
     private final SpilledOutboxSender spilledSender;
@@ -49,14 +50,16 @@ final class BatchSender {
             Environment environment,
             RunDescription run,
             CoordinatorView coordinator,
+            LongSupplier queueLimitBytes,
             IntFunction<@Nullable LoadedShard> primaries,
             LocalReceiver localReceiver) {
         this.environment = environment;
         this.run = run;
         this.coordinator = coordinator;
+        this.queueLimitBytes = queueLimitBytes;
         this.primaries = primaries;
         this.localReceiver = localReceiver;
-        spilledSender = new SpilledOutboxSender(environment, this::sendFrame);
+        spilledSender = new SpilledOutboxSender(environment, () -> queueLimitBytes.getAsLong() / 2, this::sendFrame);
     }
 
     void visitBuffers(Consumer<SpillableBytes> visitor) {
@@ -148,7 +151,7 @@ final class BatchSender {
             return List.of();
         }
         // A queued frame keeps its outboxes on the heap, even after they have been spilled.
-        boolean isDeferred = environment.getQueuedBytes(address) > MAX_QUEUED_BYTES
+        boolean isDeferred = environment.getQueuedBytes(address) > queueLimitBytes.getAsLong()
                 && BatchFrames.countBatchBytes(outboxes, destinations) > MAX_UNDEFERRED_FRAME_BYTES;
         var resident = new ArrayList<BatchFrames.Source>(outboxes.size());
         for (BatchFrames.Source source : outboxes) {

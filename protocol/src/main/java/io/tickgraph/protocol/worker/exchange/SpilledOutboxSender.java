@@ -15,15 +15,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** Reads spilled outboxes back and sends their frames, no faster than the send queues drain. */
 final class SpilledOutboxSender {
     private static final long MAX_READ_BYTES = 4L << 20;
-    private static final long MAX_QUEUED_BYTES_PER_PEER = 16L << 20;
     private static final long RETRY_DELAY_NANOS = 5 * MILLISECOND_NANOS;
 
     private final Environment environment;
+    private final LongSupplier queueLimitBytes;
     private final FrameSink sink;
     private final Map<Key, Transfer> transfers = new LinkedHashMap<>();
     private List<Transfer> readingTransfers = List.of();
@@ -37,7 +38,8 @@ final class SpilledOutboxSender {
 
     private record Transfer(int tick, BatchFrames.Source source, Map<String, BitSet> destinationsByAddress) {}
 
-    SpilledOutboxSender(Environment environment, FrameSink sink) {
+    SpilledOutboxSender(Environment environment, LongSupplier queueLimitBytes, FrameSink sink) {
+        this.queueLimitBytes = queueLimitBytes;
         this.environment = environment;
         this.sink = sink;
     }
@@ -76,7 +78,7 @@ final class SpilledOutboxSender {
                 iterator.hasNext() && sizeBytes < MAX_READ_BYTES; ) {
             Transfer transfer = iterator.next();
             if (transfer.destinationsByAddress().keySet().stream()
-                    .allMatch(address -> environment.getQueuedBytes(address) < MAX_QUEUED_BYTES_PER_PEER)) {
+                    .allMatch(address -> environment.getQueuedBytes(address) < queueLimitBytes.getAsLong())) {
                 iterator.remove();
                 group.add(transfer);
                 sizeBytes += transfer.source().outbox().data().getSizeBytes();

@@ -76,7 +76,13 @@ public final class TickExchange implements TickSource {
         this.onFramesSent = onFramesSent;
         shardCount = run.spec().getShardCount();
         lastBatchCounts = new int[shardCount];
-        sender = new BatchSender(environment, run, coordinator, this::findPrimary, this::receiveLocalOutboxes);
+        sender = new BatchSender(
+                environment,
+                run,
+                coordinator,
+                heap::getSendQueueLimitBytes,
+                this::findPrimary,
+                this::receiveLocalOutboxes);
         relay = new FrameRelay(environment, run, coordinator, minRelayWorkerCount, this::receiveFrame, onFramesSent);
         fetcher = new BatchFetcher(environment, run, coordinator, peers, this::findMissingBatches);
     }

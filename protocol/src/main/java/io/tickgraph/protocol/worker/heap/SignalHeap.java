@@ -19,6 +19,9 @@ import java.util.function.Consumer;
 public final class SignalHeap {
     private static final long MAX_SPILL_FILE_BYTES = 32L << 20;
 
+    private static final long MIN_SEND_QUEUE_BYTES = 1L << 20;
+    private static final long MAX_SEND_QUEUE_BYTES = 32L << 20;
+
     private final Environment environment;
     private final HeapBudget budget;
     private final long runId;
@@ -82,6 +85,11 @@ public final class SignalHeap {
             throw new OutOfMemoryError("A shard's signals of one tick have sizeBytes=" + sizeBytes
                     + ", above this worker's limitBytes=" + limitBytes);
         }
+    }
+
+    /** Returns how many bytes the run may queue for one peer. Queued frames cannot be spilled, so this follows the share. */
+    public long getSendQueueLimitBytes() {
+        return Math.clamp(shareBytes / 2, MIN_SEND_QUEUE_BYTES, MAX_SEND_QUEUE_BYTES);
     }
 
     public boolean isOverflowing() {
