@@ -52,6 +52,13 @@ runs. The review proposed to bind in the data directory, but a socket's path is 
 The review's suspicion was right. An executor remembers 1,024 selections, and throws when asked for an older one; the window held up to 8,192 ticks.
 Remembering 8,192 would take an estimated 2 MB of heap per shard. The window now holds at most 1,024 ticks that had setup rounds.
 
+## Send queues
+
+Five dense runs on workers with a heap of 512 MiB, on a machine with a load above 100 on 32 cores, exhausted a worker's heap in three of
+three trials. We first suspected the second executor. But it had not started in the trial that logged it, and 0.2.0 failed its one trial too; one
+trial without the monitor passed. Two failed trials showed up to 217 MB queued for a slow peer, since each run could queue 32 MiB. That limit is now at most half
+of the run's share. Two of two trials then passed. One failed trial had logged no full queue, so another cause may remain.
+
 ## Tests
 
 The simulator's tasks had unlimited threads and always returned, so it could not show these faults. It now has blocked tasks, which keep one of

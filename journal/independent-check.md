@@ -267,7 +267,7 @@ were stopped or not recomputed, and the other unfinished ones continued and pass
 
 | Test | Verdict |
 |---|---|
-| The infinite loop in `UserModelTest` accepted any committed tick below 30 | Was weaker; it requires 29 again |
+| The infinite loop in `UserModelTest` accepted any committed tick below 30 | Was weaker. It then required 29 again, but only by starting as a fork at tick 29, which hid a regression. The original is [restored now](blocked-tasks.md) |
 | `RackTest` lost only racks with a primary | Was weaker; it loses every rack again |
 | `SimulatedCommitLog.handleDiskLoss` keeps history blobs if a second voter loses its disk before the first has caught up | Weaker, outside the tolerated losses |
 | `QueueSimulationTest` lost its tenfold slowdown and 12 of its 24 seeds | Was weaker; both are back. The last wait of the slow case allows 1,000 s of simulated time instead of 600, after which seed 3 was still committing |
