@@ -1,9 +1,11 @@
 package io.tickgraph.systemtests;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.server.api.RunStatus;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,51 @@ class StoredJarTest extends SystemTestBase {
             }
             assertSameTables(fixture.resolve("results-" + runId), results);
         }
+    }
+
+    @Test
+    void readsResultsWithoutExecutingTheJar() throws Exception {
+        Path source = Files.writeString(directory.resolve("LoggingModel.java"), """
+                import io.tickgraph.api.*;
+
+                public final class LoggingModel implements Model {
+                    public String getName() {
+                        return "logging";
+                    }
+
+                    public VertexProgram configure(ModelBuilder builder) {
+                        System.err.println("configuring the model");
+                        Field value = builder.addField("value", FieldType.INT64);
+                        RowTable table = builder.addRowTable("values", "id", java.util.List.of(Column.ofInteger("value")));
+                        return new VertexProgram() {
+                            public void initialize(Vertex vertex) {
+                                vertex.setLong(value, vertex.getId() + 5);
+                                vertex.emitRow(table, 7);
+                            }
+
+                            public void update(Vertex vertex) {}
+                        };
+                    }
+                }
+                """);
+        Workload workload = createWorkload(
+                importGraph("0,1\n"),
+                "ticks = 2\n[model]\njar = '%s'\nclass = 'LoggingModel'\n"
+                        .formatted(ModelJars.buildJar(source, createPath("model"))));
+        cluster.createCluster(1, 1);
+        Cli.Result submission =
+                cluster.startCommand("run", workload.listArguments()).waitForExit(0);
+        assertMatches("configuring the model", submission.stderr());
+        String runId = submission.stdout().strip();
+
+        Path results = createPath("results");
+        for (List<Object> command : List.<List<Object>>of(
+                List.of("results", runId, "--output", results),
+                List.of("export", runId, "--tick", 2, "--output", results.resolve("state.csv")))) {
+            assertFalse(cluster.startCommand(command).waitForExit(0).stderr().contains("configuring the model"));
+        }
+        assertEquals("tick,id,value\n0,0,7\n0,1,7\n", Files.readString(results.resolve("values.csv")));
+        assertEquals("id,value\n0,5\n1,6\n", Files.readString(results.resolve("state.csv")));
     }
 
     private void assertExportFails(int runId, String expectedPattern) throws Exception {

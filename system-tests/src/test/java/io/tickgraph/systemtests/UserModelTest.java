@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -350,16 +349,6 @@ class UserModelTest extends SystemTestBase {
     }
 
     private Path buildJar(Path source) throws IOException {
-        Path apiJar = Directories.listFiles(Cli.REPOSITORY.resolve("cli/target/lib"), "tickgraph-api")
-                .getFirst();
-        String classDirectory = createPath("classes").toString();
-        Path jar = createPath("model.jar");
-        runTool("javac", "-cp", apiJar.toString(), "-d", classDirectory, source.toString());
-        runTool("jar", "--create", "--file", jar.toString(), "-C", classDirectory, ".");
-        return jar;
-    }
-
-    private static void runTool(String name, String... arguments) {
-        assertEquals(0, ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments));
+        return ModelJars.buildJar(source, createPath("model"));
     }
 }

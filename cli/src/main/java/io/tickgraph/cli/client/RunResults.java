@@ -14,6 +14,7 @@ import io.tickgraph.engine.results.TicksWriter;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.OutputFormat;
 import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.engine.scenario.StoredSchema;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.IdDictionary;
 import io.tickgraph.protocol.state.Archive;
@@ -69,7 +70,10 @@ public final class RunResults {
             Scenario scenario = Scenario.parseJson(segment.scenarioJson());
             segmentsByFirstTick.put(segment.firstTick(), segment);
             schemasByFirstTick.put(
-                    segment.firstTick(), ModelLoader.recoverSchema(scenario, graph, client.downloadModelJar(segment)));
+                    segment.firstTick(),
+                    segment.resultSchema().length > 0
+                            ? StoredSchema.decodeSchema(segment.resultSchema(), graph)
+                            : ModelLoader.recoverSchema(scenario, graph, client.downloadModelJar(segment)));
             latest = latest == null
                     ? new Provenance(graph, scenario)
                     : latest.createFork(segment.firstTick() - 1, scenario);

@@ -54,7 +54,9 @@ public record RunRecord(
         return entryCount * BYTES_PER_EVENT_OR_SHARD
                 + getHistory().estimateResidentBytes()
                 + getSpec().listLineage().stream()
-                        .mapToLong(spec -> (long) spec.scenarioJson().length() + spec.globalPlan().length)
+                        .mapToLong(spec -> (long) spec.scenarioJson().length()
+                                + spec.globalPlan().length
+                                + spec.resultSchema().length)
                         .sum();
     }
 

@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
  * @param origin for a fork, what governs the ticks before the fork
  * @param maxTrafficBytes the size of one tick's signals between shards if every vertex sends; 0 if unknown
  * @param replaysAll whether a second JVM reproduces every tick before it is committed, and one difference fails the run
+ * @param resultSchema the encoded {@link io.tickgraph.engine.scenario.StoredSchema}; empty in a recomputation, and in
+ *     the runs of releases 0.1.0 and 0.2.0
  */
 public record RunSpec(
         String graphId,
@@ -32,7 +34,8 @@ public record RunSpec(
         long[] memoryBytes,
         Optional<Origin> origin,
         long maxTrafficBytes,
-        boolean replaysAll) {
+        boolean replaysAll,
+        byte[] resultSchema) {
 
     /** Each ancestor nests two records, and {@code RecordCodec} decodes at most 64 levels. */
     public static final int MAX_ANCESTOR_COUNT = 25;
@@ -73,7 +76,8 @@ public record RunSpec(
                 memoryBytes,
                 origin,
                 0,
-                false);
+                false,
+                new byte[0]);
     }
 
     /** The keys of a scenario that the protocol interprets. */
@@ -104,7 +108,8 @@ public record RunSpec(
                 memoryBytes,
                 Optional.empty(),
                 0,
-                schedule.replaysAll());
+                schedule.replaysAll(),
+                new byte[0]);
     }
 
     public int getShardCount() {
@@ -220,14 +225,18 @@ public record RunSpec(
     }
 
     RunSpec withOrigin(Origin newOrigin) {
-        return copyWith(Optional.of(newOrigin), maxTrafficBytes);
+        return copyWith(Optional.of(newOrigin), maxTrafficBytes, resultSchema);
     }
 
     public RunSpec withMaxTraffic(long trafficBytes) {
-        return copyWith(origin, trafficBytes);
+        return copyWith(origin, trafficBytes, resultSchema);
     }
 
-    private RunSpec copyWith(Optional<Origin> newOrigin, long trafficBytes) {
+    public RunSpec withResultSchema(byte[] encodedSchema) {
+        return copyWith(origin, maxTrafficBytes, encodedSchema);
+    }
+
+    private RunSpec copyWith(Optional<Origin> newOrigin, long trafficBytes, byte[] encodedSchema) {
         return new RunSpec(
                 graphId,
                 scenarioJson,
@@ -240,7 +249,8 @@ public record RunSpec(
                 memoryBytes,
                 newOrigin,
                 trafficBytes,
-                replaysAll);
+                replaysAll,
+                encodedSchema);
     }
 
     /** Returns the spec of a recomputation, which is verified against the committed history instead of twice. */
@@ -257,6 +267,7 @@ public record RunSpec(
                 memoryBytes,
                 origin,
                 maxTrafficBytes,
-                false);
+                false,
+                new byte[0]);
     }
 }

@@ -401,7 +401,8 @@ class AdmissionTest {
                 new long[] {memoryMib * MIB},
                 Optional.empty(),
                 stateMib * MIB / 20,
-                false);
+                false,
+                new byte[0]);
         fixture.applyCommand(new Command.SubmitRun(
                 "request-" + runId, 0, spec, 1, Optional.empty(), new RunLabels("", owner, priority)));
         return runId;

@@ -40,6 +40,7 @@ class VerifiedTickTest {
                 sizes,
                 Optional.empty(),
                 0,
-                replaysAll);
+                replaysAll,
+                new byte[0]);
     }
 }

@@ -11,7 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param parentRunId as in {@link RunStatus}
  */
 public record RunInputs(String graphId, List<Segment> segments, long parentRunId) {
-    /** The scenario that governs the ticks from {@code firstTick} up to the next segment, and the run that executed them, or -1. */
+    /**
+     * The scenario that governs the ticks from {@code firstTick} up to the next segment.
+     *
+     * @param runId the run that executed them, or -1
+     * @param resultSchema as in {@link io.tickgraph.protocol.state.RunSpec}
+     */
     public record Segment(
-            int firstTick, String scenarioJson, @Nullable BlobRef modelJar, long runId) {}
+            int firstTick, String scenarioJson, @Nullable BlobRef modelJar, long runId, byte[] resultSchema) {}
 }

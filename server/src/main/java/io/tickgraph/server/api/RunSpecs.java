@@ -5,6 +5,7 @@ import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.engine.scenario.StoredSchema;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.ShardStatistics;
 import io.tickgraph.protocol.state.GraphRecord;
@@ -36,8 +37,10 @@ public final class RunSpecs {
         var schedule = new RunSpec.Schedule(
                 scenario.getFinalTick(), scenario.getSnapshotTicks(), scenario.verifiesAll(), scenario.replaysAll());
         GraphManifest manifest = GraphManifest.parseJson(graph.manifestJson());
+        ModelDefinition model = ModelLoader.loadModel(scenario, manifest, modelJar);
         return RunSpec.create(graph, scenario.toJson(), findJarBlob(scenario, modelJar), program, schedule)
-                .withMaxTraffic(estimateMaxTrafficBytes(ModelLoader.loadModel(scenario, manifest, modelJar), manifest));
+                .withMaxTraffic(estimateMaxTrafficBytes(model, manifest))
+                .withResultSchema(StoredSchema.encodeSchema(model, manifest));
     }
 
     /** A signal takes its payload, and about a byte that identifies its edge. */

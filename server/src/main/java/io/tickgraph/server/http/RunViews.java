@@ -124,7 +124,8 @@ final class RunViews {
                                 entry.getKey(),
                                 entry.getValue().resolveScenarioJson(),
                                 entry.getValue().modelJar().orElse(null),
-                                describeRunId(run.getExecutingRunId(entry.getKey()))))
+                                describeRunId(run.getExecutingRunId(entry.getKey())),
+                                entry.getValue().resultSchema()))
                         .toList(),
                 getParentRunId(run));
     }
