@@ -62,6 +62,9 @@ the workers and their children, including start-up and compilation.
 | The same with 760 MiB: rebuilds only | 48, 35, 51; 113, 106, 152 | 108, 145, 194; 250, 330, 410 | 2.2 to 3.1 |
 | Three workers, 2 threads each, 150 ticks: standbys | 32, 28, 33; 128, 129, 112 | 41, 43, 52; 189, 179, 178 | 1.4 to 1.6 |
 
+A local sweep of 16 runs of 200 ticks on 200,000 people, on 4 shared cores, took 101, 172, 20, 30, 46 and 27 s with `"sampled"`,
+and 180, 67, 38, 101, 69 and 37 s with `"replay"`. The median ratio is 1.6, and the noise is larger than the effect.
+
 The mean commit lag of the first pair of replayed runs was 0.4 s with second executors, and 12 s with rebuilds.
 
 ## Not covered

@@ -113,21 +113,41 @@ class UserModelTest extends SystemTestBase {
     void failsOnOneMachineIfResultDependsOnIdentityHashes(String commandName) throws Exception {
         assertMatches(
                 "at tick 1\\b.*not deterministic",
-                runLocally(commandName, buildFaultyJar(IDENTITY_ORDER, IDENTITY_ORDER_READ), 1));
+                runFailingCommand(commandName, buildFaultyJar(IDENTITY_ORDER, IDENTITY_ORDER_READ)));
     }
 
     @Test
     void failsLocalSweepThatDependsOnOrderOfShards() throws Exception {
-        assertMatches("at tick 300\\b", runLocally("sweep", buildFaultyJar("", VERTEX_NUMBERING), 1));
+        assertMatches("at tick 300\\b", runFailingCommand("sweep", buildFaultyJar("", VERTEX_NUMBERING)));
     }
 
     @Test
-    void completesLocalSweepOfReproducibleJar() throws Exception {
-        runLocally("sweep", buildFaultyJar("", "vertex.setLong(value, vertex.getId() * vertex.getTick());"), 0);
+    void completesLocalSweepOfReproducibleJarWithTablesAndForks() throws Exception {
+        Path jar = buildFaultyJar(
+                """
+                long step = builder.getParameters().get("step").asLong();
+                Counter total = builder.addCounter("total");
+                builder.addCounterTable("totals", java.util.List.of(), java.util.List.of(total));
+                RowTable rows = builder.addRowTable("rows", "id", java.util.List.of(Column.ofInteger("step")));
+                """, "vertex.setLong(value, step); vertex.addToCounter(total, step); vertex.emitRow(rows, step);");
+        Workload workload = createJarWorkload(jar, "FaultyModel");
+        Path sweep = Files.writeString(createPath("sweep.toml"), """
+                scenario = '%s'
+                replicates = 2
+                set = { ticks = 6, "model.step" = 1 }
+                fork = { tick = 3 }
+                scenarios = [{ name = "same" }, { name = "double", set."model.step" = 2 }]
+                """.formatted(workload.scenario()));
+        Path study = createPath("study");
+
+        cli.startCommand("sweep", sweep, "--graph", workload.graph(), "--output", study)
+                .waitForExit(0);
+
+        assertEquals(1 + 4 * 7, Files.readAllLines(study.resolve("sweep.csv")).size());
     }
 
     /** Returns the stderr of a {@code run} or {@code sweep} of 400 ticks without a cluster. */
-    private String runLocally(String commandName, Path jar, int expectedExitStatus) throws Exception {
+    private String runFailingCommand(String commandName, Path jar) throws Exception {
         Workload workload = createJarWorkload(jar, "FaultyModel");
         Path sweep = Files.writeString(
                 createPath("sweep.toml"), "scenario = '" + workload.scenario() + "'\nset.ticks = 400");
@@ -135,7 +155,7 @@ class UserModelTest extends SystemTestBase {
                 ? workload.withOverrides("ticks=400").listArguments()
                 : List.of(sweep, "--graph", workload.graph());
         return cli.startCommand(commandName, arguments, "--output", createPath("output"))
-                .waitForExit(expectedExitStatus)
+                .waitForExit(1)
                 .stderr();
     }
 
