@@ -34,7 +34,6 @@ final class GroupedCounters {
     private int[] slots = new int[0];
 
     private int groupCount;
-    private boolean hasTwoPasses;
     private long sequenceNumber;
 
     // Additions are applied in batches, so that the cache misses on the attributes overlap.
@@ -100,8 +99,14 @@ final class GroupedCounters {
 
     void endFirstPass() {
         applyBatch();
-        hasTwoPasses = true;
         sequenceNumber = 0;
+    }
+
+    void finishForkPass() {
+        applyBatch();
+        for (int row = 0; row < groupCount * rowLength; row += rowLength) {
+            rows[row + rowLength - 1] += Long.MIN_VALUE;
+        }
     }
 
     long sumWords() {
@@ -111,7 +116,6 @@ final class GroupedCounters {
     void clear() {
         groupCount = 0;
         clearBatch();
-        hasTwoPasses = false;
         sequenceNumber = 0;
     }
 
@@ -140,10 +144,8 @@ final class GroupedCounters {
     private int[] orderRows() {
         int[] offsets = new int[groupCount];
         Arrays.setAll(offsets, group -> group * rowLength);
-        if (hasTwoPasses) {
-            IntArrays.quickSort(
-                    offsets, (left, right) -> Long.compare(rows[left + rowLength - 1], rows[right + rowLength - 1]));
-        }
+        IntArrays.quickSort(
+                offsets, (left, right) -> Long.compare(rows[left + rowLength - 1], rows[right + rowLength - 1]));
         return offsets;
     }
 

@@ -1,11 +1,13 @@
 package io.tickgraph.engine.output;
 
+import io.tickgraph.api.Counter;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.api.VertexState;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.graph.GraphShard;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the contributions, rows and grouped counters of one shard's tick, and encodes the last two for
@@ -73,6 +75,54 @@ public final class OutputCollector implements CheckedState {
     public void addCounterDelta(VertexState state, int vertex, int counterIndex, long delta) {
         for (GroupedCounters counters : groupedCounters) {
             counters.addDelta(state, vertex, counterIndex, delta);
+        }
+    }
+
+    public void appendRows(OutputRows rows, RowTable table, long[][] columns) {
+        long[] ids = rows.getIds();
+        long[] values = new long[columns.length];
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            for (int column = 0; column < columns.length; column++) {
+                values[column] = columns[column][row];
+            }
+            appendRow(table, ids[row], values);
+        }
+    }
+
+    public void addToCounter(OutputRows rows, Counter counter, long[] deltas) {
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            addToRowCounter(rows, row, counter, deltas[row]);
+        }
+    }
+
+    /** See {@link io.tickgraph.api.VertexBlock#addToCounters}. */
+    public void addToCounters(OutputRows rows, @Nullable Counter[] counters, long[] indexes, long delta) {
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            Counter counter = counters[Math.toIntExact(indexes[row])];
+            if (counter != null) {
+                addToRowCounter(rows, row, counter, delta);
+            }
+        }
+    }
+
+    private void addToRowCounter(OutputRows rows, int row, Counter counter, long delta) {
+        contributions[counter.index()] += delta;
+        if (groupedCounters.length > 0) {
+            addCounterDelta(rows.getState(row), rows.getVertices()[row], counter.index(), delta);
+        }
+    }
+
+    /** Orders the rows since the last call by vertex, as if the model had visited the block's vertices in turn. */
+    public void finishBlock() {
+        for (RowBuffer rows : rowBuffers) {
+            rows.finishBlock();
+        }
+    }
+
+    /** Puts the groups so far before all later ones, although the updates will visit the same vertices again. */
+    public void finishForkPass() {
+        for (GroupedCounters counters : groupedCounters) {
+            counters.finishForkPass();
         }
     }
 

@@ -5,7 +5,9 @@ import io.tickgraph.api.RowTable;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.CheckedState;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 
 /** The rows of one table in the current tick. */
 final class RowBuffer {
@@ -23,6 +25,9 @@ final class RowBuffer {
 
     /** The end of the rows of a first pass, which are merged with the later ones by vertex id. */
     private int firstPassEnd;
+
+    /** The start of the rows of the current block. */
+    private int blockStart;
 
     RowBuffer(RowTable table) {
         this.table = table;
@@ -58,17 +63,37 @@ final class RowBuffer {
         wordCount = end;
     }
 
+    /** Sorts the rows of the current block stably by vertex id. */
+    void finishBlock() {
+        int rowLength = labelCounts.length + 1;
+        long differences = 0;
+        for (int row = blockStart + rowLength; row < wordCount; row += rowLength) {
+            differences |= words[row] - words[row - rowLength];
+        }
+        if (differences < 0) {
+            long[] rows = Arrays.copyOfRange(words, blockStart, wordCount);
+            int[] offsets = new int[rows.length / rowLength];
+            Arrays.setAll(offsets, index -> index * rowLength);
+            IntArrays.mergeSort(offsets, (left, right) -> Long.compare(rows[left], rows[right]));
+            for (int index = 0; index < offsets.length; index++) {
+                System.arraycopy(rows, offsets[index], words, blockStart + index * rowLength, rowLength);
+            }
+        }
+        blockStart = wordCount;
+    }
+
     void endFirstPass() {
         firstPassEnd = wordCount;
     }
 
     long sumWords() {
-        return CheckedState.sumRange(words, 0, wordCount) + wordCount + firstPassEnd;
+        return CheckedState.sumRange(words, 0, wordCount) + wordCount + firstPassEnd + blockStart;
     }
 
     void clear() {
         wordCount = 0;
         firstPassEnd = 0;
+        blockStart = 0;
     }
 
     void drainTo(ByteWriter output) {

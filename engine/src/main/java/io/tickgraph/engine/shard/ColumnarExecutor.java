@@ -111,11 +111,11 @@ final class ColumnarExecutor implements ShardExecutor {
         }
         updater.beginTick(view, startsFork);
         if (startsFork) {
-            updater.visitAllVertices(tick, ShardVertex.Phase.ADAPTING_TO_FORK, model.program()::adaptToFork);
+            updater.adaptVerticesToFork(tick);
         }
         long appliedCount = signals.receiveSignals(plan.createPastView(tick - 1, globals), inbox, startsFork);
         if (tick == 0) {
-            updater.visitAllVertices(tick, ShardVertex.Phase.REGULAR, model.program()::initialize);
+            updater.initializeVertices();
         } else {
             updater.executeUpdates(view);
         }

@@ -2,26 +2,25 @@ package io.tickgraph.engine.shard;
 
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.Timer;
-import io.tickgraph.api.VertexProgram;
 import io.tickgraph.engine.GlobalPlan;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.global.DeclaredPlan;
-import io.tickgraph.engine.jit.Specializer;
 import io.tickgraph.engine.signal.ShardTopology;
 import io.tickgraph.engine.signal.SignalProgram;
+import io.tickgraph.engine.state.ColumnCache;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.GraphShard;
 import io.tickgraph.graph.ShardStatistics;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandles;
 
 /** A configured model for the sharded engine. */
 record ModelProgram(
         ModelDefinition model,
         GraphManifest manifest,
         DeclaredPlan plan,
-        UpdateLoop updateLoop,
+        ProgramLoops loops,
+        int blockLength,
         SignalProgram signalProgram)
         implements ShardProgram {
     private static final long FIXED_MEMORY_BYTES = 32 << 10;
@@ -36,24 +35,18 @@ record ModelProgram(
     private static final long MIN_SPECIALIZED_VERTEX_COUNT = 1_000_000;
 
     ModelProgram(ModelDefinition model, GraphManifest manifest) {
-        this(model, manifest, manifest.vertexCount() >= MIN_SPECIALIZED_VERTEX_COUNT);
+        this(model, manifest, manifest.vertexCount() >= MIN_SPECIALIZED_VERTEX_COUNT, ColumnCache.BATCH_SIZE);
     }
 
-    ModelProgram(ModelDefinition model, GraphManifest manifest, boolean specialized) {
+    /** {@code blockLength} is at most {@link ColumnCache#BATCH_SIZE}. Neither option changes a result. */
+    ModelProgram(ModelDefinition model, GraphManifest manifest, boolean specialized, int blockLength) {
         this(
                 model,
                 manifest,
                 DeclaredPlan.createFor(model),
-                createUpdateLoop(model.program(), specialized),
+                ProgramLoops.createLoops(model.program(), specialized),
+                blockLength,
                 new SignalProgram(model.signalTypes(), specialized));
-    }
-
-    private static UpdateLoop createUpdateLoop(VertexProgram program, boolean specialized) {
-        if (!specialized) {
-            return new UpdateLoopTemplate(program);
-        }
-        InliningDirective.addProgram(program.getClass());
-        return (UpdateLoop) Specializer.createClone(MethodHandles.lookup(), UpdateLoopTemplate.class, program);
     }
 
     @Override

@@ -30,6 +30,7 @@ import io.tickgraph.engine.signal.ShardSignals;
 import io.tickgraph.engine.state.ColumnCache;
 import io.tickgraph.engine.state.FieldColumn;
 import io.tickgraph.engine.state.ShardState;
+import io.tickgraph.graph.Column;
 import io.tickgraph.graph.GraphShard;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +68,11 @@ final class ShardVertex implements Vertex {
     private long[] contributions;
     private int tick;
     private Phase phase = Phase.REGULAR;
+    private final int blockLength;
+
+    /** Negative while the model works on columns. */
     private int vertex;
+
     private int position;
     private ColumnCache cache = ColumnCache.getCurrent();
 
@@ -87,6 +92,7 @@ final class ShardVertex implements Vertex {
             ShardSignals signals,
             OutputCollector output,
             ShardSelection[] selections) {
+        blockLength = program.blockLength();
         this.selections = selections;
         this.graph = graph;
         this.state = state;
@@ -149,22 +155,24 @@ final class ShardVertex implements Vertex {
     /** Passes the ascending {@code vertices[0..count)} to {@code loop} in batches. */
     void visitVertices(int[] vertices, int count, UpdateLoop loop) {
         cache = ColumnCache.getCurrent();
-        for (int start = 0; start < count; start += ColumnCache.BATCH_SIZE) {
-            int batchSize = Math.min(count - start, ColumnCache.BATCH_SIZE);
+        for (int start = 0; start < count; start += blockLength) {
+            int batchSize = Math.min(count - start, blockLength);
             cache.beginBatch(graph, vertices, start, batchSize);
             if (phase == Phase.REGULAR) {
                 signals.prefetchVertices(vertices, start, batchSize);
             }
+            leaveVertex();
             loop.updateVertices(this, batchSize);
             cache.writeBack();
+            output.finishBlock();
         }
     }
 
     /** Like {@link #visitVertices}, for a loop that only reads attributes and fields. */
     void readVertices(int[] vertices, int count, UpdateLoop loop) {
         cache = ColumnCache.getCurrent();
-        for (int start = 0; start < count; start += ColumnCache.BATCH_SIZE) {
-            int batchSize = Math.min(count - start, ColumnCache.BATCH_SIZE);
+        for (int start = 0; start < count; start += blockLength) {
+            int batchSize = Math.min(count - start, blockLength);
             cache.beginBatch(graph, vertices, start, batchSize);
             loop.updateVertices(this, batchSize);
         }
@@ -181,6 +189,62 @@ final class ShardVertex implements Vertex {
         vertex = cache.getVertex(batchPosition);
         position = batchPosition;
         return this;
+    }
+
+    void leaveVertex() {
+        vertex = -1;
+    }
+
+    /** Names what the model was working on, for the message of its failure. */
+    String describePosition() {
+        return vertex >= 0 || cache.getVertexCount() == 1
+                ? "vertex id=" + cache.getVertexId(vertex >= 0 ? position : 0)
+                : "one of " + cache.getVertexCount() + " vertices with id=" + cache.getVertexId(0) + ".."
+                        + cache.getVertexId(cache.getVertexCount() - 1);
+    }
+
+    ColumnCache getCache() {
+        return cache;
+    }
+
+    OutputCollector getOutput() {
+        return output;
+    }
+
+    Column getAttribute(VertexAttribute attribute) {
+        return graph.getVertexAttribute(attribute.index());
+    }
+
+    /** Returns the column of {@code field} for direct access. */
+    FieldColumn evictField(Field field, boolean real) {
+        cache.evictColumn((real ? REAL_KEYS : 0) + field.index());
+        return getColumn(field, real);
+    }
+
+    FieldColumn evictTimer(Timer timer) {
+        cache.evictColumn(TIMER_KEYS - timer.index());
+        return timers[timer.index()];
+    }
+
+    long getTickKey(RandomStream stream) {
+        return tickKeys[stream.index()];
+    }
+
+    Inbox getInbox(SignalType type) {
+        return inboxes[type.index()];
+    }
+
+    /** Returns the inbox for reading, which an early update cannot do. */
+    Inbox openInbox(SignalType type) {
+        abortIfEarly();
+        return getInbox(type);
+    }
+
+    void checkDueTick(Timer timer, int dueTick) {
+        // One branch for both conditions: the mask orders 0 after all ticks.
+        if ((dueTick | (((dueTick - 1) & Integer.MAX_VALUE) - tick)) < 0) {
+            throw createTimerError(timer, dueTick);
+        }
     }
 
     @Override
@@ -237,10 +301,7 @@ final class ShardVertex implements Vertex {
 
     @Override
     public void setTimer(Timer timer, int dueTick) {
-        // One branch for both conditions: the mask orders 0 after all ticks.
-        if ((dueTick | (((dueTick - 1) & Integer.MAX_VALUE) - tick)) < 0) {
-            throw createTimerError(timer, dueTick);
-        }
+        checkDueTick(timer, dueTick);
         long key = TIMER_KEYS - timer.index();
         if (cache.isWritable(key, dueTick)) {
             cache.setCached(key, position, dueTick);
@@ -263,31 +324,27 @@ final class ShardVertex implements Vertex {
 
     @Override
     public void setWakeOnSignal(SignalType type, boolean wakes) {
-        inboxes[type.index()].setWakeFlag(vertex, wakes);
+        getInbox(type).setWakeFlag(vertex, wakes);
     }
 
     @Override
     public int getSignalCount(SignalType type) {
-        abortIfEarly();
-        return inboxes[type.index()].getSignalCount(vertex);
+        return openInbox(type).getSignalCount(vertex);
     }
 
     @Override
     public long getCombined(SignalType type, int wordIndex) {
-        abortIfEarly();
-        return inboxes[type.index()].getCombined(vertex, wordIndex);
+        return openInbox(type).getCombined(vertex, wordIndex);
     }
 
     @Override
     public long getSignalWord(SignalType type, int signalIndex, int wordIndex) {
-        abortIfEarly();
-        return inboxes[type.index()].getSignalWord(vertex, signalIndex, wordIndex);
+        return openInbox(type).getSignalWord(vertex, signalIndex, wordIndex);
     }
 
     @Override
     public long getSignalSourceId(SignalType type, int signalIndex) {
-        abortIfEarly();
-        return inboxes[type.index()].getSignalSourceId(vertex, signalIndex);
+        return openInbox(type).getSignalSourceId(vertex, signalIndex);
     }
 
     @Override
@@ -421,7 +478,7 @@ final class ShardVertex implements Vertex {
 
     @Override
     public long drawLong(RandomStream stream) {
-        return RandomStream.drawWithKey(tickKeys[stream.index()], getId());
+        return RandomStream.drawWithKey(getTickKey(stream), getId());
     }
 
     @Override
@@ -429,7 +486,7 @@ final class ShardVertex implements Vertex {
         output.appendRow(table, getId(), values);
     }
 
-    private BroadcastSender getBroadcastSender(SignalType type) {
+    BroadcastSender getBroadcastSender(SignalType type) {
         BroadcastSender sender = broadcastSenders[type.index()];
         return sender != null ? sender : signals.getBroadcastSender(type);
     }
@@ -446,7 +503,7 @@ final class ShardVertex implements Vertex {
         long key = ATTRIBUTE_KEYS - attribute.index();
         return cache.isReadable(key)
                 ? cache.getCached(key, position)
-                : cache.readAfterMiss(key, graph.getVertexAttribute(attribute.index()), position);
+                : cache.readAfterMiss(key, getAttribute(attribute), position);
     }
 
     private long readFieldAfterMiss(long key, Field field, boolean real) {

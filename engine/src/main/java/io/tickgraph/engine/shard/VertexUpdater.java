@@ -1,7 +1,6 @@
 package io.tickgraph.engine.shard;
 
 import io.tickgraph.api.Trigger;
-import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexView;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.global.GlobalsView;
@@ -16,7 +15,6 @@ import io.tickgraph.graph.GraphShard;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
@@ -41,7 +39,7 @@ final class VertexUpdater {
     private static final ThreadLocal<IndexList> VERTEX_LIST = ThreadLocal.withInitial(IndexList::new);
 
     private final List<Trigger> triggers;
-    private final UpdateLoop updateLoop;
+    private final ProgramLoops loops;
     private final GraphShard graph;
     private final UndoLog undoLog;
     private final ShardSchedule schedule;
@@ -72,7 +70,7 @@ final class VertexUpdater {
         this.signals = signals;
         this.output = output;
         triggers = program.model().triggers();
-        updateLoop = program.updateLoop();
+        loops = program.loops();
         undoLog = state.getUndoLog();
         cursor = new ShardVertex(program, graph, state, schedule, signals, output, selections);
         signals.setScaleFilter(new CursorScaleFilter(cursor, graph.getVertexCount()));
@@ -135,15 +133,20 @@ final class VertexUpdater {
         }
     }
 
-    void visitAllVertices(int tick, ShardVertex.Phase phase, Consumer<Vertex> visitor) {
+    void initializeVertices() {
+        visitAllVertices(0, ShardVertex.Phase.REGULAR, loops.initialize());
+    }
+
+    void adaptVerticesToFork(int tick) {
+        visitAllVertices(tick, ShardVertex.Phase.ADAPTING_TO_FORK, loops.adaptToFork());
+        output.finishForkPass();
+    }
+
+    private void visitAllVertices(int tick, ShardVertex.Phase phase, UpdateLoop loop) {
         cursor.setPhase(phase);
         schedule.getTriggerWakes().discardDeferrals();
         activeVertices.addRange(0, graph.getVertexCount());
-        visitVertices(tick, (vertex, count) -> {
-            for (int position = 0; position < count; position++) {
-                visitor.accept(vertex.moveTo(position));
-            }
-        });
+        visitVertices(tick, loop);
         activeVertices.clear();
     }
 
@@ -159,7 +162,7 @@ final class VertexUpdater {
         signals.wakeRecipients(view.tick(), activeVertices); // Last: it prepares the signals of all readers.
         earlyView = null;
         cursor.setPhase(ShardVertex.Phase.REGULAR);
-        visitVertices(view.tick(), selections.length == 0 ? updateLoop : this::updateAndClassify);
+        visitVertices(view.tick(), selections.length == 0 ? loops.update() : this::updateAndClassify);
         earlyVertices.clear();
         activeVertices.clear();
     }
@@ -192,12 +195,12 @@ final class VertexUpdater {
             visitAllVertices(
                     tick,
                     ShardVertex.Phase.REGULAR,
-                    vertex -> selection.classifyVertex(cursor.getVertexIndex(), vertex));
+                    UpdateLoop.visitEachVertex(vertex -> selection.classifyVertex(cursor.getVertexIndex(), vertex)));
         }
     }
 
     private void updateAndClassify(ShardVertex vertex, int count) {
-        updateLoop.updateVertices(vertex, count);
+        loops.update().updateVertices(vertex, count);
         for (ShardSelection selection : selections) {
             for (int position = 0; selection.isIndexed() && position < count; position++) {
                 selection.classifyVertex(vertex.moveTo(position).getVertexIndex(), vertex);
@@ -218,7 +221,7 @@ final class VertexUpdater {
                 if (undoLog.getEntryCount() > undoCapacity) {
                     vertex.abortIfEarly();
                 }
-                updateLoop.updateVertices(vertex, count);
+                loops.update().updateVertices(vertex, count);
             });
             return cursor.getPhase() == ShardVertex.Phase.EARLY; // The model may have caught the abort.
         } catch (ModelException _) {
@@ -262,7 +265,7 @@ final class VertexUpdater {
 
     private ModelException wrapFailure(String occasion, Throwable failure) {
         return ModelException.wrapFailure(
-                "The model failed for vertex id=" + cursor.getId() + " in shard=" + graph.getShardIndex() + " "
+                "The model failed for " + cursor.describePosition() + " in shard=" + graph.getShardIndex() + " "
                         + occasion,
                 failure);
     }

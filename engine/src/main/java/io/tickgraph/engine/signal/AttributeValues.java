@@ -8,10 +8,14 @@ public final class AttributeValues {
     private AttributeValues() {}
 
     public static long convertToLong(Attribute attribute, long rawValue) {
+        checkInteger(attribute);
+        return rawValue;
+    }
+
+    public static void checkInteger(Attribute attribute) {
         if (attribute.type() == ValueType.REAL) {
             throw new IllegalArgumentException("Attribute '" + attribute.name() + "' is real; use getDouble");
         }
-        return rawValue;
     }
 
     public static double convertToDouble(Attribute attribute, long rawValue) {

@@ -100,6 +100,35 @@ public final class BroadcastSender implements Sender {
         calls.appendCall(vertex, BroadcastCalls.NONE);
     }
 
+    /** Broadcasts from the first {@code count} of the ascending {@code vertices}, with a column per payload word. */
+    public void broadcastOnce(int[] vertices, int count, long[][] payloadColumns) {
+        for (int row = 0; row < count; row++) {
+            setRowBroadcast(vertices[row], false, payloadColumns, row);
+        }
+    }
+
+    /** Like {@link #broadcastOnce}, for broadcasts that repeat if their condition is not 0 and otherwise stop. */
+    public void setRepeating(int[] vertices, int count, long[] conditions, long[][] payloadColumns) {
+        for (int row = 0; row < count; row++) {
+            if (conditions[row] != 0) {
+                setRowBroadcast(vertices[row], true, payloadColumns, row);
+            } else {
+                stopBroadcast(vertices[row]);
+            }
+        }
+    }
+
+    private void setRowBroadcast(int vertex, boolean repeating, long[][] payloadColumns, int row) {
+        format.checkWordCount(payloadColumns.length);
+        for (int word = 0; word < payloadColumns.length; word++) {
+            format.checkWord(word, payloadColumns[word][row]);
+        }
+        appendCall(vertex, repeating);
+        for (long[] column : payloadColumns) {
+            calls.appendPayloadWord(column[row]);
+        }
+    }
+
     /** Returns a live view of the broadcasts of the last finished tick. */
     Broadcasts getBroadcasts() {
         return new Broadcasts(false, senders, payloads);

@@ -158,7 +158,11 @@ public final class EdgeSender implements Sender {
     }
 
     private void markEdgeUsed(int vertex, int edgeIndex) {
-        if (vertex != usedEdgesVertex) {
+        if (vertex < usedEdgesVertex) {
+            // The order of the calls is that of the records, which must not depend on the blocks.
+            throw new IllegalStateException(
+                    "The rows of a block must send signals of type '" + type.name() + "' in ascending order");
+        } else if (vertex > usedEdgesVertex) {
             usedEdges.clear();
             usedEdgesVertex = vertex;
         }

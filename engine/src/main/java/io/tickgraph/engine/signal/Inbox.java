@@ -1,5 +1,6 @@
 package io.tickgraph.engine.signal;
 
+import io.tickgraph.api.BlockSignals;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
@@ -8,6 +9,7 @@ import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.graph.GraphShard;
+import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +83,45 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
 
     public final long getSignalSourceId(int vertex, int signalIndex) {
         return getElement(vertex, signalIndex, 0);
+    }
+
+    /** Calls {@link #setWakeFlag} for the first {@code count} of the ascending {@code vertices}. */
+    public final void setWakeFlags(int[] vertices, int count, long[] conditions) {
+        flags.setFlags(vertices, count, conditions);
+    }
+
+    /** Stores {@link #getSignalCount} of the first {@code count} of the ascending {@code vertices}. */
+    public final void readSignalCounts(int[] vertices, int count, long[] output) {
+        if (!open) {
+            Arrays.fill(output, 0, count, 0);
+            return;
+        }
+        for (int row = 0; row < count; row++) {
+            output[row] = getSignalCount(vertices[row]);
+        }
+    }
+
+    public final void readCombined(int[] vertices, int count, int wordIndex, long[] output) {
+        for (int row = 0; row < count; row++) {
+            output[row] = getCombined(vertices[row], wordIndex);
+        }
+    }
+
+    public final BlockSignals readSignals(int[] vertices, int count) {
+        int[] starts = new int[count + 1];
+        for (int row = 0; row < count; row++) {
+            starts[row + 1] = Math.addExact(starts[row], getSignalCount(vertices[row]));
+        }
+        var signals = new BlockSignals(starts, new long[starts[count]], new long[type.wordCount()][starts[count]]);
+        for (int row = 0; row < count; row++) {
+            for (int position = starts[row]; position < starts[row + 1]; position++) {
+                signals.sourceIds()[position] = getSignalSourceId(vertices[row], position - starts[row]);
+                for (int word = 0; word < type.wordCount(); word++) {
+                    signals.words()[word][position] = getSignalWord(vertices[row], position - starts[row], word);
+                }
+            }
+        }
+        return signals;
     }
 
     /** Returns the number of signals of a vertex that may read them. */

@@ -44,6 +44,12 @@ final class WakeFlags {
         changes.append(2 * vertex + (wakes ? 0 : 1));
     }
 
+    void setFlags(int[] vertices, int count, long[] conditions) {
+        for (int row = 0; row < count; row++) {
+            setFlag(vertices[row], conditions[row] != 0);
+        }
+    }
+
     void applyChanges() {
         nonWaking.prefetchIfDense(changes.getSize());
         for (int start = 0; start < changes.getSize(); ) {

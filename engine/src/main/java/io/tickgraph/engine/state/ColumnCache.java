@@ -48,6 +48,7 @@ public final class ColumnCache {
 
     private final int[] vertices = new int[BATCH_SIZE];
     private final long[] values = new long[BATCH_SIZE];
+    private final long[] replacedValues = new long[BATCH_SIZE];
     private final long[] vertexIds = new long[BATCH_SIZE];
     private final int[] changedVertices = new int[BATCH_SIZE];
     private int vertexCount;
@@ -69,6 +70,17 @@ public final class ColumnCache {
         System.arraycopy(source, start, vertices, 0, count);
         vertexCount = count;
         graph.gatherVertexIds(vertices, count, words, VERTEX_IDS);
+    }
+
+    /** Copies the vertices of the batch and their ids, and returns their number. */
+    public int copyBatch(int[] batchVertices, long[] batchIds) {
+        System.arraycopy(vertices, 0, batchVertices, 0, vertexCount);
+        System.arraycopy(words, VERTEX_IDS, batchIds, 0, vertexCount);
+        return vertexCount;
+    }
+
+    public int getVertexCount() {
+        return vertexCount;
     }
 
     public int getVertex(int position) {
@@ -130,6 +142,26 @@ public final class ColumnCache {
         setCached(key, position, value);
     }
 
+    /** Writes back and drops the cached values of {@code key}, so that its column can be accessed directly. */
+    public void evictColumn(long key) {
+        if (isReadable(key)) {
+            int slot = getSlot(key);
+            FieldColumn column = modifiedColumns[slot];
+            if (column != null) {
+                writeBackSlot(slot, column);
+            }
+            clearSlot(slot);
+        }
+    }
+
+    /** Writes valid {@code newValues} to {@code count} ascending {@code rows} of a column that is not cached. */
+    public void writeThrough(FieldColumn column, int[] rows, long[] rowIds, long[] newValues, int count) {
+        column.readValues(rows, replacedValues, count);
+        System.arraycopy(newValues, 0, values, 0, count);
+        System.arraycopy(rowIds, 0, vertexIds, 0, count);
+        column.writeValues(rows, vertexIds, replacedValues, values, count);
+    }
+
     /** Stores the modified values in their columns. */
     public void writeBack() {
         for (int slots = usedSlots; slots != 0; slots &= slots - 1) {
@@ -183,12 +215,15 @@ public final class ColumnCache {
 
     private void clearSlots() {
         for (; usedSlots != 0; usedSlots &= usedSlots - 1) {
-            int slot = Integer.numberOfTrailingZeros(usedSlots);
-            words[READ_KEYS + slot] = NO_KEY;
-            words[WRITE_KEYS + slot] = NO_KEY;
-            modifiedColumns[slot] = null;
-            missCounts[slot] = 0;
+            clearSlot(Integer.numberOfTrailingZeros(usedSlots));
         }
+    }
+
+    private void clearSlot(int slot) {
+        words[READ_KEYS + slot] = NO_KEY;
+        words[WRITE_KEYS + slot] = NO_KEY;
+        modifiedColumns[slot] = null;
+        missCounts[slot] = 0;
     }
 
     private boolean loadColumn(long key, FieldColumn column, int position) {

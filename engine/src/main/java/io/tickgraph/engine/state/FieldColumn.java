@@ -57,6 +57,16 @@ public final class FieldColumn extends StateColumn {
         return value;
     }
 
+    /** Returns whether {@link #checkValue} accepts the first {@code count} of {@code values}. */
+    public boolean areValid(long[] values, int count) {
+        long signs = 0;
+        for (int position = 0; position < count; position++) {
+            long offsetValue = values[position] + signBit;
+            signs |= offsetValue | (maxOffsetValue - offsetValue);
+        }
+        return signs >= 0 || maxOffsetValue == -1;
+    }
+
     void setTimerIndex(TimerIndex index) {
         timerIndex = index;
     }
@@ -74,7 +84,7 @@ public final class FieldColumn extends StateColumn {
     }
 
     /** Reads the values of {@code count} ascending vertices. */
-    void readValues(int[] vertices, long[] values, int count) {
+    public void readValues(int[] vertices, long[] values, int count) {
         gatherElements(vertices, values, count);
         if ((getValueMask() & signBit) > 0) {
             for (int position = 0; position < count; position++) {

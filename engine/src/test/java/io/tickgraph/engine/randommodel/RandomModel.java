@@ -17,7 +17,8 @@ import java.util.function.Function;
 public record RandomModel(long seed, int generation, int firstTick) implements Function<ModelBuilder, VertexProgram> {
     @Override
     public VertexProgram apply(ModelBuilder builder) {
-        return new RandomProgram(builder, this);
+        var program = new RandomProgram(builder, this);
+        return createFixedRandom("blocks").nextInt(3) == 0 ? new RandomBlockProgram(program) : program;
     }
 
     /** Returns the random values of {@code purpose} that are equal in all generations. */

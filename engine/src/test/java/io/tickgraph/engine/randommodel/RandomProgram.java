@@ -9,6 +9,7 @@ import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexAttribute;
+import io.tickgraph.api.VertexBlock;
 import io.tickgraph.api.VertexProgram;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -75,20 +76,65 @@ final class RandomProgram implements VertexProgram {
 
     @Override
     public void update(Vertex vertex) {
-        boolean isRequested = state.isRequested(vertex);
-        if (vertex.getTick() < vertex.getLong(idleUntil) && !isRequested && !hasOtherCause(vertex)) {
-            if (vertex.drawDouble(stream) < 0.9) {
-                vertex.deferTriggerWakes(vertex.getInt(idleUntil));
-            }
-            return;
+        boolean isRequested = isRequested(vertex);
+        if (!skipUpdate(vertex, isRequested)) {
+            executeCalls(vertex, isRequested, true);
         }
-        executeCalls(vertex, isRequested, true);
+    }
+
+    boolean isRequested(Vertex vertex) {
+        return state.isRequested(vertex);
+    }
+
+    /** Returns whether the update must have no effect, and if so may renew the deferral. */
+    boolean skipUpdate(Vertex vertex, boolean isRequested) {
+        boolean isIdle = vertex.getTick() < vertex.getLong(idleUntil) && !isRequested && !hasOtherCause(vertex);
+        if (isIdle && vertex.drawDouble(stream) < 0.9) {
+            vertex.deferTriggerWakes(vertex.getInt(idleUntil));
+        }
+        return isIdle;
+    }
+
+    boolean makesLateCalls(int tick, boolean isRequested) {
+        return !isRequested || !isEarlyTick(tick);
+    }
+
+    /** A fork in any other tick has an unchanged scenario. */
+    boolean startsGeneration(int tick) {
+        return tick == model.firstTick();
+    }
+
+    /** Makes calls that depend on the tick and on {@code stage} only, on random selections of the rows. */
+    void executeColumnCalls(VertexBlock block, int stage, boolean readsSignals) {
+        SplittableRandom random = createTickRandom(block.getTick() ^ (stage + 1) << 24);
+        var all = new RandomRows(block, hashField);
+        for (RandomRows rows = all; random.nextInt(5) > 0; ) {
+            rows = (random.nextBoolean() ? all : rows).selectRows(selectDouble(random, 0.02, 0.5, 1, 1));
+            switch (random.nextInt(6)) {
+                case 0 -> readIdentityColumns(rows);
+                case 1 -> state.accessColumns(rows, random);
+                case 2 -> tables.writeColumns(rows, random);
+                case 3 -> signals.writeColumns(rows, random);
+                default -> {
+                    if (readsSignals) {
+                        signals.readColumns(rows, random);
+                    }
+                }
+            }
+        }
+    }
+
+    private void readIdentityColumns(RandomRows rows) {
+        VertexBlock block = rows.block();
+        rows.addInputs(block.readIds());
+        rows.addInputs(block.drawLongs(stream));
+        rows.addInputs(block.readLongs(attributes.getFirst()));
+        attributes.forEach(attribute -> rows.addInputs(block.readDoubles(attribute)));
     }
 
     @Override
     public void adaptToFork(Vertex vertex) {
-        // A fork in any other tick has an unchanged scenario.
-        if (vertex.getTick() == model.firstTick() && vertex.drawDouble(stream, 1) < 0.5) {
+        if (startsGeneration(vertex.getTick()) && vertex.drawDouble(stream, 1) < 0.5) {
             executeCalls(vertex, false, false);
         }
     }
@@ -97,7 +143,7 @@ final class RandomProgram implements VertexProgram {
         return globals.hasWakingTransition(vertex) || subsets.isSelected(vertex) || signals.isWokenBySignal(vertex);
     }
 
-    private void executeCalls(Vertex vertex, boolean isRequested, boolean maySend) {
+    void executeCalls(Vertex vertex, boolean isRequested, boolean maySend) {
         InputHash inputs = readIdentity(vertex);
         SplittableRandom random = inputs.createRandom();
         boolean isTimerDue = vertex.getTimer(state.getMainTimer()) == vertex.getTick();
@@ -107,7 +153,7 @@ final class RandomProgram implements VertexProgram {
         subsets.readMemberships(vertex, inputs);
         globals.countUpdate(vertex);
         vertex.setLong(hashField, inputs.getValue());
-        boolean makesLateCalls = !isRequested || !isEarlyTick(vertex.getTick());
+        boolean makesLateCalls = makesLateCalls(vertex.getTick(), isRequested);
         // Late calls precede or follow the effects, which an aborted early update must then undo.
         boolean actsFirst = random.nextBoolean();
         if (makesLateCalls && !actsFirst) {
@@ -160,10 +206,10 @@ final class RandomProgram implements VertexProgram {
         state.readState(vertex, inputs, random);
     }
 
-    /** In a third of the ticks, all late calls are of one kind, so each kind must abort an early update by itself. */
+    /** In half of the ticks, all late calls are of one kind, so each kind must abort an early update by itself. */
     private void executeLateCalls(Vertex vertex, InputHash inputs, boolean sends) {
         SplittableRandom random = inputs.createRandom();
-        int onlyKind = createTickRandom(-vertex.getTick()).nextInt(3 * LATE_CALL_KINDS);
+        int onlyKind = createTickRandom(-vertex.getTick()).nextInt(2 * LATE_CALL_KINDS);
         for (int kind = 0; kind < LATE_CALL_KINDS; kind++) {
             if (onlyKind < LATE_CALL_KINDS && kind != onlyKind) {
                 continue;

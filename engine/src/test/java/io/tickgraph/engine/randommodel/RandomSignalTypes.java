@@ -45,7 +45,7 @@ final class RandomSignalTypes {
         int payloadBytes = selectInt(format, 0, 0, 0, 1, 2, 3, 4, 8, 9, 19, 91);
         SignalType.Builder type = builder.addSignalType(name, payloadBytes);
         boolean hasFunction = format.nextBoolean();
-        if (!hasFunction && format.nextInt(3) == 0) {
+        if (!hasFunction && format.nextInt(5) < 2) {
             type.sendPerEdge();
         }
         SplittableRandom words = hasFunction ? options : format;

@@ -1,12 +1,15 @@
 package io.tickgraph.engine.randommodel;
 
 import static io.tickgraph.engine.randommodel.RandomModel.selectDouble;
+import static io.tickgraph.engine.randommodel.RandomModel.selectElement;
 
+import io.tickgraph.api.BlockSignals;
 import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -65,6 +68,52 @@ final class RandomSignals {
                 }
                 inputs.addLong(vertex.getSignalSourceId(type, index));
             }
+        }
+    }
+
+    void readColumns(RandomRows rows, SplittableRandom random) {
+        VertexBlock block = rows.block();
+        SignalType type = selectElement(random, types);
+        if (random.nextBoolean()) {
+            rows.addInputs(block.countSignals(type));
+        }
+        for (int word = 0; word < type.combiners().size(); word++) {
+            rows.addInputs(block.readCombined(type, word));
+        }
+        if (!type.combined()) {
+            BlockSignals signals = block.readSignals(type);
+            long[] hashes = block.createColumn();
+            for (int row = 0; row < block.getRowCount(); row++) {
+                var inputs = new InputHash();
+                for (int position = signals.starts()[row]; position < signals.starts()[row + 1]; position++) {
+                    inputs.addLong(signals.sourceIds()[position]);
+                    for (int word = 0; word < type.wordCount(); word++) {
+                        inputs.addLong(signals.words()[word][position]);
+                    }
+                }
+                hashes[row] = inputs.getValue();
+            }
+            rows.addInputs(hashes);
+        }
+    }
+
+    void writeColumns(RandomRows rows, SplittableRandom random) {
+        VertexBlock block = rows.block();
+        SignalType type = selectElement(random, types);
+        double probability = selectDouble(random, 0, 0.1, 0.5, 1);
+        long[] conditions = rows.createColumn(values -> values.nextDouble() < probability ? values.nextLong() : 0);
+        long[][] payloads = rows.createColumns(type.getPayloadWordCount(), values -> createPayload(type, values));
+        if (type.perEdge() || random.nextInt(3) == 0) {
+            long[] flags = block.readLongs(disabledWakes);
+            for (int row = 0; row < block.getRowCount(); row++) {
+                flags[row] = (flags[row] & ~(1L << type.index())) | (conditions[row] != 0 ? 0 : 1L << type.index());
+            }
+            block.writeLongs(disabledWakes, flags);
+            block.setWakeOnSignal(type, conditions);
+        } else if (random.nextInt(3) == 0) {
+            block.broadcast(type, payloads);
+        } else {
+            block.setRepeatingBroadcast(type, conditions, payloads);
         }
     }
 

@@ -10,7 +10,9 @@ import io.tickgraph.api.FieldType;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.Timer;
 import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -91,11 +93,7 @@ final class RandomState {
             writeField(vertex, selectElement(random, fields), random);
         }
         while (random.nextInt(3) == 0) {
-            int dueTick = switch (random.nextInt(12)) {
-                case 0, 1 -> 0;
-                case 2 -> Integer.MAX_VALUE;
-                default -> vertex.getTick() + 1 + random.nextInt(3 * maxDelayTicks);
-            };
+            int dueTick = createDueTick(vertex.getTick(), random);
             vertex.setTimer(selectElement(random, timers), dueTick);
         }
         if (random.nextDouble() < stayActiveProbability) {
@@ -104,15 +102,55 @@ final class RandomState {
         }
     }
 
+    /** Writes one timer and one field by column, and reads them before or afterwards. */
+    void accessColumns(RandomRows rows, SplittableRandom random) {
+        VertexBlock block = rows.block();
+        Timer timer = selectElement(random, timers);
+        if (random.nextBoolean()) {
+            block.writeTimers(timer, rows.createColumn(values -> createDueTick(block.getTick(), values)));
+        }
+        rows.addInputs(block.readTimers(timer));
+        if (fields.isEmpty()) {
+            return;
+        }
+        Field field = selectElement(random, fields);
+        long[] bits = rows.createColumn(values -> createBits(field, values));
+        if (field.type() == FieldType.DOUBLE) {
+            rows.addInputs(block.readDoubles(field));
+            block.writeDoubles(
+                    field,
+                    Arrays.stream(bits).mapToDouble(Double::longBitsToDouble).toArray());
+        } else {
+            rows.addInputs(block.readLongs(field));
+            block.writeLongs(field, bits);
+        }
+    }
+
+    private int createDueTick(int tick, SplittableRandom random) {
+        return switch (random.nextInt(12)) {
+            case 0, 1 -> 0;
+            case 2 -> Integer.MAX_VALUE;
+            default -> tick + 1 + random.nextInt(3 * maxDelayTicks);
+        };
+    }
+
     private static void writeField(Vertex vertex, Field field, SplittableRandom random) {
+        long bits = createBits(field, random);
+        if (field.type() == FieldType.DOUBLE) {
+            vertex.setDouble(field, Double.longBitsToDouble(bits));
+        } else {
+            vertex.setLong(field, bits);
+        }
+    }
+
+    private static long createBits(Field field, SplittableRandom random) {
         int unusedBits = Long.SIZE - Byte.SIZE * field.type().getSizeBytes();
         long bits = random.nextInt(4) == 0 ? 0 : random.nextLong();
         if (field.type() == FieldType.DOUBLE) {
-            vertex.setDouble(field, selectDouble(random, Double.NaN, -0.0, Double.longBitsToDouble(bits)));
+            return Double.doubleToRawLongBits(selectDouble(random, Double.NaN, -0.0, Double.longBitsToDouble(bits)));
         } else if (field.labels().isEmpty()) {
-            vertex.setLong(field, field.type().isSigned() ? bits >> unusedBits : bits >>> unusedBits);
-        } else {
-            vertex.setLong(field, random.nextInt(field.labels().size()));
+            return field.type().isSigned() ? bits >> unusedBits : bits >>> unusedBits;
         }
+        return random.nextInt(field.labels().size());
     }
 }

@@ -26,8 +26,10 @@ final class RandomTables {
             Column.ofVertexId("vertex"));
 
     private final List<RowTable> rowTables;
+    private final List<Counter> counters;
 
     RandomTables(ModelBuilder builder, RandomModel model, List<Counter> counters, Field hashField) {
+        this.counters = counters;
         rowTables = RandomGlobals.declareSubset(model, "rows", 3, name -> {
             SplittableRandom random = model.createFixedRandom(name);
             return name.equals("rows0")
@@ -59,12 +61,28 @@ final class RandomTables {
     void emitRows(Vertex vertex, SplittableRandom random) {
         while (!rowTables.isEmpty() && random.nextInt(3) == 0) {
             RowTable table = selectElement(random, rowTables);
-            vertex.emitRow(
-                    table,
-                    table.columns().stream()
-                            .mapToLong(column -> createValue(column, random))
-                            .toArray());
+            vertex.emitRow(table, createRow(table, random));
         }
+    }
+
+    void writeColumns(RandomRows rows, SplittableRandom random) {
+        if (!rowTables.isEmpty()) {
+            RowTable table = selectElement(random, rowTables);
+            rows.block()
+                    .emitRows(table, rows.createColumns(table.columns().size(), values -> createRow(table, values)));
+        }
+        rows.block().addToCounter(selectElement(random, counters), rows.createColumn(values -> values.nextInt(3) - 1));
+        // The last element is null.
+        Counter[] choices = counters.toArray(new Counter[counters.size() + 1]);
+        rows.block()
+                .addToCounters(
+                        choices, rows.createColumn(values -> values.nextInt(choices.length)), random.nextInt(4) - 1);
+    }
+
+    private static long[] createRow(RowTable table, SplittableRandom random) {
+        return table.columns().stream()
+                .mapToLong(column -> createValue(column, random))
+                .toArray();
     }
 
     private static long createValue(Column column, SplittableRandom random) {

@@ -47,6 +47,9 @@ final class ApiCoverageTest {
     /** Accessors, and the definitions that engines and result writers call. */
     private static final Set<String> DEFINITIONS = Set.of(
             "Attribute",
+            "BlockProgram.adaptToFork",
+            "BlockProgram.initialize",
+            "BlockProgram.update",
             "Combiner.checkWord",
             "GroupThreshold.computeLevel",
             "GroupTrigger.checkGroup",

@@ -111,7 +111,11 @@ final class DifferentialRun implements AutoCloseable {
     private ShardProgram createProgram(ExecutorInterceptor interceptor) {
         ShardProgram program = VectorSupport.callWithWideVectors(
                 random.nextBoolean(),
-                () -> new ModelProgram(model, graph.graph().getManifest(), random.nextInt(8) == 0));
+                () -> new ModelProgram(
+                        model,
+                        graph.graph().getManifest(),
+                        random.nextInt(8) == 0,
+                        1 + random.nextInt(1 << random.nextInt(9))));
         return interceptProgram(program, interceptor);
     }
 
