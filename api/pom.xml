@@ -39,9 +39,11 @@
                 <breakBuildOnBinaryIncompatibleModifications>true</breakBuildOnBinaryIncompatibleModifications>
                 <breakBuildOnSourceIncompatibleModifications>true</breakBuildOnSourceIncompatibleModifications>
                 <excludes>
-                  <!-- Release 0.2.0 extended these types. Only ModelBuilder creates the first, and only engines implement the second. -->
+                  <!-- Later releases extended these types. Only ModelBuilder creates the first, and only engines implement the second. -->
                   <exclude>io.tickgraph.api.ModelDefinition#ModelDefinition(io.tickgraph.api.VertexProgram,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List)</exclude>
+                  <exclude>io.tickgraph.api.ModelDefinition#ModelDefinition(io.tickgraph.api.VertexProgram,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List,java.util.List,io.tickgraph.api.TickCalendar,java.util.List,java.util.List)</exclude>
                   <exclude>io.tickgraph.api.Vertex#addToGroup(io.tickgraph.api.GroupTrigger,long,io.tickgraph.api.GroupTrigger$Measure,long)</exclude>
+                  <exclude>io.tickgraph.api.Vertex#findEmptyGroup(io.tickgraph.api.Census)</exclude>
                   <exclude>io.tickgraph.api.Vertex#getActiveGroups(io.tickgraph.api.GroupTrigger)</exclude>
                   <exclude>io.tickgraph.api.Vertex#isSelected(io.tickgraph.api.Selection)</exclude>
                   <exclude>io.tickgraph.api.Vertex#wasActive(io.tickgraph.api.Trigger)</exclude>

@@ -60,4 +60,5 @@ The manifest has the labels of a category, but nothing about numbers.
 | Store the distinct values in the manifest | Rejected: existing graphs do not have them |
 | Check on submission, like vertex ids | Not built: a coordinator would scan all attributes of the graph |
 | A bit per value in an aggregate | Rejected: it is visible only in the next tick, and needs code in every update |
-| A sample per value, whose size is known in tick 0 | Chosen. Each costs one pass over the people, which I did not measure, so the first 256 are checked |
+| A sample per value, whose size is known in tick 0 | Replaced. Each costs one pass over the people and 3 words in every tick's globals, so only the first 256 were checked |
+| A census: one setup round with a bin per value, of which the globals keep only the first empty one | Chosen. One pass with a binary search per attribute, and one word per tick. It adds two methods to the API |

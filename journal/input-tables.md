@@ -38,10 +38,11 @@ would be a guess. Published tables have `mx` or `ex`, so one of them is required
 
 ## Groups that no person has
 
-The graph's schema lists labels but not the values of an integer attribute, so samples count the people in the first tick.
+The graph's schema lists labels but not the values of an integer attribute, so the people are counted before the first tick.
 Refusing every unmatched number would break a national file on a regional graph, whose results were right. Refusing only
 when nothing matches would miss one mistyped county. The run fails if a group has no person while some person has no row.
-Each sample is a pass over all people, so groups are checked singly only up to 16, the size of a file that is typed by hand.
+A sample per group cost a pass over all people each, so at first only 16 groups were checked. Now a
+[census](epidemic-corrections-0.2.0.md#filter-values-that-nobody-has) and one sample check any number in two passes.
 
 ## Stored runs
 

@@ -5,6 +5,8 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -31,6 +33,7 @@ public final class ModelBuilder {
     private final List<Trigger> triggers = new ArrayList<>();
     private final List<GroupTrigger> groupTriggers = new ArrayList<>();
     private final List<Sample> samples = new ArrayList<>();
+    private final List<Census> censuses = new ArrayList<>();
     private final List<Selection> selections = new ArrayList<>();
     private final List<RandomStream> randomStreams = new ArrayList<>();
     private final List<RowTable> rowTables = new ArrayList<>();
@@ -214,6 +217,14 @@ public final class ModelBuilder {
                 "sample", name, samples, index -> new Sample(index, name, count, predicate, key, excluded));
     }
 
+    /** Declares groups of vertices, to find an empty one with {@link Vertex#findEmptyGroup}. */
+    public Census addCensus(String name, int groupCount, BiConsumer<VertexView, IntConsumer> classifier) {
+        if (groupCount < 1) {
+            throw new InvalidInputException("Census '" + name + "' requires groupCount >= 1, found " + groupCount);
+        }
+        return registerDeclaration("census", name, censuses, index -> new Census(index, name, groupCount, classifier));
+    }
+
     public GroupTrigger addGroupTrigger(String name, GroupThreshold threshold) {
         return registerDeclaration(
                 "group trigger", name, groupTriggers, index -> new GroupTrigger(index, name, threshold));
@@ -333,6 +344,7 @@ public final class ModelBuilder {
                 List.copyOf(triggers),
                 List.copyOf(groupTriggers),
                 List.copyOf(samples),
+                List.copyOf(censuses),
                 List.copyOf(selections),
                 List.copyOf(randomStreams),
                 List.copyOf(rowTables),

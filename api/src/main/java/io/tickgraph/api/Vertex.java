@@ -114,6 +114,9 @@ public interface Vertex extends VertexState, TickView {
     /** Returns the number of vertices in {@code sample}, which is less than its count if too few match. */
     long getSampleSize(Sample sample);
 
+    /** Returns the first group of {@code census} that has no vertex, or -1 if each has one. */
+    int findEmptyGroup(Census census);
+
     /** Returns {@code drawLong(stream, 0)}. Repeated calls in one tick return the same value. */
     default long drawLong(RandomStream stream) {
         return drawLong(stream, 0);

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 
 /**
  * The global plan of a model. The globals after a tick are, in order: the counters, the aggregates of the tick, the
- * aggregates that were visible during it, the triggers as of that tick, the samples, the selections, a flag that the next tick is the first of a fork, and the {@link GroupSection}. A shard's contributions are its counter deltas, its aggregates and its {@link GroupDeltas}.
+ * aggregates that were visible during it, the triggers as of that tick, the samples, the censuses, the selections, a flag that the next tick is the first of a fork, and the {@link GroupSection}. A shard's contributions are its counter deltas, its aggregates and its {@link GroupDeltas}.
  */
 public final class DeclaredPlan implements GlobalPlan {
     private final PlanDeclarations declarations;
@@ -31,6 +31,7 @@ public final class DeclaredPlan implements GlobalPlan {
     private final int samplesOffset;
     private final int forkFlagOffset;
     private final List<SelectionState> selections;
+    private final CensusSection censuses;
     private final GroupSection groups;
     private final long[] emptyContributions;
 
@@ -40,7 +41,10 @@ public final class DeclaredPlan implements GlobalPlan {
         visibleAggregatesOffset = aggregatesOffset + declarations.aggregates().size();
         triggersOffset = visibleAggregatesOffset + declarations.aggregates().size();
         samplesOffset = triggersOffset + declarations.triggers().size() * TriggerState.WORD_COUNT;
-        int offset = samplesOffset + declarations.sampleCounts().size() * SampleSelection.WORD_COUNT;
+        censuses = new CensusSection(
+                declarations.censusGroupCounts(),
+                getSampleOffset(declarations.sampleCounts().size()));
+        int offset = censuses.offset() + censuses.groupCounts().size();
         var states = new ArrayList<SelectionState>();
         for (Selection selection : declarations.selections()) {
             states.add(new SelectionState(selection, offset));
@@ -94,6 +98,10 @@ public final class DeclaredPlan implements GlobalPlan {
         return selections;
     }
 
+    CensusSection getCensuses() {
+        return censuses;
+    }
+
     GroupSection getGroups() {
         return groups;
     }
@@ -103,16 +111,20 @@ public final class DeclaredPlan implements GlobalPlan {
     }
 
     /**
-     * Returns one shard's term of a setup round: a histogram of ranks per incomplete sample. A negative first bin defers
-     * a sample until those that it excludes are complete.
+     * Returns one shard's term of a setup round: a histogram of ranks per incomplete sample, then the bins of the
+     * censuses. A negative first bin defers a sample until those that it excludes are complete.
      */
     public long[] computeHistograms(
-            long[] globals, List<Sample> samples, int vertexCount, IntFunction<VertexView> vertices) {
+            long[] globals, ModelDefinition model, int vertexCount, IntFunction<VertexView> vertices) {
         int[] incompleteSamples = findIncompleteSamples(globals);
-        long[] histograms = new long[incompleteSamples.length * SampleSelection.BIN_COUNT];
+        int sampleBinCount = incompleteSamples.length * SampleSelection.BIN_COUNT;
+        long[] histograms = new long[sampleBinCount + censuses.countBins(globals)];
+        if (censuses.isIncomplete(globals)) {
+            CensusSection.markGroups(model.censuses(), vertexCount, vertices, histograms, sampleBinCount);
+        }
         var view = new GlobalsView(this, 0, globals, globals, false);
         for (int position = 0; position < incompleteSamples.length; position++) {
-            Sample sample = samples.get(incompleteSamples[position]);
+            Sample sample = model.samples().get(incompleteSamples[position]);
             int offset = getSampleOffset(sample.index());
             if (!sample.excluded().stream()
                     .allMatch(other -> SampleSelection.isComplete(globals, getSampleOffset(other.index())))) {
@@ -173,6 +185,7 @@ public final class DeclaredPlan implements GlobalPlan {
     @Override
     public boolean needsSetup(long[] globals) {
         return findIncompleteSamples(globals).length > 0
+                || censuses.isIncomplete(globals)
                 || (!selections.isEmpty()
                         && selections.stream().anyMatch(state -> state.findIncompleteClasses(globals).length > 0));
     }
@@ -192,6 +205,7 @@ public final class DeclaredPlan implements GlobalPlan {
             }
             firstBin += SampleSelection.BIN_COUNT;
         }
+        firstBin = censuses.applyRound(next, sums, firstBin);
         for (SelectionState state : selections) {
             firstBin = state.applyRound(next, sums, firstBin);
         }

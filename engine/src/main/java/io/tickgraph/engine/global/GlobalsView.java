@@ -2,6 +2,7 @@ package io.tickgraph.engine.global;
 
 import io.tickgraph.api.ActiveGroups;
 import io.tickgraph.api.Aggregate;
+import io.tickgraph.api.Census;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.Sample;
 import io.tickgraph.api.TickView;
@@ -50,6 +51,10 @@ public record GlobalsView(DeclaredPlan plan, int tick, long[] globals, long[] pr
 
     public long getSampleSize(Sample sample) {
         return SampleSelection.getSelectedCount(globals, plan.getSampleOffset(sample.index()));
+    }
+
+    public int findEmptyGroup(Census census) {
+        return plan.getCensuses().findEmptyGroup(globals, census);
     }
 
     public boolean isInSample(Sample sample, VertexView vertex) {

@@ -1,6 +1,7 @@
 package io.tickgraph.engine.global;
 
 import io.tickgraph.api.Aggregate;
+import io.tickgraph.api.Census;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.GroupThreshold;
 import io.tickgraph.api.GroupTrigger;
@@ -28,7 +29,8 @@ record PlanDeclarations(
         List<Trigger> triggers,
         List<Long> sampleCounts,
         List<GroupTrigger> groupTriggers,
-        List<Selection> selections) {
+        List<Selection> selections,
+        List<Integer> censusGroupCounts) {
     private static final int FORMAT_VERSION = 1;
 
     static PlanDeclarations extractFrom(ModelDefinition model) {
@@ -38,7 +40,8 @@ record PlanDeclarations(
                 model.triggers(),
                 model.samples().stream().map(Sample::count).toList(),
                 model.groupTriggers(),
-                model.selections());
+                model.selections(),
+                model.censuses().stream().map(Census::groupCount).toList());
     }
 
     static PlanDeclarations decodeDeclarations(byte[] encoded) {
@@ -66,7 +69,8 @@ record PlanDeclarations(
                         ? selections
                         : selections.stream()
                                 .map(selection -> readCountsByTick(input, selection))
-                                .toList());
+                                .toList(),
+                input.getRemainingBytes() == 0 ? List.of() : input.readList(_ -> input.readCount()));
     }
 
     byte[] encodeDeclarations() {
@@ -87,10 +91,14 @@ record PlanDeclarations(
         output.writeList(sampleCounts, output::writeVarint);
         output.writeList(groupTriggers, trigger -> writeGroupTrigger(output, trigger));
         output.writeList(selections, selection -> writeSelection(output, selection));
-        // With constant quotas, the bytes are those that release 0.2.0 stored.
-        if (selections.stream()
-                .anyMatch(selection -> !selection.quota().countsByTick().isEmpty())) {
+        // With constant quotas and no census, the bytes are those that release 0.2.0 stored.
+        if (!censusGroupCounts.isEmpty()
+                || selections.stream()
+                        .anyMatch(selection -> !selection.quota().countsByTick().isEmpty())) {
             selections.forEach(selection -> writeCountsByTick(output, selection.quota()));
+        }
+        if (!censusGroupCounts.isEmpty()) {
+            output.writeList(censusGroupCounts, groupCount -> output.writeVarint(groupCount));
         }
         return output.copyBytes();
     }

@@ -87,8 +87,8 @@ final class ColumnarExecutor implements ShardExecutor {
     @Override
     public long[] computeSetup(long[] globals) {
         return accessState(() -> LongStream.concat(
-                        Arrays.stream(updater.runSetupRound(vertices ->
-                                plan.computeHistograms(globals, model.samples(), graph.getVertexCount(), vertices))),
+                        Arrays.stream(updater.runSetupRound(
+                                vertices -> plan.computeHistograms(globals, model, graph.getVertexCount(), vertices))),
                         updater.computeSelectionTerms(globals, getLastTick()))
                 .toArray());
     }

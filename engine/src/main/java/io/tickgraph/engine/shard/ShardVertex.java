@@ -2,6 +2,7 @@ package io.tickgraph.engine.shard;
 
 import io.tickgraph.api.ActiveGroups;
 import io.tickgraph.api.Aggregate;
+import io.tickgraph.api.Census;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.Edge;
 import io.tickgraph.api.Field;
@@ -469,6 +470,11 @@ final class ShardVertex implements Vertex {
     @Override
     public boolean isInSample(Sample sample) {
         return view.isInSample(sample, this);
+    }
+
+    @Override
+    public int findEmptyGroup(Census census) {
+        return view.findEmptyGroup(census);
     }
 
     @Override

@@ -177,7 +177,7 @@ final class VertexUpdater {
         try {
             return round.apply(cursor::moveToVertex);
         } catch (Throwable failure) {
-            throw wrapFailure("in a sample predicate", failure);
+            throw wrapFailure("in a sample predicate or a census classifier", failure);
         }
     }
 

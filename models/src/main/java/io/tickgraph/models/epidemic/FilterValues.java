@@ -1,8 +1,8 @@
 package io.tickgraph.models.epidemic;
 
-import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.Census;
+import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.Parameter;
-import io.tickgraph.api.Sample;
 import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.api.Vertex;
@@ -11,26 +11,23 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
  * Fails a new run in its first tick if no person has a number or range that a filter names. A label is validated
- * against the graph's schema instead. Each value has a sample, whose size is the number of matching people.
+ * against the graph's schema instead. Each value is a group of one census.
+ *
+ * @param checks each throws for every person or for none
  */
-record FilterValues(List<Check> checks) {
-    /** Each sample costs one pass over all people before the first tick. */
-    private static final int MAX_CHECK_COUNT = 256;
-
-    /** {@code isSatisfied} has the same result for every person. */
-    record Check(Predicate<Vertex> isSatisfied, String message) {
-        Check(Predicate<Vertex> isSatisfied, Parameter source, String cause) {
-            this(isSatisfied, String.valueOf(source.createError(cause).getMessage()));
+record FilterValues(List<Consumer<Vertex>> checks) {
+    /** One element of a condition's list, or its only value or range. */
+    private record Value(Parameter parameter, VertexAttribute attribute) {
+        String describeCondition() {
+            return attribute.name()
+                    + (parameter.getKind() == Parameter.Kind.TABLE ? " in this range" : " = " + parameter.asLong());
         }
     }
-
-    /** One element of a condition's list, or its only value or range. */
-    private record Value(Parameter parameter, VertexAttribute attribute) {}
 
     static FilterValues declareChecks(Configuration configuration) {
         Stage stage = configuration.stage();
@@ -41,23 +38,35 @@ record FilterValues(List<Check> checks) {
         if (stage.parent() != null) {
             values.keySet().removeAll(mapValues(stage.parent()).keySet());
         }
-        var checks = new ArrayList<Check>();
-        values.values().stream().limit(MAX_CHECK_COUNT).forEach(value -> {
-            var filter = new PersonFilter(new PersonFilter.Condition[] {
-                PersonFilter.Condition.parseCondition(value.parameter, value.attribute)
-            });
-            String description = value.parameter.getKind() == Parameter.Kind.TABLE
-                    ? "in this range"
-                    : "= " + value.parameter.asLong();
-            Sample matchingPeople =
-                    configuration.builder().addSample("filter_values." + checks.size(), Long.MAX_VALUE, filter);
-            checks.add(new Check(
-                    person -> person.getSampleSize(matchingPeople) > 0,
-                    value.parameter,
-                    "no person has " + value.attribute.name() + " " + description));
-        });
+        var checks = new ArrayList<Consumer<Vertex>>();
+        if (!values.isEmpty()) {
+            checks.add(declareValueCheck(configuration.builder(), List.copyOf(values.values())));
+        }
         checks.addAll(SeriesGroups.declareChecks(configuration));
         return new FilterValues(List.copyOf(checks));
+    }
+
+    private static Consumer<Vertex> declareValueCheck(ModelBuilder builder, List<Value> values) {
+        List<PersonFilter.Condition> conditions = values.stream()
+                .map(value -> PersonFilter.Condition.parseCondition(value.parameter, value.attribute))
+                .toList();
+        ConditionIndex[] indexes = values.stream()
+                .map(Value::attribute)
+                .distinct()
+                .map(attribute -> ConditionIndex.buildIndex(attribute, conditions))
+                .toArray(ConditionIndex[]::new);
+        Census census = builder.addCensus("filter_values", values.size(), (person, groups) -> {
+            for (ConditionIndex index : indexes) {
+                index.findMatches(person, groups);
+            }
+        });
+        return person -> {
+            int index = person.findEmptyGroup(census);
+            if (index >= 0) {
+                Value value = values.get(index);
+                throw value.parameter.createError("no person has " + value.describeCondition());
+            }
+        };
     }
 
     /** Returns the distinct values by a description. It omits the current age, which a person may reach later. */
@@ -90,10 +99,8 @@ record FilterValues(List<Check> checks) {
     }
 
     void checkValues(Vertex person) {
-        for (Check check : checks) {
-            if (!check.isSatisfied.test(person)) {
-                throw new InvalidInputException(check.message);
-            }
+        for (Consumer<Vertex> check : checks) {
+            check.accept(person);
         }
     }
 }

@@ -32,7 +32,7 @@ record PersonFilter(Condition[] conditions) implements Predicate<VertexView> {
                     condition.get("max").asDoubleIn(min, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY));
         }
 
-        private boolean matchesPerson(VertexView person) {
+        boolean matchesPerson(VertexView person) {
             return values == null
                     ? isInRange(CurrentAge.getDouble(person, attribute))
                     : containsInteger(CurrentAge.getLong(person, attribute));

@@ -1,14 +1,17 @@
 package io.tickgraph.models.epidemic;
 
+import io.tickgraph.api.Census;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.Sample;
 import io.tickgraph.api.ValueType;
+import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexAttribute;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -16,13 +19,10 @@ import java.util.stream.Collectors;
  * graph or fewer, but a group without people beside people without a group indicates a wrong number.
  */
 final class SeriesGroups {
-    /** Each sample costs one pass over all people, so of a series with more groups, only the union is checked. */
-    private static final int MAX_CHECKED_GROUP_COUNT = 16;
-
     private SeriesGroups() {}
 
     /** Omits the series that a fork's parent has too. */
-    static List<FilterValues.Check> declareChecks(Configuration configuration) {
+    static List<Consumer<Vertex>> declareChecks(Configuration configuration) {
         Stage parent = configuration.stage().parent();
         Set<String> inheritedSeries = parent == null
                 ? Set.of()
@@ -30,7 +30,7 @@ final class SeriesGroups {
                         .map(SeriesGroups::describeSeries)
                         .collect(Collectors.toSet());
         List<Parameter> tables = configuration.stage().model().get("schedules").asList();
-        var checks = new ArrayList<FilterValues.Check>();
+        var checks = new ArrayList<Consumer<Vertex>>();
         for (int index = 0; index < tables.size(); index++) {
             Parameter table = tables.get(index);
             Series series = Schedule.parseSchedule(configuration, table).series();
@@ -39,7 +39,7 @@ final class SeriesGroups {
                     && attribute != null
                     && attribute.type() == ValueType.INTEGER
                     && !inheritedSeries.contains(describeSeries(table))) {
-                checks.addAll(declareGroupChecks(
+                checks.add(declareGroupCheck(
                         configuration.builder(),
                         "schedules." + index,
                         table.get("series"),
@@ -54,25 +54,28 @@ final class SeriesGroups {
         return table.getKeys().contains("series") ? Parameters.describeKeys(table, "series", "by") : "";
     }
 
-    private static List<FilterValues.Check> declareGroupChecks(
+    private static Consumer<Vertex> declareGroupCheck(
             ModelBuilder builder, String name, Parameter source, VertexAttribute attribute, long[] groups) {
         Sample coveredPeople = builder.addSample(
                 name, Long.MAX_VALUE, person -> Arrays.binarySearch(groups, person.getLong(attribute)) >= 0);
-        var checks = new ArrayList<FilterValues.Check>();
-        checks.add(new FilterValues.Check(
-                person -> person.getSampleSize(coveredPeople) > 0,
-                source,
-                "no person has any " + attribute.name() + " of the series, such as " + groups[0]));
+        Census census = builder.addCensus(name, groups.length, (person, consumer) -> {
+            int index = Arrays.binarySearch(groups, person.getLong(attribute));
+            if (index >= 0) {
+                consumer.accept(index);
+            }
+        });
         long personCount = builder.getGraph().vertexCount();
-        for (long group : groups.length <= MAX_CHECKED_GROUP_COUNT ? groups : new long[0]) {
-            Sample members =
-                    builder.addSample(name + "." + group, Long.MAX_VALUE, person -> person.getLong(attribute) == group);
-            checks.add(new FilterValues.Check(
-                    person -> person.getSampleSize(members) > 0 || person.getSampleSize(coveredPeople) == personCount,
-                    source,
-                    "no person has " + attribute.name() + " = " + group
-                            + ", and some people have no row. Correct or remove the rows of that group."));
-        }
-        return checks;
+        return person -> {
+            long coveredCount = person.getSampleSize(coveredPeople);
+            if (coveredCount == 0) {
+                throw source.createError(
+                        "no person has any " + attribute.name() + " of the series, such as " + groups[0]);
+            }
+            int index = person.findEmptyGroup(census);
+            if (index >= 0 && coveredCount < personCount) {
+                throw source.createError("no person has " + attribute.name() + " = " + groups[index]
+                        + ", and some people have no row. Correct or remove the rows of that group.");
+            }
+        };
     }
 }

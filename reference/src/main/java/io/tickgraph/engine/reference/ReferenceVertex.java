@@ -2,6 +2,7 @@ package io.tickgraph.engine.reference;
 
 import io.tickgraph.api.ActiveGroups;
 import io.tickgraph.api.Aggregate;
+import io.tickgraph.api.Census;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.Edge;
 import io.tickgraph.api.Field;
@@ -242,6 +243,11 @@ final class ReferenceVertex extends GraphCursor implements Vertex {
     @Override
     public boolean isInSample(Sample sample) {
         return state.samples()[sample.index()].containsVertex(sample, this);
+    }
+
+    @Override
+    public int findEmptyGroup(Census census) {
+        return state.firstEmptyGroups()[census.index()];
     }
 
     @Override

@@ -1,14 +1,17 @@
 package io.tickgraph.engine.reference;
 
+import io.tickgraph.api.Census;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.api.ModelDefinition;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The complete state of a run. Each array of columns, channels or samples is indexed by the model's handles.
+ * The complete state of a run. Each array of columns, channels, samples or empty groups is indexed by the model's handles.
  *
  * @param wakeRequests for even and odd ticks, a flag for each vertex that called {@code stayActive} in the tick before
  */
@@ -20,7 +23,8 @@ record RunState(
         BitsColumn[] timers,
         byte[][] wakeRequests,
         Channel[] channels,
-        SampleCutoff[] samples) {
+        SampleCutoff[] samples,
+        int[] firstEmptyGroups) {
 
     /** Creates the state before tick 0, or that of a fork, which takes over the storage of {@code parent}. */
     static RunState createState(
@@ -52,7 +56,26 @@ record RunState(
                 samples, index -> SampleCutoff.computeCutoff(model.samples().get(index), samples, graph, ranges));
         Globals globals = parent != null ? parent.globals.createFork(model) : new Globals(model, -1);
         byte[][] wakeRequests = parent != null ? parent.wakeRequests : new byte[2][vertexCount];
-        return new RunState(graph, model, globals, fields, timers, wakeRequests, channels, samples);
+        int[] firstEmptyGroups = model.censuses().stream()
+                .mapToInt(census -> findEmptyGroup(census, graph))
+                .toArray();
+        return new RunState(graph, model, globals, fields, timers, wakeRequests, channels, samples, firstEmptyGroups);
+    }
+
+    private static int findEmptyGroup(Census census, FlatGraph graph) {
+        var occupiedGroups = new BitSet();
+        IntConsumer markGroup = group -> occupiedGroups.set(Objects.checkIndex(group, census.groupCount()));
+        var cursor = new GraphCursor(graph);
+        for (int vertex = 0; vertex < graph.getVertexCount(); vertex++) {
+            cursor.selectVertex(vertex);
+            try {
+                census.classifier().accept(cursor, markGroup);
+            } catch (Throwable cause) {
+                throw ModelFailureException.wrapFailure(0, cursor.getId(), cause);
+            }
+        }
+        int group = occupiedGroups.nextClearBit(0);
+        return group < census.groupCount() ? group : -1;
     }
 
     /** Returns the term of one field of one vertex in the state digest. */
