@@ -41,7 +41,7 @@ final class ReferenceEquivalenceTest {
     Path directory;
 
     static IntStream generateSeeds() {
-        return selectSeeds(20);
+        return selectSeeds(25);
     }
 
     static IntStream generateRandomModelSeeds() {
