@@ -54,6 +54,6 @@ final class HistoryRestoration {
 
     private static boolean hasFailedTwice(RunRecord recomputation) {
         return recomputation.lifecycle().hasFailure()
-                && recomputation.submission().recomputation().orElseThrow().isRetry();
+                && recomputation.submission().isRetry();
     }
 }

@@ -71,6 +71,11 @@ public record Submission(
         return recomputation.isPresent() && recomputation.get().goal() == goal;
     }
 
+    /** Returns whether this is the second attempt of a recomputation. A failed first attempt is about to be replaced. */
+    public boolean isRetry() {
+        return recomputation.isPresent() && recomputation.get().isRetry();
+    }
+
     Submission withReplicaCount(int value) {
         return new Submission(requestId, epochMillis, spec, value, recomputation, labels, admission);
     }

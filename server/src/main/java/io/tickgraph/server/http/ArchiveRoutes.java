@@ -61,6 +61,7 @@ final class ArchiveRoutes {
         boolean isNew = started.sequence() > state.sequence();
         String missingReason = snapshot == null ? "" : describeMissing(snapshot.shards());
         return findRecomputation(started, run, tick)
+                .filter(internal -> !internal.lifecycle().hasFailure()) // A retry will replace it.
                 .map(RunViews.createRunDescriber(cluster, started))
                 .map(internal -> createPending(
                         tick,
@@ -112,7 +113,7 @@ final class ArchiveRoutes {
     }
 
     private static void checkNotFailed(RunRecord recomputation) {
-        if (recomputation.lifecycle().hasFailure()) {
+        if (recomputation.lifecycle().hasFailure() && recomputation.submission().isRetry()) {
             throw new InternalServerErrorResponse(
                     "Cannot recompute tick " + recomputation.getSpec().finalTick() + ": "
                             + recomputation.lifecycle().getReason());

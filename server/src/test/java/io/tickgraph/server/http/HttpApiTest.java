@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -130,6 +131,44 @@ class HttpApiTest {
         assertTrue(api.assertStatus(200, "GET", run + "/events").isArray());
         api.waitUntil(
                 "POST", run + "/snapshots/5", snapshot -> snapshot.path("ready").asBoolean());
+    }
+
+    @Test
+    void exportAwaitsRetryOfFailedRecomputation() throws Exception {
+        String snapshot = completeRun("retried") + "/snapshots/5";
+        waitUntilStored("retried");
+        api.getCommitLog().setInterceptor(HttpApiTest::failRunAndDropComparison);
+        try {
+            api.assertStatus(200, "POST", snapshot);
+            api.waitUntil(
+                    "GET",
+                    "/health/ready",
+                    _ -> api.getCommitLog().getLocalState().runs().stream()
+                            .anyMatch(run -> run.lifecycle().failure().equals("killed")));
+            JsonNode status = api.assertStatus(200, "POST", snapshot);
+            assertFalse(status.path("ready").asBoolean());
+            assertEquals("", status.path("reason").asText());
+        } finally {
+            api.getCommitLog().setInterceptor(UnaryOperator.identity());
+        }
+        api.waitUntil("POST", snapshot, status -> status.path("ready").asBoolean());
+    }
+
+    /** A retry starts only after the ticks of the failed attempt have been compared with the stored ones. */
+    private static Command failRunAndDropComparison(Command command) {
+        return switch (command) {
+            case Command.CompareTicks _ -> new Command.Batch(List.of());
+            case Command.UpdateRun update ->
+                new Command.UpdateRun(
+                        update.runId(),
+                        update.epoch(),
+                        update.sequence(),
+                        update.changes().stream()
+                                .map(change ->
+                                        change instanceof RunChange.Complete ? new RunChange.Fail("killed") : change)
+                                .toList());
+            default -> command;
+        };
     }
 
     @Test

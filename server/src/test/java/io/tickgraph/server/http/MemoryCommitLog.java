@@ -7,14 +7,16 @@ import io.tickgraph.protocol.state.Command;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
-/** A commit log with one member, whose quorum a test can withdraw. */
+/** A commit log with one member, in which a test can withdraw the quorum or replace commands. */
 final class MemoryCommitLog implements CommitLog<ClusterState, Command> {
     private final ClusterStateMachine stateMachine = new ClusterStateMachine();
     private final Executor eventLoop;
     private volatile ClusterState state = ClusterState.INITIAL;
     private Runnable listener = () -> {};
     private volatile boolean hasQuorum = true;
+    private volatile UnaryOperator<Command> interceptor = UnaryOperator.identity();
 
     MemoryCommitLog(Executor eventLoop) {
         this.eventLoop = eventLoop;
@@ -22,6 +24,10 @@ final class MemoryCommitLog implements CommitLog<ClusterState, Command> {
 
     void setQuorum(boolean isPresent) {
         hasQuorum = isPresent;
+    }
+
+    void setInterceptor(UnaryOperator<Command> newInterceptor) {
+        interceptor = newInterceptor;
     }
 
     @Override
@@ -38,7 +44,7 @@ final class MemoryCommitLog implements CommitLog<ClusterState, Command> {
     public void propose(Command command, Consumer<Optional<ClusterState>> callback) {
         eventLoop.execute(() -> {
             if (hasQuorum) {
-                state = stateMachine.apply(state, command);
+                state = stateMachine.apply(state, interceptor.apply(command));
                 listener.run();
             }
             readLinearizable(callback);
