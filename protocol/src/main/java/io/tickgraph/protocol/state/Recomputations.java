@@ -154,7 +154,9 @@ final class Recomputations {
             return marked; // The target can continue, and nothing contradicts its ticks.
         }
         RunRecord markedTarget = target.withLifecycle(lifecycle);
-        return lifecycle.phase().isTerminal() && !target.isInternal()
+        // A run that has ended is live until it has stored its final state, which it cannot do without its recovery.
+        boolean isBlocked = isRequired && lifecycle.isLive() && !state.isBeforeVersionThree();
+        return lifecycle.phase().isTerminal() && !target.isInternal() && !isBlocked
                 ? SuspectTick.markRelatives(marked.putRun(markedTarget), markedTarget)
                 : applyRetirement(
                         marked.putRun(RunUpdates.retireRun(target, lifecycle.withFailure(reason))), target.id());

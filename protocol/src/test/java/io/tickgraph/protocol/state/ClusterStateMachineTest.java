@@ -195,6 +195,27 @@ class ClusterStateMachineTest {
     }
 
     @Test
+    void failedRecoveryRetiresCompletedTarget() {
+        fixture.updateRun(runId, createCommit(0, FINAL_TICK), new RunChange.Complete());
+        failRecomputationTwice(new Submission.Recomputation(runId, Submission.Goal.RECOVERY, 0));
+        assertLifecycle(RunState.COMPLETED, OptionalInt.empty());
+        assertTrue(fixture.state.isSettled(getRun()));
+        assertEquals("killed", getRun().lifecycle().getReason());
+    }
+
+    @Test
+    void mismatchingRecoveryRetiresCancelledTarget() {
+        fixture.updateRun(runId, createCommit(0, 8));
+        fixture.applyCommand(new Command.CancelRun(runId));
+        fixture.applyCommand(
+                new Command.Recompute(new Submission.Recomputation(runId, Submission.Goal.RECOVERY, 0), 5));
+        fixture.finishRecomputation(runId, 3);
+        fixture.finishRecomputation(runId, 3);
+        assertLifecycle(RunState.CANCELLED, OptionalInt.of(3));
+        assertTrue(fixture.state.isSettled(getRun()));
+    }
+
+    @Test
     void failedRecomputationFailsTheForkThatAwaitsIt() {
         fixture.updateRun(runId, createCommit(0, 8));
         long forkId = forkRun(runId, 5);
