@@ -3,6 +3,8 @@ package io.tickgraph.engine.randommodel;
 import static io.tickgraph.engine.randommodel.RandomModel.selectElement;
 import static io.tickgraph.engine.randommodel.RandomModel.selectInt;
 
+import io.tickgraph.api.Census;
+import io.tickgraph.api.Counter;
 import io.tickgraph.api.Field;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.Quota;
@@ -20,11 +22,13 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** The samples and selections of a {@link RandomModel}. */
+/** The samples, censuses and selections of a {@link RandomModel}. */
 final class RandomSubsets {
     private final VertexAttribute age;
     private final int vertexCount;
     private final List<Sample> samples = new ArrayList<>();
+    private final List<Census> censuses = new ArrayList<>();
+    private final Counter emptyGroups;
     private final List<Selection> selections;
 
     RandomSubsets(ModelBuilder builder, RandomModel model, RandomGlobals globals, Field hashField) {
@@ -34,6 +38,15 @@ final class RandomSubsets {
         SplittableRandom options = model.createOptionRandom("samples");
         for (int count = options.nextInt(4); count > 0; count--) {
             samples.add(declareSample(builder, "sample" + count, order, options));
+        }
+        emptyGroups = builder.addCounter("empty groups");
+        SplittableRandom censusOptions = model.createOptionRandom("censuses");
+        for (int count = censusOptions.nextInt(3); count > 0; count--) {
+            int groupCount = selectInt(censusOptions, 1, 5, 1 + vertexCount / 4, 2 * vertexCount);
+            censuses.add(builder.addCensus("census" + count, groupCount, (vertex, groups) -> {
+                groups.accept(Math.floorMod(vertex.getId(), groupCount));
+                groups.accept(Math.floorMod(vertex.getLong(age), groupCount));
+            }));
         }
         // A selection disables early updates, so most models have none.
         boolean hasSelections = model.createFixedRandom("selections").nextInt(3) == 0;
@@ -93,6 +106,7 @@ final class RandomSubsets {
 
     void readMemberships(Vertex vertex, InputHash inputs) {
         samples.forEach(sample -> inputs.addBoolean(vertex.isInSample(sample)).addLong(vertex.getSampleSize(sample)));
+        censuses.forEach(census -> vertex.addToCounter(emptyGroups, vertex.findEmptyGroup(census)));
         selections.forEach(selection -> inputs.addBoolean(vertex.isSelected(selection)));
     }
 }
