@@ -44,3 +44,7 @@ The worker could have promised that early batches are final, but takeovers and d
 more place. Instead the call is a hint: the tick compares the bytes with its inbox, and on a mismatch toggles the changed
 groups back and rebuilds the inbox. Only starts and stops of repeating broadcasts are delivered early, since their record of
 changes already is an undo log.
+
+Early batches were deleted later; f3bb50f is the last commit that has them. They moved work out of the median worker's critical
+path, but the tick waits for the slowest worker, which has no idle time (27.1 ms became 27.9; `tick-tasks.md`). Their revert
+path also forced every remote change through two checksummed lists before it reached the inbox.

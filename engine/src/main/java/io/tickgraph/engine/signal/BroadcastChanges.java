@@ -4,8 +4,6 @@ import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.IndexList;
-import java.util.List;
-import java.util.Objects;
 
 /**
  * The broadcasts to remove from an inbox and to add to it, so that it has those of the next tick. If more change than a
@@ -22,17 +20,11 @@ final class BroadcastChanges {
     /** One more than the number of changes that may still be recorded; not positive if the record is incomplete. */
     private final CheckedLong capacity;
 
-    // The number of entries of each list that an inbox already reflects.
-    private final CheckedLong appliedRemovalCount;
-    private final CheckedLong appliedAdditionCount;
-
     /** Creates an incomplete record of incoming groups if {@code remote}, otherwise of vertices. */
     BroadcastChanges(SignalType type, boolean remote, CheckedParts parts) {
         this.remote = remote;
         removed = parts.addPart(new SourceList(type.getPayloadWordCount()));
         added = parts.addPart(new SourceList(type.getPayloadWordCount()));
-        appliedRemovalCount = parts.addPart(new CheckedLong());
-        appliedAdditionCount = parts.addPart(new CheckedLong());
         capacity = parts.addPart(new CheckedLong());
     }
 
@@ -40,8 +32,6 @@ final class BroadcastChanges {
     void startRecording(long maxChangeCount) {
         removed.clear();
         added.clear();
-        appliedRemovalCount.set(0);
-        appliedAdditionCount.set(0);
         capacity.set(maxChangeCount + 1);
     }
 
@@ -75,46 +65,21 @@ final class BroadcastChanges {
         }
     }
 
-    /** Applies the changes of a complete record that no earlier call has applied. */
+    /** Applies the changes of a complete record. */
     void applyTo(Inbox inbox, Workspace workspace) {
-        long changeCount = getChangeCount() - appliedRemovalCount.get() - appliedAdditionCount.get();
+        long changeCount = getChangeCount();
         inbox.counts.prefetchIfDense(changeCount * (remote ? 1 : Long.BYTES));
-        applyList(removed, appliedRemovalCount, -1, inbox, workspace);
-        applyList(added, appliedAdditionCount, 1, inbox, workspace);
+        applyList(removed, -1, inbox, workspace);
+        applyList(added, 1, inbox, workspace);
     }
 
-    long getChangeCount() {
+    private long getChangeCount() {
         return (long) removed.getSize() + added.getSize();
     }
 
-    /** Undoes the changes of a complete record in {@code broadcasts}, and returns the change of their number. */
-    int revertChanges(Broadcasts broadcasts) {
-        for (SourceList list : List.of(removed, added)) {
-            list.verifyChecksum();
-            for (int index = 0; index < list.getSize(); index++) {
-                broadcasts.sources().toggle(list.getSources().getValues()[index]);
-            }
-        }
-        CheckedArray[] payloads = broadcasts.payloads();
-        long[] words = removed.getWords();
-        for (int index = removed.getSize() * payloads.length - 1; index >= 0; index--) {
-            CheckedArray values = payloads[index % payloads.length];
-            values.ensureAllocated();
-            values.set(removed.getSources().getValues()[index / payloads.length], words[index]);
-        }
-        return removed.getSize() - added.getSize();
-    }
-
-    private void applyList(SourceList list, CheckedLong appliedCount, int sign, Inbox inbox, Workspace workspace) {
-        int start = (int) appliedCount.get();
-        if (start == list.getSize()) {
-            return;
-        }
+    private void applyList(SourceList list, int sign, Inbox inbox, Workspace workspace) {
         list.verifyChecksum();
-        appliedCount.set(list.getSize());
-        for (int first = Objects.checkIndex(start, list.getSize());
-                first < list.getSize();
-                first += workspace.edges.rowCount) {
+        for (int first = 0; first < list.getSize(); first += workspace.edges.rowCount) {
             workspace.edges.selectSources(remote, list, first);
             inbox.deliverRows(sign, workspace);
         }

@@ -67,22 +67,13 @@ final class RemoteRepeats {
      */
     void applySections(BroadcastChanges changes, Workspace workspace) {
         if (!continuedShards.isEmpty() || getGroupCount() != 0) {
-            applyPartialSections(changes, workspace);
+            applyListedGroups(changes, workspace);
             listDiscontinuedGroups(workspace.boundaryEntries, workspace.sources);
             toggleGroups(workspace.boundaryEntries, changes, workspace);
         }
     }
 
-    /** Discards the sections of the current tick. {@code changes} must have the effect of those that were applied. */
-    void revertSections(BroadcastChanges changes) {
-        groupCount.add(changes.revertChanges(broadcasts));
-        continuedShards.clear();
-        toggles.clear();
-        starts.clear();
-    }
-
-    /** Like {@link #applySections}, while more sections may arrive. */
-    void applyPartialSections(BroadcastChanges changes, Workspace workspace) {
+    private void applyListedGroups(BroadcastChanges changes, Workspace workspace) {
         groups.prefetchIfDense(toggles.getSize() + starts.getSize());
         toggleGroups(toggles.getSources(), changes, workspace);
         toggles.clear();

@@ -4,7 +4,6 @@ import io.tickgraph.api.Edge;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
 import io.tickgraph.engine.BatchSet;
-import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.IndexSet;
@@ -23,7 +22,6 @@ public final class ShardSignals {
     private final int shardCount;
     private final OutEdgeList outEdges;
     private final SignalChannel[] channels;
-    private final EarlyBatches earlyBatches;
 
     public ShardSignals(SignalProgram program, ShardTopology topology, ShardState state, NativeArena arena) {
         shardCount = topology.getGraph().getShardCount();
@@ -32,8 +30,6 @@ public final class ShardSignals {
         channels = program.getPlans().stream()
                 .map(plan -> new SignalChannel(plan, incomingEdges, outEdges, state, arena))
                 .toArray(SignalChannel[]::new);
-        earlyBatches = new EarlyBatches(shardCount);
-        state.addCheckedState("early batches", earlyBatches);
     }
 
     public Inbox getInbox(SignalType type) {
@@ -76,22 +72,8 @@ public final class ShardSignals {
         }
     }
 
-    /** See {@link io.tickgraph.engine.ShardExecutor#prepareBatches}. */
-    public void prepareBatches(BatchSet arrived) {
-        Workspace workspace = Workspace.getCurrent();
-        try {
-            for (int source = 0; source < shardCount; source++) {
-                if (arrived.getSizeBytes(source) > 0 && earlyBatches.getPrefixBytes(source) == 0) {
-                    earlyBatches.addPrefix(arrived, source, readEarlySections(arrived, source, workspace));
-                }
-            }
-            for (SignalChannel channel : channels) {
-                channel.applyEarlySections(workspace);
-            }
-        } catch (IllegalArgumentException | IndexOutOfBoundsException | ModelException _) {
-            revertEarlyBatches(); // The failure recurs if the tick's inbox has the same batches.
-        }
-    }
+    /** Has no effect, and no caller outside the executor. It is deleted with that call. */
+    public void prepareBatches(BatchSet arrived) {}
 
     /** Lets model code run on this thread. Discards its calls since the last {@link #finishTick}. */
     public void beginTick() {
@@ -114,7 +96,6 @@ public final class ShardSignals {
 
     /** Must precede {@link #receiveSignals} if the shard has slept since its last tick. */
     public void skipTicks() {
-        revertEarlyBatches();
         for (SignalChannel channel : channels) {
             channel.skipTicks(Workspace.getCurrent());
         }
@@ -126,9 +107,6 @@ public final class ShardSignals {
      * @param startsFork whether the wake flags that were set since {@link #beginTick} apply to this delivery
      */
     public long receiveSignals(TickView sendingTick, BatchSet batches, boolean startsFork) {
-        if (startsFork || !earlyBatches.arePrefixesOf(batches)) {
-            revertEarlyBatches();
-        }
         Workspace workspace = Workspace.getCurrent();
         for (SignalChannel channel : channels) {
             channel.resumeTick(workspace);
@@ -138,7 +116,6 @@ public final class ShardSignals {
             channel.startDelivery(sendingTick, workspace);
         }
         deliverBatches(batches, workspace);
-        earlyBatches.clear();
         long appliedCount = 0;
         for (SignalChannel channel : channels) {
             appliedCount += channel.finishDelivery(workspace);
@@ -210,7 +187,6 @@ public final class ShardSignals {
 
     /** Writes the state that is not in columns. */
     public void writeState(ByteWriter output) {
-        revertEarlyBatches();
         output.writeVarint(channels.length);
         for (SignalChannel channel : channels) {
             channel.writeState(output, Workspace.getCurrent());
@@ -225,37 +201,11 @@ public final class ShardSignals {
         }
     }
 
-    /** Reads the sections of a batch up to the first that must wait for its tick, and returns their size. */
-    private int readEarlySections(BatchSet batches, int sourceShard, Workspace workspace) {
-        var input = new ByteReader(batches.data(), batches.offsets()[sourceShard], batches.offsets()[sourceShard + 1]);
-        int remainingBytes = input.getRemainingBytes();
-        for (int previousRank = -1; remainingBytes > 0; ) {
-            int header = input.readCount(channels.length * SectionKind.CODE_COUNT - 1);
-            SignalChannel channel = channels[header / SectionKind.CODE_COUNT];
-            // Only a malformed batch repeats a type and role. Its groups would not be ascending.
-            int rank = header - header % SectionKind.CODE_COUNT % SectionKind.ENCODING_COUNT;
-            if (rank <= previousRank || !channel.acceptsEarlySection(header % SectionKind.CODE_COUNT)) {
-                break;
-            }
-            previousRank = rank;
-            channel.deliverSection(header % SectionKind.CODE_COUNT, input, sourceShard, workspace);
-            remainingBytes = input.getRemainingBytes();
-        }
-        return batches.getSizeBytes(sourceShard) - remainingBytes;
-    }
-
-    private void revertEarlyBatches() {
-        for (SignalChannel channel : channels) {
-            channel.revertEarlySections();
-        }
-        earlyBatches.clear();
-    }
-
     private void deliverBatches(BatchSet batches, Workspace workspace) {
         int[] offsets = batches.offsets();
         SignalChannel lastChannel = null;
         for (int sourceShard = 0; sourceShard < shardCount; sourceShard++) {
-            int start = offsets[sourceShard] + earlyBatches.getPrefixBytes(sourceShard);
+            int start = offsets[sourceShard];
             if (start == offsets[sourceShard + 1]) {
                 continue;
             }

@@ -130,30 +130,6 @@ final class SignalChannel {
         sections.flushSections(workspace);
     }
 
-    /** Returns whether a section can be delivered before its tick. It must change repeating broadcasts only. */
-    boolean acceptsEarlySection(int code) {
-        int role = code / SectionKind.ENCODING_COUNT;
-        return phase.get() == APPLYING_CHANGES && (role == SectionKind.START || role == SectionKind.TOGGLE);
-    }
-
-    void applyEarlySections(Workspace workspace) {
-        if (phase.get() == APPLYING_CHANGES) {
-            parts.markAccessed();
-            repeats.applyPartialSections(remoteChanges, workspace);
-            remoteChanges.applyTo(inbox, workspace);
-        }
-    }
-
-    void revertEarlySections() {
-        if (phase.get() == APPLYING_CHANGES) {
-            parts.markAccessed();
-            repeats.revertSections(remoteChanges);
-            if (remoteChanges.getChangeCount() > 0) {
-                requireRebuild();
-            }
-        }
-    }
-
     /** Ends a delivery and returns the number of signals in the inbox. */
     long finishDelivery(Workspace workspace) {
         if (phase.get() == NOT_STARTED) {

@@ -4,14 +4,11 @@ import static io.tickgraph.engine.testing.Captures.drainCapture;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.engine.TickResult;
 import io.tickgraph.engine.testing.ExecutorInterceptor;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
@@ -20,7 +17,6 @@ import java.util.function.IntFunction;
 final class PerturbingInterceptor implements ExecutorInterceptor {
     private final IntFunction<ShardExecutor> baselines;
     private final List<SplittableRandom> randoms;
-    private final BatchSet[] previousInboxes;
 
     /** The mean number of perturbations per capture or digest, which roll back the early work. */
     private final int captureInterval;
@@ -30,8 +26,6 @@ final class PerturbingInterceptor implements ExecutorInterceptor {
         this.baselines = baselines;
         randoms = random.splits(shardCount).map(SplittableRandom.class::cast).toList();
         captureInterval = random.nextInt(4) == 0 ? 4 : 40;
-        previousInboxes = new BatchSet[shardCount];
-        Arrays.fill(previousInboxes, BatchSet.createEmpty(shardCount));
     }
 
     @Override
@@ -51,25 +45,14 @@ final class PerturbingInterceptor implements ExecutorInterceptor {
                 executeEarlyWork(call, random);
             }
         }
-        TickResult result =
-                random.nextInt(captureInterval) == 0 ? executeDuringCapture(call, random) : call.executeTick();
-        previousInboxes[call.shard()] = call.inbox();
-        return result;
+        return random.nextInt(captureInterval) == 0 ? executeDuringCapture(call, random) : call.executeTick();
     }
 
     private void executeEarlyWork(TickCall call, SplittableRandom random) {
-        switch (random.nextInt(4)) {
-            case 0 -> prepareNextTick(call.executor(), call.shard());
-            case 1 -> call.executor().verifyState();
-            default -> {
-                // The batches are partial, and may be stale or damaged.
-                BatchSet arrived =
-                        selectSources(random.nextInt(12) == 0 ? previousInboxes[call.shard()] : call.inbox(), random);
-                if (arrived.data().length > 0 && random.nextInt(12) == 0) {
-                    arrived.data()[random.nextInt(arrived.data().length)] = (byte) random.nextInt();
-                }
-                call.executor().prepareBatches(arrived);
-            }
+        if (random.nextInt(4) == 0) {
+            prepareNextTick(call.executor(), call.shard());
+        } else {
+            call.executor().verifyState();
         }
     }
 
@@ -105,15 +88,5 @@ final class PerturbingInterceptor implements ExecutorInterceptor {
 
     private static String describeCall(TickCall call) {
         return "of shard=" + call.shard() + " before tick=" + call.tick();
-    }
-
-    private static BatchSet selectSources(BatchSet batches, SplittableRandom random) {
-        var data = new ByteArrayOutputStream();
-        int[] offsets = new int[batches.offsets().length];
-        for (int source = 0; source < batches.getShardCount(); source++) {
-            data.write(batches.data(), batches.offsets()[source], random.nextInt(2) * batches.getSizeBytes(source));
-            offsets[source + 1] = data.size();
-        }
-        return new BatchSet(data.toByteArray(), offsets);
     }
 }

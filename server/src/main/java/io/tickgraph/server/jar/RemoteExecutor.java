@@ -55,11 +55,6 @@ final class RemoteExecutor implements IsolatedExecutor {
     }
 
     @Override
-    public void prepareBatches(BatchSet arrived) {
-        session.executeRequest(prepareRequest(new Request.PrepareBatches(arrived)));
-    }
-
-    @Override
     public void verifyState() {
         session.executeRequest(prepareRequest(new Request.VerifyState()));
     }

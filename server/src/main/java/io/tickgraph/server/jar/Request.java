@@ -39,8 +39,6 @@ sealed interface Request {
 
     record PrepareNextTick() implements ExecutorCall {}
 
-    record PrepareBatches(BatchSet arrived) implements ExecutorCall {}
-
     record VerifyState() implements ExecutorCall {}
 
     record ComputeFullDigest() implements ExecutorCall {}

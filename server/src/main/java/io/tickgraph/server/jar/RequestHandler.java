@@ -1,6 +1,5 @@
 package io.tickgraph.server.jar;
 
-import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.StateCapture;
@@ -165,7 +164,6 @@ final class RequestHandler {
                     return new Reply.Numbers(executor.computeFullDigest());
                 }
                 case Request.PrepareNextTick() -> executor.prepareNextTick();
-                case Request.PrepareBatches(BatchSet arrived) -> executor.prepareBatches(arrived);
                 case Request.VerifyState() -> executor.verifyState();
                 case Request.CaptureState(boolean includeVertexIds) ->
                     replaceCapture(executor.captureState(includeVertexIds));

@@ -42,14 +42,6 @@ final class Inbox {
         return sources.stream().anyMatch(source -> buffers[source].isUnreadable());
     }
 
-    int getBatchCount() {
-        return batchCount;
-    }
-
-    BitSet copySources() {
-        return (BitSet) sources.clone();
-    }
-
     boolean containsAll(BitSet manifest) {
         return batchCount >= manifest.cardinality()
                 && getMissingSources(manifest).isEmpty();

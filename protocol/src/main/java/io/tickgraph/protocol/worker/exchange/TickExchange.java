@@ -1,6 +1,5 @@
 package io.tickgraph.protocol.worker.exchange;
 
-import io.tickgraph.engine.BatchSet;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.PeerMessage;
@@ -22,7 +21,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,9 +38,6 @@ public final class TickExchange implements TickSource {
 
     private final SignalHeap heap;
     private final int shardCount;
-
-    /** For each shard, the number of batches that its last tick consumed. */
-    private final int[] lastBatchCounts;
 
     private final BatchSender sender;
     private final FrameRelay relay;
@@ -75,7 +70,6 @@ public final class TickExchange implements TickSource {
         this.onInputsArrived = onInputsArrived;
         this.onFramesSent = onFramesSent;
         shardCount = run.spec().getShardCount();
-        lastBatchCounts = new int[shardCount];
         sender = new BatchSender(
                 environment,
                 run,
@@ -183,20 +177,11 @@ public final class TickExchange implements TickSource {
     }
 
     @Override
-    public @Nullable Supplier<BatchSet> findArrivedBatches(int shard, int tick) {
-        Inbox inbox = inboxesByTick.getOrDefault(tick, Map.of()).get(shard);
-        if (inbox == null || !hasMostBatches(shard, inbox)) {
-            return null;
-        }
-        BitSet sources = inbox.copySources();
-        return () -> inbox.assembleInputs(new long[0], sources, heap).getInbox();
-    }
-
-    @Override
     public void handleOutbox(int shard, int tick) {
         Map<Integer, Inbox> consumed = inboxesByTick.get(tick - 1);
-        Inbox inbox = consumed == null ? null : consumed.remove(shard);
-        lastBatchCounts[shard] = inbox == null ? 0 : inbox.getBatchCount();
+        if (consumed != null) {
+            consumed.remove(shard);
+        }
         LoadedShard primary = findPrimary(shard);
         if (tick < coordinator.getCommittedTick() || primary == null) {
             return;
@@ -280,15 +265,8 @@ public final class TickExchange implements TickSource {
             if (consumer != null && manifest != null && inbox != null && inbox.containsAll(manifest.sources())) {
                 consumer.recordReadyShard(shard, environment.getNanos());
                 onInputsArrived.accept(shard);
-            } else if (inbox != null && hasMostBatches(shard, inbox)) {
-                onInputsArrived.accept(shard);
             }
         }
-    }
-
-    /** Usually only the frames of the slowest worker's row of the relay grid are then missing. */
-    private boolean hasMostBatches(int shard, Inbox inbox) {
-        return lastBatchCounts[shard] > 0 && 4 * inbox.getBatchCount() >= 3 * lastBatchCounts[shard];
     }
 
     private List<BatchFetcher.MissingBatches> findMissingBatches() {

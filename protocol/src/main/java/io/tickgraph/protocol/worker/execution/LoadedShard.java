@@ -47,7 +47,6 @@ public final class LoadedShard implements AutoCloseable {
     /** The duration of the next tick's early work, or -1 before that work. */
     private long earlyNanos = -1;
 
-    private boolean hasPreparedBatches;
     private long lastTickNanos;
     private long lastTickBytes;
     private long busyNanosSinceCheckpoint;
@@ -147,15 +146,6 @@ public final class LoadedShard implements AutoCloseable {
         return Math.max(0, earlyNanos);
     }
 
-    boolean hasPreparedBatches() {
-        return hasPreparedBatches;
-    }
-
-    void recordBatchPreparation(long durationNanos) {
-        hasPreparedBatches = true;
-        earlyNanos += durationNanos;
-    }
-
     void recordPreparation(long durationNanos) {
         earlyNanos = durationNanos;
     }
@@ -179,7 +169,6 @@ public final class LoadedShard implements AutoCloseable {
             rowGrowthBytes += report.outputBytes();
         }
         earlyNanos = -1;
-        hasPreparedBatches = false;
         lastTickNanos = executed.getBusyNanos();
         busyNanosSinceCheckpoint += lastTickNanos;
     }

@@ -1,6 +1,5 @@
 package io.tickgraph.protocol.worker.execution;
 
-import io.tickgraph.engine.BatchSet;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.heap.SignalHeap;
@@ -11,16 +10,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The tasks that only a primary has: released ticks, their early work, and the verification that lets them be logged. */
 final class PrimaryTasks {
     /** A larger record fills packets of its own, so it gains nothing by waiting for later ones. */
     private static final int MAX_UNVERIFIED_RECORD_BYTES = 256 << 10;
-
-    /** The batches of a shorter tick take less time than a task of their own. */
-    private static final long MIN_EARLY_BATCHES_TICK_NANOS = 700_000;
 
     private static final int NO_DEADLINE = Integer.MAX_VALUE;
 
@@ -86,13 +80,10 @@ final class PrimaryTasks {
                 : ticks.findReadyTick(shard, loaded.getPosition().tick());
         // Early work after the final tick would execute model code that may never return.
         boolean hasNextTick = loaded.getPosition().tick() < run.spec().finalTick();
-        Supplier<BatchSet> batches = ready == null && hasNextTick ? findEarlyBatches(loaded) : null;
         if (ready != null) {
             executeTick(loaded, ready);
         } else if (hasNextTick && loaded.needsPreparation()) {
-            runEarlyWork(loaded, loaded.executor::prepareNextTick, loaded::recordPreparation);
-        } else if (batches != null) {
-            runEarlyWork(loaded, () -> loaded.executor.prepareBatches(batches.get()), loaded::recordBatchPreparation);
+            runEarlyWork(loaded);
         } else if (verificationDeadlineTick != NO_DEADLINE) {
             verifyState(loaded);
         }
@@ -137,23 +128,15 @@ final class PrimaryTasks {
                 loaded.getPosition().tick() + 1, loaded.getLastTickNanos(), task, onSuccess, onFailure);
     }
 
-    private @Nullable Supplier<BatchSet> findEarlyBatches(LoadedShard loaded) {
-        boolean isWorthTask = loaded.getLastTickNanos() >= MIN_EARLY_BATCHES_TICK_NANOS
-                && store.getReplica(shard).getLastRecordBytes() <= MAX_UNVERIFIED_RECORD_BYTES;
-        return isWorthTask && !loaded.hasPreparedBatches()
-                ? ticks.findArrivedBatches(shard, loaded.getPosition().tick())
-                : null;
-    }
-
-    private void runEarlyWork(LoadedShard loaded, Runnable work, Consumer<Long> recordDuration) {
+    private void runEarlyWork(LoadedShard loaded) {
         slot.runTask(
                 createTickLauncher(loaded),
                 () -> {
                     long startNanos = environment.getNanos();
-                    work.run();
+                    loaded.executor.prepareNextTick();
                     return environment.getNanos() - startNanos;
                 },
-                recordDuration,
+                loaded::recordPreparation,
                 failure -> faults.handleFailure(loaded.getPosition().tick() + 1, failure));
     }
 

@@ -1,6 +1,5 @@
 package io.tickgraph.protocol.worker.execution;
 
-import io.tickgraph.engine.BatchSet;
 import io.tickgraph.storage.LogRecord;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +12,6 @@ public interface TickSource {
     /** Returns the tick that {@code shard} may execute after {@code previousTick}, if its inbox is complete. */
     @Nullable
     ReadyTick findReadyTick(int shard, int previousTick);
-
-    /** Returns the batches of {@code tick} that have arrived, once they are most of those expected. The supplier may be called in a task. */
-    @Nullable
-    Supplier<BatchSet> findArrivedBatches(int shard, int tick);
 
     /** The executor of {@code shard} has just produced or restored the outbox of {@code tick}. */
     void handleOutbox(int shard, int tick);
