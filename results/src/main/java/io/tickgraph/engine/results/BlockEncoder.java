@@ -1,0 +1,15 @@
+package io.tickgraph.engine.results;
+
+import java.io.IOException;
+import org.apache.commons.io.function.IORunnable;
+
+/** Writes one file format to a stream. */
+interface BlockEncoder {
+    /**
+     * Encodes the rows in {@code values[0..valueCount)}, and returns the action that appends them to the stream.
+     * Thread-safe. The actions must run one at a time, in the order of the rows.
+     */
+    IORunnable encodeBlock(long[] values, int valueCount) throws IOException;
+
+    void writeFooter() throws IOException;
+}

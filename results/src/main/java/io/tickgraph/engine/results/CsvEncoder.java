@@ -1,0 +1,144 @@
+package io.tickgraph.engine.results;
+
+import io.tickgraph.api.Column;
+import io.tickgraph.engine.results.TableColumn.SqlType;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.apache.commons.io.function.IORunnable;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes blocks of rows in the dialect of {@link CsvWriter}. */
+final class CsvEncoder implements BlockEncoder {
+    private static final int CHUNK_BYTES = 128 << 10;
+    private static final int MAX_NUMBER_BYTES = 24;
+    private static final int EIGHT_DIGIT_LIMIT = 100_000_000;
+    private static final long ZERO_CHARACTERS = 0x3030303030303030L;
+    private static final VarHandle LONG_VIEW =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private final List<ColumnFormat> formats;
+    private final OutputStream output;
+
+    private record Chunk(byte[] bytes, int length) {}
+
+    CsvEncoder(List<ColumnFormat> formats, OutputStream output) throws IOException {
+        this.formats = formats;
+        this.output = output;
+        output.write(formats.stream()
+                .map(format -> CsvWriter.encodeText(format.column().name()))
+                .collect(Collectors.joining(",", "", "\n"))
+                .getBytes(StandardCharsets.UTF_8));
+    }
+
+    @Override
+    public IORunnable encodeBlock(long[] values, int valueCount) {
+        var block = new Block();
+        for (int offset = 0; offset < valueCount; offset += formats.size()) {
+            block.appendRow(values, offset);
+        }
+        block.startChunk(0);
+        return () -> {
+            for (Chunk chunk : block.fullChunks) {
+                output.write(chunk.bytes(), 0, chunk.length());
+            }
+        };
+    }
+
+    @Override
+    public void writeFooter() {}
+
+    private final class Block {
+        private final SqlType[] types =
+                formats.stream().map(format -> format.column().type()).toArray(SqlType[]::new);
+        private final List<TextCache<byte[]>> texts = formats.stream()
+                .map(format -> new TextCache<>(
+                        format, text -> CsvWriter.encodeText(text).getBytes(StandardCharsets.UTF_8)))
+                .toList();
+        private final List<Chunk> fullChunks = new ArrayList<>();
+        private byte[] bytes = new byte[0];
+        private int length;
+
+        void appendRow(long[] values, int offset) {
+            for (int column = 0; column < types.length; column++) {
+                long value = values[offset + column];
+                reserveBytes(MAX_NUMBER_BYTES);
+                SqlType type = types[column];
+                if (type == SqlType.VARCHAR) {
+                    appendField(texts.get(column).encodeValue(value));
+                } else if ((type == SqlType.BIGINT || type == SqlType.INTEGER) && value >= -Long.MAX_VALUE) {
+                    appendInteger(value);
+                } else if (value != Column.NULL || !formats.get(column).hasNullValue()) {
+                    appendField(formatNumber(type, value).getBytes(StandardCharsets.US_ASCII));
+                }
+                bytes[length++] = ',';
+            }
+            bytes[length - 1] = '\n';
+        }
+
+        private static String formatNumber(SqlType type, long value) {
+            return switch (type) {
+                case BOOLEAN -> Boolean.toString(value != 0);
+                case UBIGINT -> Long.toUnsignedString(value);
+                case DOUBLE -> Double.toString(Double.longBitsToDouble(value));
+                default -> Long.toString(value);
+            };
+        }
+
+        private void appendField(byte @Nullable [] field) {
+            if (field != null) {
+                reserveBytes(field.length + 1);
+                System.arraycopy(field, 0, bytes, length, field.length);
+                length += field.length;
+            }
+        }
+
+        private void appendInteger(long value) {
+            bytes[length] = '-';
+            length += (int) (value >>> (Long.SIZE - 1));
+            appendDigits(Math.abs(value));
+        }
+
+        private void appendDigits(long value) {
+            long digits;
+            int skippedCount = 0;
+            if (value < EIGHT_DIGIT_LIMIT) {
+                digits = splitDigits(value);
+                skippedCount = Long.numberOfTrailingZeros(digits | 1L << 56) / Byte.SIZE;
+            } else {
+                appendDigits(value / EIGHT_DIGIT_LIMIT);
+                digits = splitDigits(value % EIGHT_DIGIT_LIMIT);
+            }
+            reserveBytes(Long.BYTES + 1);
+            LONG_VIEW.set(bytes, length, (digits | ZERO_CHARACTERS) >>> (skippedCount * Byte.SIZE));
+            length += Long.BYTES - skippedCount;
+        }
+
+        /** Returns eight decimal digits, the first in the lowest byte. Each step divides all lanes at once. */
+        private static long splitDigits(long value) {
+            long quads = value / 10_000 | (value % 10_000) << 32;
+            long hundreds = ((quads * 10_486) >>> 20) & 0x0000007F0000007FL;
+            long pairs = hundreds | (quads - 100 * hundreds) << 16;
+            long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
+            return tens | (pairs - 10 * tens) << 8;
+        }
+
+        private void reserveBytes(int byteCount) {
+            if (bytes.length - length < byteCount) {
+                startChunk(Math.max(byteCount, CHUNK_BYTES));
+            }
+        }
+
+        void startChunk(int capacity) {
+            fullChunks.add(new Chunk(bytes, length));
+            bytes = new byte[capacity];
+            length = 0;
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package io.tickgraph.engine.results;
+
+import io.tickgraph.engine.scenario.OutputFormat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.function.IOConsumer;
+
+/**
+ * Writes one table to CSV and Parquet files, each atomically. Rows are encoded on all cores, in blocks of a fixed row
+ * count, so the bytes depend only on the rows. Not thread-safe.
+ */
+public final class TableWriter implements AutoCloseable {
+    private static final int BLOCK_VALUE_COUNT = 1 << 21;
+
+    /** A pending block with its encodings takes about a tenth of this. */
+    private static final long HEAP_BYTES_PER_BLOCK = 384L << 20;
+
+    private static final int MAX_PENDING_BLOCK_COUNT =
+            Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BLOCK, 1, ResultTasks.THREAD_COUNT + 1);
+
+    private final List<TableColumn> columns;
+    private final int rowLength;
+    private final int blockLength;
+    private final Map<Path, EncodedFile> files = new LinkedHashMap<>();
+    private final Deque<CompletableFuture<Void>> pendingBlocks = new ArrayDeque<>();
+    private long[] block;
+    private int valueCount;
+
+    /** A file is Parquet if its extension is {@code .parquet}, otherwise CSV. */
+    public TableWriter(List<Path> paths, List<ColumnFormat> formats) throws IOException {
+        columns = formats.stream().map(ColumnFormat::column).toList();
+        rowLength = formats.size();
+        blockLength = Math.max(1, BLOCK_VALUE_COUNT / rowLength) * rowLength;
+        block = new long[rowLength];
+        try {
+            for (Path path : paths) {
+                boolean isParquet = path.toString().toLowerCase(Locale.ROOT).endsWith(".parquet");
+                files.put(path, new EncodedFile(path, isParquet ? OutputFormat.PARQUET : OutputFormat.CSV, formats));
+            }
+        } catch (IOException | RuntimeException exception) {
+            close();
+            throw exception;
+        }
+    }
+
+    /** Copies one value per column from the start of {@code values}; see {@link ColumnFormat}. */
+    public void appendRow(long[] values) throws IOException {
+        if (valueCount == blockLength) {
+            submitBlock();
+            block = new long[blockLength];
+        } else if (valueCount == block.length) {
+            block = Arrays.copyOf(block, Math.min(blockLength, 4 * valueCount));
+        }
+        System.arraycopy(values, 0, block, valueCount, rowLength);
+        valueCount += rowLength;
+    }
+
+    /** Completes the files, and returns them by file name. Call it once. */
+    public Map<String, WrittenFile> commitFiles() throws IOException {
+        if (valueCount > 0) {
+            submitBlock();
+        }
+        var writtenFiles = new HashMap<String, WrittenFile>();
+        for (var file : files.entrySet()) {
+            writtenFiles.put(
+                    String.valueOf(file.getKey().getFileName()),
+                    new WrittenFile(columns, file.getValue().commitFile()));
+        }
+        return writtenFiles;
+    }
+
+    /** Deletes the files that were not committed. */
+    @Override
+    public void close() throws IOException {
+        IOConsumer.forAll(EncodedFile::close, files.values());
+    }
+
+    private void submitBlock() throws IOException {
+        while (pendingBlocks.size() >= MAX_PENDING_BLOCK_COUNT) {
+            ResultTasks.awaitResult(pendingBlocks.remove());
+        }
+        var writes = new ArrayList<CompletableFuture<Void>>();
+        files.values().forEach(file -> writes.add(file.appendBlock(block, valueCount)));
+        pendingBlocks.add(CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new)));
+        valueCount = 0;
+    }
+}
