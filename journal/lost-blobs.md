@@ -31,6 +31,10 @@ An export starts its recomputation at once, and the leader deletes it if the hol
 parts were recomputed needlessly too, so the rule covers every goal but recovery. The cost is that the surviving blobs of a lost snapshot
 stay on disk until it is replaced, evicted or deleted. A drain ignores blobs without a live holder, or it would never end.
 
+On local processes, the coordinators and the one worker without a copy of a final snapshot were restarted, and the other three workers
+75 s later. Release 0.2.0 then recomputed the run for an export; the new code served the stored files. The first two attempts passed on
+0.2.0 too, because an export before the restart had left a copy on a coordinator.
+
 ## Lost histories
 
 Failing the fork would have ended the wait, but left the parent's ticks unreadable. Instead the run that stored the blob recomputes all of
@@ -42,6 +46,10 @@ version byte 2, because a blob of 0.2.0 is restored only from identical bytes. A
 The obvious fix was one condition in the state machine. It would have changed the effect of stored entries, and coordinators that replay
 from different snapshots would have disagreed on whether a run had failed. Hence format version 3. A spared target also keeps its failed
 recomputation, which would have blocked later exports and the listing of outputs; the leader now deletes it after 60 s.
+
+Two older defects showed afterwards. A completed or cancelled run whose recovery failed twice stayed live for good, since a terminal run was
+only marked. It is now retired with the reason, and keeps its phase. Repeating the recovery was rejected: its failure is usually
+permanent. And a failed first attempt waits for the comparison of its ticks before it is replaced, so exports now ignore its failure.
 
 ## Eviction
 
