@@ -41,6 +41,11 @@ record SingleVertexBlock(Vertex vertex, boolean hasRow) implements VertexBlock {
     }
 
     @Override
+    public double[] createDoubleColumn() {
+        return new double[1];
+    }
+
+    @Override
     public VertexBlock selectRows(long[] conditions) {
         return !hasRow || conditions[0] != 0 ? this : new SingleVertexBlock(vertex, false);
     }

@@ -23,6 +23,9 @@ public interface VertexBlock extends TickView {
     /** Returns a column of zeros. */
     long[] createColumn();
 
+    /** Returns a column of zeros. */
+    double[] createDoubleColumn();
+
     /** Returns the block of the rows whose element of {@code conditions} is not 0. */
     VertexBlock selectRows(long[] conditions);
 

@@ -80,6 +80,13 @@ record ShardBlock(ShardVertex cursor, BlockRows rows, BlockScratch scratch) impl
     }
 
     @Override
+    public double[] createDoubleColumn() {
+        double[] column = scratch.takeDoubles();
+        Arrays.fill(column, 0, getRowCount(), 0);
+        return column;
+    }
+
+    @Override
     public VertexBlock selectRows(long[] conditions) {
         BlockRows selected = scratch.takeRows();
         selected.selectRows(rows, conditions);

@@ -21,8 +21,9 @@ record RandomRows(VertexBlock block, Field hashField) {
 
     void addInputs(double[] inputs) {
         long[] bits = block.createColumn();
+        double[] zeros = block.createDoubleColumn();
         for (int row = 0; row < block.getRowCount(); row++) {
-            bits[row] = Double.doubleToLongBits(inputs[row]);
+            bits[row] = Double.doubleToLongBits(inputs[row]) + Double.doubleToLongBits(zeros[row]);
         }
         addInputs(bits);
     }

@@ -10,6 +10,7 @@ import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexAttribute;
+import io.tickgraph.api.VertexBlock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -64,9 +65,12 @@ record Activations(
     }
 
     /** Must be called at most once per person and tick, and for everyone in the first tick of a stage. */
-    void writeRows(Vertex person) {
-        if (person.isInSample(reporter)) {
-            writeChanges(person);
+    void writeRows(VertexBlock block) {
+        for (int row = 0; row < block.getRowCount(); row++) {
+            Vertex person = block.getVertex(row);
+            if (person.isInSample(reporter)) {
+                writeChanges(person);
+            }
         }
     }
 

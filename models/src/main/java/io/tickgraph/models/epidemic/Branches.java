@@ -4,7 +4,6 @@ import io.tickgraph.api.Attribute;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.api.VertexAttribute;
-import io.tickgraph.api.VertexView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,9 +14,12 @@ import java.util.stream.Collectors;
 /**
  * The transitions out of one state, in scenario order.
  *
- * @param remainderIndex the branch without a probability, or -1
+ * @param strata the index of each stratum in which all probabilities are constant
+ * @param probabilities by stratum and branch; 0 for the branch without a probability
+ * @param defaultBranches by stratum, the branch for a quantile above the sum of the probabilities
  */
-record Branches(Disease.Transition[] transitions, int remainderIndex) {
+record Branches(
+        Disease.Transition[] transitions, StratifiedValue strata, double[] probabilities, int[] defaultBranches) {
     /** The range of the {@code branch} field. */
     private static final int MAX_BRANCH_COUNT = 256;
 
@@ -61,7 +63,26 @@ record Branches(Disease.Transition[] transitions, int remainderIndex) {
         if (!probabilities.isEmpty()) {
             checkStrata(transitions.getLast().source(), subject, probabilities, remainderIndex >= 0);
         }
-        return new Branches(transitions.toArray(Disease.Transition[]::new), remainderIndex);
+        return tabulateBranches(transitions, StratifiedValue.mergeStrata(probabilities), remainderIndex);
+    }
+
+    private static Branches tabulateBranches(
+            List<Disease.Transition> transitions, StratifiedValue strata, int remainderIndex) {
+        double[] lowerBounds = strata.attribute() == null
+                ? new double[1]
+                : strata.listLowerBounds().toArray();
+        double[] probabilities = new double[lowerBounds.length * transitions.size()];
+        int[] defaultBranches = new int[lowerBounds.length];
+        for (int index = 0; index < probabilities.length; index++) {
+            int stratum = index / transitions.size();
+            int branch = index % transitions.size();
+            StratifiedValue probability = transitions.get(branch).probability();
+            probabilities[index] = probability == null ? 0 : probability.getValueAt(lowerBounds[stratum]);
+            if (remainderIndex >= 0 ? branch == remainderIndex : probabilities[index] > 0) {
+                defaultBranches[stratum] = branch;
+            }
+        }
+        return new Branches(transitions.toArray(Disease.Transition[]::new), strata, probabilities, defaultBranches);
     }
 
     private static void checkStrata(
@@ -100,21 +121,18 @@ record Branches(Disease.Transition[] transitions, int remainderIndex) {
     }
 
     /** Returns the branch at {@code quantile} in [0, 1). */
-    int selectBranch(VertexView person, double quantile, double severity) {
+    int selectBranch(double attributeValue, double quantile, double severity) {
+        int stratum = strata.findStratum(attributeValue);
+        int branchCount = transitions.length;
         double cumulative = 0;
-        int lastPossibleIndex = 0;
-        for (int index = 0; index < transitions.length; index++) {
-            StratifiedValue stratified = transitions[index].probability();
-            double probability = stratified == null ? 0 : stratified.getValue(person);
-            probability *= severity != 1 && transitions[index].isSevere() ? severity : 1;
-            cumulative += probability;
-            if (quantile < cumulative) {
-                return index;
-            }
-            if (probability > 0) {
-                lastPossibleIndex = index;
-            }
+        int branch = branchCount;
+        // An unsigned comparison keeps the compiler from splitting and unrolling this short loop.
+        for (int index = 0; Integer.compareUnsigned(index, branchCount) < 0; index++) {
+            double probability = probabilities[stratum * branchCount + index];
+            cumulative += severity != 1 && transitions[index].isSevere() ? probability * severity : probability;
+            branch += (int) (Double.doubleToRawLongBits(quantile - cumulative) >> (Long.SIZE - 1));
         }
-        return remainderIndex >= 0 ? remainderIndex : lastPossibleIndex;
+        int isAboveSum = (branchCount - 1 - branch) >> (Integer.SIZE - 1);
+        return branch + ((defaultBranches[stratum] - branch) & isAboveSum);
     }
 }

@@ -4,6 +4,7 @@ import io.tickgraph.api.Counter;
 import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ record CaseResponse(
         boolean usesIsolation,
         boolean usesTracing,
         boolean needsEveryUpdate,
-        boolean[] detectedStates,
+        long[] detectedFlags,
         TickCache<CaseRule[]> isolationRules,
         BySendingTick<TracingRules> tracing,
         BySendingTick<SignalType> tracingSignal,
@@ -37,13 +38,10 @@ record CaseResponse(
             CaseRule[] isolationRules,
             BySendingTick<TracingRules> tracing,
             BySendingTick<SignalType> tracingSignal) {
-        var detectedStates =
-                new boolean[configuration.stage().disease().states().size()];
         List<CaseRule> rules = Stream.concat(
                         Stream.of(isolationRules),
                         Stream.of(tracing.current().rules()).map(TracingRules.Rule::detection))
                 .toList();
-        rules.stream().flatMapToInt(rule -> rule.states().stream()).forEach(state -> detectedStates[state] = true);
         Counting counting = configuration.counting();
         if (counting.findCounter("detected") != null
                 && Stream.of(isolationRules)
@@ -59,7 +57,9 @@ record CaseResponse(
                 tracing.current().restrictions().usesIsolation(),
                 tracing.current().rules().length + tracing.inherited().rules().length > 0,
                 testing != null || rules.stream().anyMatch(rule -> rule.capacity() != null),
-                detectedStates,
+                Columns.tabulateFlags(
+                        configuration.stage().disease().states().size(),
+                        state -> rules.stream().anyMatch(rule -> rule.states().get(state))),
                 // A rule's waiting cases are dismissed in the tick after its last.
                 new TickCache<>(tick -> Stream.of(isolationRules)
                         .filter(rule -> rule.activity().ticks().containsTick(tick)
@@ -90,27 +90,48 @@ record CaseResponse(
                 .orElse(Integer.MAX_VALUE);
     }
 
-    /** Isolates a person whom a tracing signal reached. */
-    void receiveTracing(Vertex person) {
-        int sendingTick = person.getTick() - 1;
-        int durationTicks = tracing.getRules(sendingTick).receiveSignals(person, tracingSignal.getRules(sendingTick));
-        if (durationTicks > 0) {
-            counters.counting.countEvent(person, counters.traced);
-            isolatePerson(person, durationTicks);
+    /** Isolates the people whom a tracing signal reached. */
+    void receiveTracing(VertexBlock block) {
+        int sendingTick = block.getTick() - 1;
+        TracingRules rules = tracing.getRules(sendingTick);
+        var signals = ReceivedSignals.readSignals(block, tracingSignal.getRules(sendingTick));
+        long[] ruleMasks = rules.combineRuleMasks(signals);
+        for (int row = 0; row < signals.recipients().getRowCount(); row++) {
+            Vertex person = signals.recipients().getVertex(row);
+            int durationTicks = rules.findDuration(person, (int) ruleMasks[row]);
+            if (durationTicks > 0) {
+                counters.counting.countEvent(person, counters.traced);
+                isolatePerson(person, durationTicks);
+            }
         }
     }
 
-    /** Applies tests and rules to a person who ends the tick in {@code state}. */
-    void respondToCase(Vertex person, int state, boolean hasEntered) {
-        if (needsEveryUpdate || (usesIsolation && hasEntered && detectedStates[state])) {
-            applyRules(
+    /** Applies tests and rules to people who end the tick in {@code states}, after the {@link StateChange}s {@code changes}. */
+    void respondToCases(VertexBlock block, long[] states, long[] changes) {
+        if (needsEveryUpdate) {
+            respondToRows(block, states, changes);
+        } else if (usesIsolation) {
+            VertexBlock entering = StateChange.selectEntries(block, changes, states, detectedFlags);
+            respondToRows(entering, entering.gatherColumn(states), entering.gatherColumn(changes));
+        }
+    }
+
+    private void respondToRows(VertexBlock block, long[] states, long[] changes) {
+        long[] ruleMasks = block.createColumn();
+        for (int row = 0; row < block.getRowCount(); row++) {
+            Vertex person = block.getVertex(row);
+            int state = (int) states[row];
+            ruleMasks[row] = applyRules(
                     person,
-                    hasEntered ? state : StateChange.NONE,
+                    changes[row] == StateChange.NONE ? StateChange.NONE : state,
                     testing != null && testing.testPerson(person, state));
         }
+        VertexBlock senders = block.selectRows(ruleMasks);
+        tracing.current().sendSignals(senders, tracingSignal.current(), senders.gatherColumn(ruleMasks));
     }
 
-    private void applyRules(Vertex person, int enteredState, boolean hasPositiveResult) {
+    /** Returns the mask of the tracing rules that act on {@code person}. */
+    private int applyRules(Vertex person, int enteredState, boolean hasPositiveResult) {
         boolean isDetectedByAny = hasPositiveResult;
         for (CaseRule rule : isolationRules.getValue(person.getTick())) {
             boolean isDetected = rule.detectsCase(person, enteredState, hasPositiveResult);
@@ -127,18 +148,15 @@ record CaseResponse(
             isDetectedByAny |= isDetected;
             ruleMask |= rule.admitCase(person, isDetected) ? 1 << index : 0;
         }
-        if (ruleMask != 0) {
-            tracing.current().sendSignal(person, tracingSignal.current(), ruleMask);
-        }
         if (isDetectedByAny) {
             counters.counting.countEvent(person, counters.detected);
         }
+        return ruleMask;
     }
 
     private void isolatePerson(Vertex person, int durationTicks) {
-        if (!fields.isIsolated(person, person.getTick())) {
+        if (fields.extendIsolation(person, durationTicks)) {
             counters.counting.countEvent(person, counters.isolated);
         }
-        fields.extendIsolation(person, durationTicks);
     }
 }

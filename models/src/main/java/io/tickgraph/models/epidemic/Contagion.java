@@ -3,6 +3,9 @@ package io.tickgraph.models.epidemic;
 import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +19,9 @@ record Contagion(
         BySendingTick<SignalType> detailed,
         boolean sendsDetailed,
         PersonFactor infectivity,
-        @Nullable Variants variants) {
+        @Nullable Variants variants,
+        long[] susceptibleFlags,
+        long[] contagiousFlags) {
     /** The result holds for all ticks, since a fork needs individual signals to apply new parameters to them. */
     static boolean needsDetailed(Stage stage, GraphSchema graph, TransmissionTable table, Restrictions restrictions) {
         return stage.model().get("outputs").get("transitions").asBooleanOr(false)
@@ -26,56 +31,57 @@ record Contagion(
                 || restrictions.readsLayer();
     }
 
-    /** Updates the wake flag and the repeating broadcast after a change of state or isolation. */
-    void updateSignals(Vertex person, int previousState, int state) {
-        if (table.isSusceptible(state) != table.isSusceptible(previousState)) {
-            person.setWakeOnSignal(getSentType(), table.isSusceptible(state));
+    /** Derives the wake flags and the repeating broadcasts from {@code states} and the fields. */
+    void updateSignals(VertexBlock block, long[] states) {
+        SignalType type = sendsDetailed ? detailed.current() : counted;
+        block.setWakeOnSignal(type, Columns.lookUp(block, susceptibleFlags, states));
+        long[] sendingFlags = Columns.lookUp(block, contagiousFlags, states);
+        if (!sendsDetailed) {
+            block.setRepeatingBroadcast(type, sendingFlags);
+            return;
         }
-        if (table.isContagious(state)) {
-            startSending(person, state);
-        } else if (table.isContagious(previousState)) {
-            person.stopBroadcast(getSentType());
+        VertexBlock senders = block.selectRows(sendingFlags);
+        long[][] payloads = encodePayloads(senders, senders.gatherColumn(states));
+        for (int word = 0; word < payloads.length; word++) {
+            long[] column = block.createColumn();
+            senders.scatterColumn(payloads[word], column);
+            payloads[word] = column;
         }
-    }
-
-    /** Sets the wake flag for the initial state. */
-    void initializeSignals(Vertex person, int initialState) {
-        person.setWakeOnSignal(getSentType(), table.isSusceptible(initialState));
+        block.setRepeatingBroadcast(type, sendingFlags, payloads);
     }
 
     /** Derives all wake flags and broadcasts again, for the parameters of a fork. */
-    void resetSignals(Vertex person, int state) {
-        resetType(person, state, counted);
-        resetType(person, state, detailed.current());
-        resetType(person, state, detailed.getRules(person.getTick() - 1));
-        updateSignals(person, state, state);
+    void resetSignals(VertexBlock block, long[] states) {
+        long[] wakeFlags = Columns.lookUp(block, susceptibleFlags, states);
+        long[] zeros = block.createColumn();
+        for (SignalType type : List.of(counted, detailed.current(), detailed.getRules(block.getTick() - 1))) {
+            long[][] payloads = new long[type.getPayloadWordCount()][];
+            Arrays.fill(payloads, zeros);
+            block.setWakeOnSignal(type, wakeFlags);
+            block.setRepeatingBroadcast(type, zeros, payloads);
+        }
+        updateSignals(block, states);
     }
 
-    private void resetType(Vertex person, int state, SignalType type) {
-        person.setWakeOnSignal(type, table.isSusceptible(state));
-        person.stopBroadcast(type);
-    }
-
-    private SignalType getSentType() {
-        return sendsDetailed ? detailed.current() : counted;
-    }
-
-    private void startSending(Vertex person, int state) {
-        if (!sendsDetailed) {
-            person.startBroadcast(counted);
-            return;
+    private long[][] encodePayloads(VertexBlock senders, long[] states) {
+        Restrictions rules = restrictions.current();
+        long[] payloads = rules.encodePayloads(senders, states);
+        if (rules.usesIsolation()) {
+            long[] isolatedFlags = senders.createColumn();
+            for (int row = 0, rowCount = senders.getRowCount(); row < rowCount; row++) {
+                isolatedFlags[row] = payloads[row] & Restrictions.ISOLATION_BIT;
+            }
+            // The payload changes when the isolation ends.
+            Columns.visitVertices(senders.selectRows(isolatedFlags), Vertex::stayActive);
         }
-        int membershipMask = restrictions.current().computeMembership(person, person.getTick(), ~0);
-        long payload = Exposure.encodePayload(state, membershipMask);
-        if (restrictions.current().format().isExtended()) {
-            int variant = variants == null ? 0 : variants.getVariant(person);
-            payload |= ExposureFormat.encodeSource(
-                    variant,
-                    infectivity.getValue(person) * (variants == null ? 1 : variants.getTransmissibility(variant)));
+        if (rules.format().isExtended()) {
+            double[] infectivities = infectivity.readValues(senders);
+            for (int row = 0; row < senders.getRowCount(); row++) {
+                int variant = variants == null ? 0 : variants.getVariant(senders.getVertex(row));
+                payloads[row] |= ExposureFormat.encodeSource(
+                        variant, infectivities[row] * (variants == null ? 1 : variants.getTransmissibility(variant)));
+            }
         }
-        restrictions.current().format().sendPayload(person, detailed.current(), payload, true);
-        if ((membershipMask & Restrictions.ISOLATION_BIT) != 0) {
-            person.stayActive(); // The payload changes when the isolation ends.
-        }
+        return rules.format().addProfiles(senders, payloads);
     }
 }

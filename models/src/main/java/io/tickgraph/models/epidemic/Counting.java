@@ -4,6 +4,9 @@ import io.tickgraph.api.Counter;
 import io.tickgraph.api.GroupTrigger;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,12 +17,42 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sumsByCounter the derived columns of each counter; null if there are none at all
  * @param levelsByCounter the thresholds that sum each counter; null if there are none at all
+ * @param occupancy what changes with the number of people in a state
+ * @param entries what changes with an entry into a state
  */
 record Counting(
         Counters counters,
         Counter @Nullable [][] sumsByCounter,
         GroupLevel[] levels,
-        GroupLevel @Nullable [][] levelsByCounter) {
+        GroupLevel @Nullable [][] levelsByCounter,
+        StateCounters occupancy,
+        StateCounters entries) {
+    /**
+     * One counter per state, and its sums.
+     *
+     * @param tables by state: first the counters, then one array per derived column that has a term among them
+     * @param levelFlags by state, whether a threshold sums its counter; null if none does
+     */
+    record StateCounters(Counter[] counters, List<@Nullable Counter[]> tables, long @Nullable [] levelFlags) {
+        private static StateCounters indexCounters(
+                Counter[] counters, List<Counters.Derived> sums, GroupLevel[][] levelsByCounter) {
+            var tables = new ArrayList<@Nullable Counter[]>();
+            tables.add(counters);
+            for (Counters.Derived sum : sums) {
+                if (Stream.of(counters).anyMatch(sum.terms()::contains)) {
+                    var table = new @Nullable Counter[counters.length];
+                    for (int state = 0; state < table.length; state++) {
+                        table[state] = sum.terms().contains(counters[state]) ? sum.counter() : null;
+                    }
+                    tables.add(table);
+                }
+            }
+            long[] levelFlags = Columns.tabulateFlags(
+                    counters.length, state -> levelsByCounter[counters[state].index()].length > 0);
+            return new StateCounters(counters, tables, Arrays.stream(levelFlags).sum() == 0 ? null : levelFlags);
+        }
+    }
+
     static Counting declareCounting(ModelBuilder builder, Declarations declarations, Stage stage) {
         var counters = Counters.declareCounters(builder, stage);
         var countersByLevel = new LinkedHashMap<GroupLevel, List<Counter>>();
@@ -44,7 +77,9 @@ record Counting(
                 counters,
                 counters.derived().isEmpty() ? null : sums,
                 levels,
-                levels.length == 0 ? null : levelsByCounter);
+                levels.length == 0 ? null : levelsByCounter,
+                StateCounters.indexCounters(counters.occupancy(), counters.derived(), levelsByCounter),
+                StateCounters.indexCounters(counters.entries(), counters.derived(), levelsByCounter));
     }
 
     /** Returns null if the scenario does not have the column {@code name}. */
@@ -59,9 +94,11 @@ record Counting(
                 : null;
     }
 
-    void countInitialState(Vertex person, int state) {
-        addToOccupancy(person, state, 1);
-        addToPopulation(person, 1);
+    void countInitialStates(VertexBlock block, long[] states) {
+        addByState(block, occupancy, states, 1);
+        if (levels.length > 0) {
+            Columns.visitVertices(block, person -> addToPopulation(person, 1));
+        }
     }
 
     void addToOccupancy(Vertex person, int state, int delta) {
@@ -88,15 +125,28 @@ record Counting(
         }
     }
 
-    void countTransition(Vertex person, int previousState, int state) {
-        addToCounter(person, counters.occupancy()[previousState], -1);
-        addToCounter(person, counters.occupancy()[state], 1);
-        addToCounter(person, counters.entries()[state], 1);
+    void countTransitions(VertexBlock block, long[] previousStates, long[] states) {
+        addByState(block, occupancy, previousStates, -1);
+        addByState(block, occupancy, states, 1);
+        addByState(block, entries, states, 1);
     }
 
     void countEvent(Vertex person, @Nullable Counter counter) {
         if (counter != null) {
             addToCounter(person, counter, 1);
+        }
+    }
+
+    private void addByState(VertexBlock block, StateCounters targets, long[] states, long delta) {
+        for (@Nullable Counter[] table : targets.tables) {
+            block.addToCounters(table, states, delta);
+        }
+        if (targets.levelFlags != null) {
+            VertexBlock measured = Columns.selectFlagged(block, targets.levelFlags, states);
+            long[] rowStates = measured.gatherColumn(states);
+            for (int row = 0; row < measured.getRowCount(); row++) {
+                addToLevels(measured.getVertex(row), targets.counters[(int) rowStates[row]], delta);
+            }
         }
     }
 
@@ -107,6 +157,10 @@ record Counting(
                 person.addToCounter(sum, delta);
             }
         }
+        addToLevels(person, counter, delta);
+    }
+
+    private void addToLevels(Vertex person, Counter counter, long delta) {
         if (levelsByCounter != null) {
             for (GroupLevel level : levelsByCounter[counter.index()]) {
                 level.addDelta(

@@ -6,6 +6,7 @@ import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.api.VertexAttribute;
+import io.tickgraph.api.VertexBlock;
 import io.tickgraph.api.VertexState;
 import io.tickgraph.api.VertexView;
 import java.util.ArrayList;
@@ -48,6 +49,18 @@ final class CurrentAge {
         return isCurrentAge(attribute) && person instanceof VertexState state
                 ? state.getLong(FIELD)
                 : person.getLong(attribute);
+    }
+
+    static double[] readDoubles(VertexBlock block, VertexAttribute attribute) {
+        if (!isCurrentAge(attribute)) {
+            return block.readDoubles(attribute);
+        }
+        long[] ages = block.readLongs(FIELD);
+        double[] values = block.createDoubleColumn();
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            values[row] = (double) ages[row];
+        }
+        return values;
     }
 
     static double getDouble(VertexView person, VertexAttribute attribute) {

@@ -9,6 +9,7 @@ import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.Timer;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexAttribute;
+import io.tickgraph.api.VertexBlock;
 import io.tickgraph.api.VertexState;
 import java.util.BitSet;
 import java.util.List;
@@ -159,11 +160,34 @@ record Demography(
         return states.dead.get(state);
     }
 
-    /** Applies a birthday. Returns a death or birth that is due, and otherwise {@code change}. */
-    long applyDueEvent(Vertex person, int state, long change) {
-        if (person.getTimer(eventTick) != person.getTick()) {
-            return change;
+    VertexBlock selectLiving(VertexBlock block, long[] rowStates) {
+        long[] conditions = block.createColumn();
+        for (int row = 0; row < block.getRowCount(); row++) {
+            conditions[row] = isDead((int) rowStates[row]) ? 0 : 1;
         }
+        return block.selectRows(conditions);
+    }
+
+    /** Applies birthdays, and replaces the {@code changes} of the people whose death or birth is due. */
+    void applyDueEvents(VertexBlock block, long[] rowStates, long[] changes) {
+        long[] eventTicks = block.readTimers(eventTick);
+        for (int row = 0; row < block.getRowCount(); row++) {
+            if (eventTicks[row] == block.getTick()) {
+                changes[row] = applyEvent(block.getVertex(row), (int) rowStates[row], changes[row]);
+            }
+        }
+    }
+
+    /** Follows the deaths of any cause among {@code changes}, which led to {@code rowStates}. */
+    void handleDeaths(VertexBlock block, long[] rowStates, long[] changes) {
+        for (int row = 0; row < block.getRowCount(); row++) {
+            if (isDead((int) rowStates[row]) && changes[row] != StateChange.NONE) {
+                handleDeath(block.getVertex(row));
+            }
+        }
+    }
+
+    private long applyEvent(Vertex person, int state, long change) {
         if (isDead(state)) {
             person.setLong(birthTick, person.getTick());
             setAge(person, state, 0);
@@ -177,8 +201,7 @@ record Demography(
         return change;
     }
 
-    /** Follows a death of any cause. */
-    void handleDeath(Vertex person) {
+    private void handleDeath(Vertex person) {
         counting.addToPopulation(person, -1);
         clearedFields.forEach(field -> person.setLong(field, 0));
         clearedTimers.forEach(timer -> person.setTimer(timer, 0));

@@ -89,8 +89,19 @@ final class DwellDistribution {
 
     int sampleTicks(long randomBits) {
         long quantile = randomBits >>> (Long.SIZE - QUANTILE_BITS);
-        int index = findIndex(quantile, guide[(int) (randomBits >>> (Long.SIZE - GUIDE_BITS))]);
+        int index = findIndex(randomBits);
         return index < thresholds.length - 1 ? minTicks + index : searchTicks(quantile, minTicks + index);
+    }
+
+    /** Returns the sample of all random values from {@code lowestBits} to {@code highestBits}, or -1 if they may differ. */
+    int findCommonTicks(long lowestBits, long highestBits) {
+        int index = findIndex(lowestBits);
+        return index < thresholds.length - 1 && index == findIndex(highestBits) ? minTicks + index : -1;
+    }
+
+    private int findIndex(long randomBits) {
+        return findIndex(
+                randomBits >>> (Long.SIZE - QUANTILE_BITS), guide[(int) (randomBits >>> (Long.SIZE - GUIDE_BITS))]);
     }
 
     private int findIndex(long quantile, int startIndex) {

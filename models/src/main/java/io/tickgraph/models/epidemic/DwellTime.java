@@ -2,20 +2,18 @@ package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.VertexAttribute;
-import io.tickgraph.api.VertexView;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A dwell distribution that may depend on an attribute.
  *
- * @param indexes the index in {@code distributions} for a person; null if there is only {@code first}
+ * @param indexes the index in {@code distributions} for a person
  */
-record DwellTime(DwellDistribution first, @Nullable StratifiedValue indexes, DwellDistribution[] distributions) {
+record DwellTime(StratifiedValue indexes, List<DwellDistribution> distributions) {
     DwellTime(DwellDistribution distribution) {
-        this(distribution, null, new DwellDistribution[0]);
+        this(StratifiedValue.createConstant(0), List.of(distribution));
     }
 
     static DwellTime parseDwell(Parameter dwell, List<VertexAttribute> attributes) {
@@ -31,10 +29,6 @@ record DwellTime(DwellDistribution first, @Nullable StratifiedValue indexes, Dwe
                     distributions.add(DwellParser.parseDwell(table));
                     return distributions.size() - 1;
                 }));
-        return new DwellTime(distributions.getFirst(), indexes, distributions.toArray(DwellDistribution[]::new));
-    }
-
-    int sampleTicks(VertexView person, long randomBits) {
-        return (indexes == null ? first : distributions[(int) indexes.getValue(person)]).sampleTicks(randomBits);
+        return new DwellTime(indexes, List.copyOf(distributions));
     }
 }

@@ -72,7 +72,9 @@ public final class EpidemicModel implements Model {
                 types.detailed(),
                 sendsDetailed,
                 PersonFactor.parseFactor(configuration, "infectivity"),
-                variants);
+                variants,
+                Columns.tabulateFlags(disease.states().size(), table::isSusceptible),
+                Columns.tabulateFlags(disease.states().size(), table::isContagious));
         return new EpidemicProgram(
                 disease.initialState(),
                 fields,

@@ -1,8 +1,9 @@
 package io.tickgraph.models.epidemic;
 
+import io.tickgraph.api.BlockProgram;
 import io.tickgraph.api.RowTable;
 import io.tickgraph.api.Vertex;
-import io.tickgraph.api.VertexProgram;
+import io.tickgraph.api.VertexBlock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,99 +22,102 @@ record EpidemicProgram(
         @Nullable Activations activations,
         @Nullable Demography demography,
         FilterValues filterValues)
-        implements VertexProgram {
+        implements BlockProgram {
     @Override
-    public void initialize(Vertex person) {
-        events.seeding().checkFeasibility(person);
-        filterValues.checkValues(person);
-        person.setLong(fields.state(), initialState);
+    public void initializeBlock(VertexBlock block) {
+        Columns.visitVertices(block, this::checkScenario);
+        long[] states = Columns.createConstant(block, initialState);
+        block.writeLongs(fields.state(), states);
         if (demography != null) {
-            demography.initializePerson(person);
+            Columns.visitVertices(block, demography::initializePerson);
         }
-        infection.checkSusceptibility(person);
-        counting.countInitialState(person, initialState);
+        infection.checkSusceptibility(block);
+        counting.countInitialStates(block, states);
         if (activations != null) {
-            activations.writeRows(person);
+            activations.writeRows(block);
         }
-        infection.contagion().initializeSignals(person, initialState);
-        long change = events.applyEvents(person, initialState, StateChange.NONE);
-        if (change != StateChange.NONE) {
-            applyChange(person, initialState, change);
-        } else {
-            progression.scheduleExit(person, initialState, initialState);
-            infection.contagion().updateSignals(person, initialState, initialState);
-        }
+        long[] changes = Columns.createConstant(block, StateChange.NONE);
+        events.applyEvents(block, states, changes);
+        VertexBlock unchanged = StateChange.selectUnchanged(block, changes);
+        progression.scheduleExits(unchanged, unchanged.gatherColumn(states));
+        VertexBlock changed = applyChanges(block, states, changes, block.createColumn());
+        respondToChanges(changed, changed.gatherColumn(states), changed.gatherColumn(changes));
+        infection.contagion().updateSignals(block, states);
     }
 
     @Override
-    public void update(Vertex person) {
-        int state = (int) person.getLong(fields.state());
-        long change = infection.drawInfection(person, state);
-        if (change == StateChange.NONE) {
-            change = progression.findDueState(person, state);
-        }
-        if (events.occursAfterTickZero()) {
-            change = events.applyEvents(person, state, change);
-        }
+    public void updateBlock(VertexBlock block) {
+        long[] states = block.readLongs(fields.state());
+        long[] changes = progression.findDueStates(block, states);
+        long[] infectorIds = infection.drawInfections(block, states, changes);
+        events.applyEvents(block, states, changes);
         // Infection has read the isolation of the previous tick, so it may be extended only now.
-        if (caseResponse.usesTracing() && isAlive(state)) {
-            caseResponse.receiveTracing(person);
+        if (caseResponse.usesTracing()) {
+            caseResponse.receiveTracing(demography == null ? block : demography.selectLiving(block, states));
         }
         if (demography != null) {
-            change = demography.applyDueEvent(person, state, change);
+            demography.applyDueEvents(block, states, changes);
         }
-
-        if (change != StateChange.NONE) {
-            applyChange(person, state, change);
-        } else {
-            caseResponse.respondToCase(person, state, false);
-            if (caseResponse.usesIsolation() || demography != null) {
-                infection.contagion().updateSignals(person, state, state);
-            }
-        }
+        applyChanges(block, states, changes, infectorIds);
+        respondToChanges(block, states, changes);
+        infection.contagion().updateSignals(block, states);
         if (activations != null
-                && person.getTick() > activations.activitiesByIndex().firstTick()) {
-            activations.writeRows(person);
+                && block.getTick() > activations.activitiesByIndex().firstTick()) {
+            activations.writeRows(block);
         }
         if (events.defersWakes()) {
-            events.deferWakes(person);
+            Columns.visitVertices(block, events::deferWakes);
         }
     }
 
     @Override
-    public void adaptToFork(Vertex person) {
-        int state = person.getInt(fields.state());
+    public void adaptBlockToFork(VertexBlock block) {
+        long[] states = block.readLongs(fields.state());
+        Columns.visitVertices(block, this::checkScenario);
+        infection.checkSusceptibility(block);
+        progression.adaptToFork(block, states);
+        infection.contagion().resetSignals(block, states);
+        for (int row = 0; row < block.getRowCount(); row++) {
+            int state = (int) states[row];
+            counting.countInNewGroups(block.getVertex(row), state, demography == null || !demography.isDead(state));
+        }
+        if (activations != null) {
+            activations.writeRows(block);
+        }
+    }
+
+    private void checkScenario(Vertex person) {
         events.seeding().checkFeasibility(person);
         filterValues.checkValues(person);
-        infection.checkSusceptibility(person);
-        progression.adaptToFork(person, state);
-        infection.contagion().resetSignals(person, state);
-        counting.countInNewGroups(person, state, isAlive(state));
-        if (activations != null) {
-            activations.writeRows(person);
+    }
+
+    /** Stores the new states in {@code states} too, and returns the rows that have a change. */
+    private VertexBlock applyChanges(VertexBlock block, long[] states, long[] changes, long[] infectorIds) {
+        VertexBlock changed = StateChange.selectChanged(block, changes);
+        if (changed.getRowCount() == 0) {
+            return changed;
         }
-    }
-
-    private boolean isAlive(int state) {
-        return demography == null || !demography.isDead(state);
-    }
-
-    private void applyChange(Vertex person, int previousState, long change) {
-        int state = StateChange.getState(change);
-        person.setLong(fields.state(), state);
+        long[] rowChanges = changed.gatherColumn(changes);
+        long[] newStates = StateChange.getStates(changed, rowChanges);
+        changed.writeLongs(fields.state(), newStates);
         if (progression.variants() != null) {
-            progression.variants().handleChange(person, change);
+            progression.variants().handleChanges(changed, newStates, rowChanges);
         }
-        progression.scheduleExit(person, previousState, state);
-        counting.countTransition(person, previousState, state);
-
+        progression.scheduleExits(changed, newStates);
+        counting.countTransitions(changed, changed.gatherColumn(states), newStates);
         if (transitions != null) {
-            person.emitRow(transitions, state, infection.getInfectorId(person, change));
+            long[] contactIds = changed.gatherColumn(infectorIds);
+            StateChange.clearInfectors(changed, rowChanges, contactIds);
+            changed.emitRows(transitions, newStates, contactIds);
         }
-        caseResponse.respondToCase(person, state, true);
-        if (demography != null && demography.isDead(state)) {
-            demography.handleDeath(person);
+        changed.scatterColumn(newStates, states);
+        return changed;
+    }
+
+    private void respondToChanges(VertexBlock block, long[] states, long[] changes) {
+        caseResponse.respondToCases(block, states, changes);
+        if (demography != null) {
+            demography.handleDeaths(block, states, changes);
         }
-        infection.contagion().updateSignals(person, previousState, state);
     }
 }

@@ -1,8 +1,7 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.EdgeSignal;
-import io.tickgraph.api.SignalType;
-import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
 import io.tickgraph.api.VertexView;
 import java.util.List;
 
@@ -68,23 +67,22 @@ record ExposureFormat(SenderProfile profile, int payloadBytes) {
         return payloadBytes > Exposure.PAYLOAD_BYTES;
     }
 
-    /** Broadcasts {@code payload} with the sender's profile. */
-    void sendPayload(Vertex person, SignalType type, long payload, boolean repeats) {
+    /** Returns the columns of the payload words: {@code payloads}, which it may modify, with the senders' profiles. */
+    long[][] addProfiles(VertexBlock senders, long[] payloads) {
+        if (profile.bitCount() == 0) {
+            return new long[][] {payloads};
+        }
+        long[] profiles = senders.createColumn();
+        for (int row = 0; row < senders.getRowCount(); row++) {
+            profiles[row] = profile.encodeProfile(senders.getVertex(row));
+        }
         if (payloadBytes > Long.BYTES) {
-            long[] words = {payload, profile.encodeProfile(person)};
-            if (repeats) {
-                person.startBroadcast(type, words);
-            } else {
-                person.broadcast(type, words);
-            }
-            return;
+            return new long[][] {payloads, profiles};
         }
-        long word = profile.bitCount() == 0 ? payload : payload | (profile.encodeProfile(person) << PROFILE_SHIFT);
-        if (repeats) {
-            person.startBroadcast(type, word);
-        } else {
-            person.broadcast(type, word);
+        for (int row = 0; row < senders.getRowCount(); row++) {
+            payloads[row] |= profiles[row] << PROFILE_SHIFT;
         }
+        return new long[][] {payloads};
     }
 
     long encodeSecondWord(EdgeSignal signal, int layer) {

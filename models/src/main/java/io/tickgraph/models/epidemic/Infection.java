@@ -1,15 +1,20 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Column;
+import io.tickgraph.api.Field;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.RandomStream;
-import io.tickgraph.api.SignalType;
-import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
+import org.jspecify.annotations.Nullable;
 
-/** The receiving side of transmission. One draw against the summed hazard decides whether a person is infected. */
+/**
+ * The receiving side of transmission. One draw against the summed hazard decides whether a person is infected.
+ *
+ * @param protection null if the field is 0 for everyone
+ */
 record Infection(
         Contagion contagion,
-        PersonFields fields,
+        @Nullable Field protection,
         PersonFactor susceptibility,
         RandomStream infectionStream,
         RandomStream infectorStream,
@@ -22,9 +27,12 @@ record Infection(
             PersonFields fields,
             InfectionTrial trial,
             ExposureFunction function) {
+        boolean usesProtection = stage.listLineage().stream()
+                .flatMap(ancestor -> InterventionEntry.listEntries(ancestor, "vaccination").stream())
+                .anyMatch(entry -> Dose.parseProtection(entry.table()) > 0);
         return new Infection(
                 contagion,
-                fields,
+                usesProtection ? fields.protection() : null,
                 trial.susceptibility(),
                 trial.stream(),
                 builder.addRandomStream("infector"),
@@ -32,104 +40,149 @@ record Infection(
                 CountedSignals.declareRules(builder, stage, contagion, function.computeCountedInfectivity()));
     }
 
-    /** Returns the {@link StateChange} that the signals of the previous tick cause. */
-    long drawInfection(Vertex person, int state) {
-        TransmissionTable.Outcomes[] outcomes = contagion.table().outcomes()[state];
-        if (outcomes.length == 0) {
-            return StateChange.NONE;
+    /**
+     * Replaces the {@code changes} of the people whom the signals of the previous tick infect.
+     *
+     * @return a column with the {@code contact_pid} of those people
+     */
+    long[] drawInfections(VertexBlock block, long[] states, long[] changes) {
+        VertexBlock susceptible = Columns.selectFlagged(block, contagion.susceptibleFlags(), states);
+        if (susceptible.getRowCount() == 0) {
+            return block.createColumn();
         }
-        int signalCount = person.getSignalCount(contagion.counted());
-        if (signalCount > 0) {
-            CountedSignals signals = countedSignals.getRules(person.getTick() - 1);
-            return signals.contactClass() == TransmissionTable.NO_CLASS
-                    ? StateChange.NONE
-                    : drawFromCounted(person, outcomes[signals.contactClass()], signals.strength(), signalCount);
+        long[] infectorIds = Columns.createConstant(block, Column.NULL);
+        long[] rowStates = susceptible.gatherColumn(states);
+        long[] rowChanges = susceptible.gatherColumn(changes);
+        // The parent of a fork may have sent the other type.
+        boolean startsFork = block.getTick() == countedSignals.firstTick();
+        if (contagion.sendsDetailed() || startsFork) {
+            long[] rowInfectorIds = susceptible.gatherColumn(infectorIds);
+            drawFromDetailed(susceptible, rowStates, rowChanges, rowInfectorIds);
+            susceptible.scatterColumn(rowInfectorIds, infectorIds);
         }
-        signalCount = person.getSignalCount(getDetailedType(person));
-        return signalCount > 0 ? drawFromDetailed(person, outcomes, signalCount) : StateChange.NONE;
-    }
-
-    /** Returns the {@code contact_pid} of the transition list. */
-    long getInfectorId(Vertex person, long change) {
-        int signalIndex = StateChange.getSignalIndex(change);
-        return switch (signalIndex) {
-            case StateChange.NO_SIGNAL -> -1;
-            case StateChange.UNKNOWN_SIGNAL -> Column.NULL;
-            default -> person.getSignalSourceId(getDetailedType(person), signalIndex);
-        };
-    }
-
-    private long drawFromCounted(Vertex person, TransmissionTable.Outcomes outcomes, double strength, int signalCount) {
-        double multiplier = computeSusceptibility(person)
-                * (contagion.variants() == null ? 1 : contagion.variants().computeSusceptibility(person, 0));
-        long unitHazard = multiplier == 1 && strength == 1
-                ? outcomes.unitHazard()
-                : Hazard.quantizeRate(outcomes.totalRate() * strength * multiplier);
-        if (!Hazard.causesEvent(Hazard.multiplySaturating(unitHazard, signalCount), person.drawLong(infectionStream))) {
-            return StateChange.NONE;
+        if (!contagion.sendsDetailed() || startsFork) {
+            drawFromCounted(susceptible, rowStates, rowChanges);
         }
-        return StateChange.encodeInfection(outcomes.selectState(person, outcomeStream), StateChange.UNKNOWN_SIGNAL);
-    }
-
-    private long drawFromDetailed(Vertex person, TransmissionTable.Outcomes[] outcomes, int signalCount) {
-        double multiplier = computeSusceptibility(person);
-        long hazard = 0;
-        // Signals are in canonical order, so this floating-point sum is reproducible.
-        double totalRate = 0;
-        for (int index = 0; index < signalCount; index++) {
-            double rate = computeRate(person, outcomes, index);
-            totalRate += rate;
-            hazard = Hazard.addSaturating(hazard, Hazard.quantizeRate(rate * multiplier));
-        }
-        if (!Hazard.causesEvent(hazard, person.drawLong(infectionStream))) {
-            return StateChange.NONE;
-        }
-        return selectInfector(person, outcomes, totalRate);
-    }
-
-    private long selectInfector(Vertex person, TransmissionTable.Outcomes[] outcomes, double totalRate) {
-        double position = person.drawDouble(infectorStream) * totalRate;
-        int index = -1;
-        for (double cumulative = 0; position >= cumulative && cumulative < totalRate; ) {
-            cumulative += computeRate(person, outcomes, ++index);
-        }
-        int contactClass = Exposure.getIndex(person.getSignalWord(getDetailedType(person), index, 0));
-        int state = outcomes[contactClass].selectState(person, outcomeStream);
-        return StateChange.encodeInfection(
-                contagion.variants() == null ? state : StateChange.encodeVariant(state, getVariant(person, index)),
-                index);
-    }
-
-    private double computeRate(Vertex person, TransmissionTable.Outcomes[] outcomes, int signalIndex) {
-        long word = person.getSignalWord(getDetailedType(person), signalIndex, 0);
-        double rate = outcomes[Exposure.getIndex(word)].totalRate() * Exposure.getStrength(word);
-        if (contagion.variants() != null) {
-            rate *= contagion.variants().computeSusceptibility(person, getVariant(person, signalIndex));
-        }
-        return rate
-                * contagion
-                        .restrictions()
-                        .getRules(person.getTick() - 1)
-                        .computeRecipientFactor(person, getDetailedType(person), signalIndex, word, false);
-    }
-
-    private int getVariant(Vertex person, int signalIndex) {
-        SignalType type = getDetailedType(person);
-        return type.wordCount() == 1 ? 0 : ExposureFormat.getVariant(person.getSignalWord(type, signalIndex, 1));
+        susceptible.scatterColumn(rowChanges, changes);
+        return infectorIds;
     }
 
     /** Fails for a susceptibility above its declared bound, which could otherwise lose infections unnoticed. */
-    void checkSusceptibility(Vertex person) {
-        susceptibility.getValue(person);
+    void checkSusceptibility(VertexBlock block) {
+        susceptibility.readValues(block);
     }
 
-    private double computeSusceptibility(Vertex person) {
-        long protection = person.getLong(fields.protection());
-        double value = susceptibility.getValue(person);
-        return protection == 0 ? value : value * (1 - (double) protection / PersonFields.FULL_PROTECTION);
+    private void drawFromCounted(VertexBlock block, long[] blockStates, long[] blockChanges) {
+        CountedSignals signals = countedSignals.getRules(block.getTick() - 1);
+        if (signals.contactClass() == TransmissionTable.NO_CLASS) {
+            return;
+        }
+        long[] blockCounts = block.countSignals(contagion.counted());
+        VertexBlock exposed = block.selectRows(blockCounts);
+        long[] signalCounts = exposed.gatherColumn(blockCounts);
+        long[] states = exposed.gatherColumn(blockStates);
+        long[] changes = exposed.gatherColumn(blockChanges);
+        double[] multipliers = computeSusceptibilities(exposed);
+        Variants variants = contagion.variants();
+        for (int row = 0; variants != null && row < exposed.getRowCount(); row++) {
+            multipliers[row] *= variants.computeSusceptibility(exposed.getVertex(row), 0);
+        }
+        long[] draws = exposed.drawLongs(infectionStream);
+        TransmissionTable.Outcomes[][] outcomesByState = contagion.table().outcomes();
+        for (int row = 0, rowCount = exposed.getRowCount(); row < rowCount; row++) {
+            TransmissionTable.Outcomes outcomes = outcomesByState[(int) states[row]][signals.contactClass()];
+            long unitHazard = Hazard.quantizeRate(outcomes.totalRate() * signals.strength() * multipliers[row]);
+            if (Hazard.causesEvent(Hazard.multiplySaturating(unitHazard, signalCounts[row]), draws[row])) {
+                changes[row] = StateChange.encodeInfection(outcomes.selectState(exposed, row, outcomeStream));
+            }
+        }
+        exposed.scatterColumn(changes, blockChanges);
     }
 
-    private SignalType getDetailedType(Vertex person) {
-        return contagion.detailed().getRules(person.getTick() - 1);
+    private void drawFromDetailed(VertexBlock block, long[] blockStates, long[] blockChanges, long[] blockInfectorIds) {
+        int sendingTick = block.getTick() - 1;
+        var signals = ReceivedSignals.readSignals(block, contagion.detailed().getRules(sendingTick));
+        VertexBlock exposed = signals.recipients();
+        long[] states = exposed.gatherColumn(blockStates);
+        double[] rates = computeRates(signals, states);
+        signals.applyRestrictions(contagion.restrictions().getRules(sendingTick), false, rates);
+        long[] infections = drawEvents(signals, rates);
+        long[] changes = exposed.gatherColumn(blockChanges);
+        long[] infectorIds = exposed.gatherColumn(blockInfectorIds);
+        long[] draws = exposed.drawLongs(infectorStream);
+        TransmissionTable.Outcomes[][] outcomes = contagion.table().outcomes();
+        for (int row = 0, rowCount = exposed.getRowCount(); row < rowCount; row++) {
+            if (infections[row] != 0) {
+                int position = selectInfector(rates, signals.getStart(row), signals.getStart(row + 1), draws[row]);
+                int state = outcomes[(int) states[row]][Exposure.getIndex(signals.getWord(position))].selectState(
+                        exposed, row, outcomeStream);
+                changes[row] = StateChange.encodeInfection(
+                        contagion.variants() == null
+                                ? state
+                                : StateChange.encodeVariant(state, signals.getVariant(position)));
+                infectorIds[row] = signals.getSourceId(position);
+            }
+        }
+        exposed.scatterColumn(changes, blockChanges);
+        exposed.scatterColumn(infectorIds, blockInfectorIds);
+    }
+
+    /** Returns the rate of each signal without the recipient's restrictions and susceptibility. */
+    private double[] computeRates(ReceivedSignals signals, long[] states) {
+        double[] rates = new double[signals.getCount()];
+        TransmissionTable.Outcomes[][] outcomes = contagion.table().outcomes();
+        for (int position = 0; position < rates.length; position++) {
+            long word = signals.getWord(position);
+            rates[position] = outcomes[(int) states[signals.getRow(position)]][Exposure.getIndex(word)].totalRate()
+                    * Exposure.getStrength(word);
+        }
+        Variants variants = contagion.variants();
+        for (int position = 0; variants != null && position < rates.length; position++) {
+            rates[position] *= variants.computeSusceptibility(
+                    signals.recipients().getVertex(signals.getRow(position)), signals.getVariant(position));
+        }
+        return rates;
+    }
+
+    /** Returns 1 for each recipient who is infected, and 0 for the others. */
+    private long[] drawEvents(ReceivedSignals signals, double[] rates) {
+        VertexBlock exposed = signals.recipients();
+        double[] multipliers = computeSusceptibilities(exposed);
+        long[] hazards = exposed.createColumn();
+        for (int position = 0; position < rates.length; position++) {
+            int row = signals.getRow(position);
+            hazards[row] = Hazard.addSaturating(hazards[row], Hazard.quantizeRate(rates[position] * multipliers[row]));
+        }
+        long[] draws = exposed.drawLongs(infectionStream);
+        for (int row = 0, rowCount = exposed.getRowCount(); row < rowCount; row++) {
+            draws[row] = Hazard.causesEvent(hazards[row], draws[row]) ? 1 : 0;
+        }
+        return draws;
+    }
+
+    /** Draws a position in {@code start..end-1} in proportion to its rate. */
+    private static int selectInfector(double[] rates, int start, int end, long draw) {
+        // Signals are in canonical order, so this floating-point sum is reproducible.
+        double totalRate = 0;
+        for (int position = start; position < end; position++) {
+            totalRate += rates[position];
+        }
+        double target = RandomStream.toUnitInterval(draw) * totalRate;
+        int position = start - 1;
+        for (double cumulative = 0; target >= cumulative && cumulative < totalRate; ) {
+            cumulative += rates[++position];
+        }
+        return position;
+    }
+
+    private double[] computeSusceptibilities(VertexBlock block) {
+        double[] values = susceptibility.readValues(block);
+        if (protection != null) {
+            long[] protections = block.readLongs(protection);
+            for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+                values[row] *= 1 - (double) protections[row] / PersonFields.FULL_PROTECTION;
+            }
+        }
+        return values;
     }
 }

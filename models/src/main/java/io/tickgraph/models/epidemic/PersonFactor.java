@@ -5,6 +5,7 @@ import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.VertexAttribute;
+import io.tickgraph.api.VertexBlock;
 import io.tickgraph.api.VertexState;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -16,6 +17,14 @@ import org.jspecify.annotations.Nullable;
 /** The {@code infectivity} or {@code susceptibility} of a person. */
 interface PersonFactor {
     double getValue(VertexState person);
+
+    default double[] readValues(VertexBlock block) {
+        double[] values = block.createDoubleColumn();
+        for (int row = 0; row < block.getRowCount(); row++) {
+            values[row] = getValue(block.getVertex(row));
+        }
+        return values;
+    }
 
     double getMaxValue();
 
@@ -82,6 +91,11 @@ interface PersonFactor {
         @Override
         public double getValue(VertexState person) {
             return value.getValue(person);
+        }
+
+        @Override
+        public double[] readValues(VertexBlock block) {
+            return value.readValues(block);
         }
 
         @Override

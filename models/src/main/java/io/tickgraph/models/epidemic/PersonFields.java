@@ -5,6 +5,7 @@ import io.tickgraph.api.FieldType;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.Timer;
 import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
 import java.util.List;
 
 /**
@@ -33,12 +34,23 @@ record PersonFields(Field state, Timer exitTick, Field branch, Field isolatedUnt
         return (int) Math.min(Integer.MAX_VALUE, (long) tick + tickCount);
     }
 
-    boolean isIsolated(Vertex person, int tick) {
-        return tick < person.getLong(isolatedUntil);
+    /** Returns 1 for each row that is isolated in {@code tick}, and 0 for the others. */
+    long[] flagIsolated(VertexBlock block, int tick) {
+        long[] flags = block.readLongs(isolatedUntil);
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            flags[row] = (tick - flags[row]) >>> (Long.SIZE - 1);
+        }
+        return flags;
     }
 
-    /** Isolates {@code person} for {@code tickCount} ticks from this one, without shortening a current isolation. */
-    void extendIsolation(Vertex person, int tickCount) {
-        person.setLong(isolatedUntil, Math.max(person.getLong(isolatedUntil), addTicks(person.getTick(), tickCount)));
+    /**
+     * Isolates {@code person} for {@code tickCount} ticks from this one, without shortening a current isolation.
+     *
+     * @return whether the person was not isolated yet
+     */
+    boolean extendIsolation(Vertex person, int tickCount) {
+        long endTick = person.getLong(isolatedUntil);
+        person.setLong(isolatedUntil, Math.max(endTick, addTicks(person.getTick(), tickCount)));
+        return endTick <= person.getTick();
     }
 }

@@ -2,13 +2,13 @@ package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.RandomStream;
-import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
 import org.jspecify.annotations.Nullable;
 
 /** Schedules timed transitions. Branch and dwell time are drawn when a person enters a state. */
 record Progression(
         PersonFields fields,
-        Branches[] branchesByState,
+        TransitionTable table,
         RandomStream branchStream,
         RandomStream dwellStream,
         @Nullable Variants variants) {
@@ -16,51 +16,56 @@ record Progression(
             ModelBuilder builder, Disease disease, PersonFields fields, @Nullable Variants variants) {
         return new Progression(
                 fields,
-                Branches.groupByState(disease),
+                new TransitionTable(Branches.groupByState(disease)),
                 builder.addRandomStream("branch"),
                 builder.addRandomStream("dwell"),
                 variants);
     }
 
-    void scheduleExit(Vertex person, int previousState, int state) {
-        Branches branches = branchesByState[state];
-        int branch = 0;
-        if (isBranching(state)) {
-            branch = branches.selectBranch(
-                    person,
-                    person.drawDouble(branchStream),
-                    variants == null ? 1 : variants.computeSeverity(person, state));
-            person.setLong(fields.branch(), branch);
-        } else if (isBranching(previousState)) {
-            // Otherwise the field is already 0, so a disease without branches never accesses it.
-            person.setLong(fields.branch(), 0);
+    void scheduleExits(VertexBlock block, long[] states) {
+        long[] transitions = states;
+        // Otherwise the field is always 0, so a disease without branches never accesses it.
+        if (table.hasBranches()) {
+            long[] branches = block.createColumn();
+            VertexBlock branching = table.selectBranching(block, states);
+            branching.scatterColumn(drawBranches(branching, branching.gatherColumn(states)), branches);
+            block.writeLongs(fields.branch(), branches);
+            transitions = table.findTransitions(block, states, branches);
         }
-        int exitTick = 0;
-        if (branches.transitions().length > 0) {
-            int dwellTicks = branches.transitions()[branch].dwell().sampleTicks(person, person.drawLong(dwellStream));
-            exitTick = PersonFields.addTicks(person.getTick(), dwellTicks);
-        }
-        person.setTimer(fields.exitTick(), exitTick);
+        block.writeTimers(fields.exitTick(), table.sampleExitTicks(block, transitions, block.drawLongs(dwellStream)));
     }
 
-    /** Returns the target of the transition that is due in this tick, or {@link StateChange#NONE}. */
-    int findDueState(Vertex person, int state) {
-        if (person.getTimer(fields.exitTick()) != person.getTick()) {
-            return StateChange.NONE;
+    /** Returns the targets of the transitions that are due in this tick, and {@link StateChange#NONE} for other rows. */
+    long[] findDueStates(VertexBlock block, long[] states) {
+        long[] exitTicks = block.readTimers(fields.exitTick());
+        long[] changes = table.findTargets(
+                block,
+                table.hasBranches() ? table.findTransitions(block, states, block.readLongs(fields.branch())) : states);
+        long tick = block.getTick();
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            changes[row] |= ~Columns.maskEqual(exitTicks[row], tick);
         }
-        return branchesByState[state].transitions()[isBranching(state) ? person.getInt(fields.branch()) : 0].to();
+        return changes;
     }
 
     /** Draws a new exit if the fork removed the scheduled branch or gave a terminal state a transition. */
-    void adaptToFork(Vertex person, int state) {
-        if (person.getTimer(fields.exitTick()) == 0
-                || person.getInt(fields.branch()) >= branchesByState[state].transitions().length) {
-            person.setLong(fields.branch(), 0);
-            scheduleExit(person, state, state);
+    void adaptToFork(VertexBlock block, long[] states) {
+        long[] exitTicks = block.readTimers(fields.exitTick());
+        long[] branches = block.readLongs(fields.branch());
+        long[] conditions = block.createColumn();
+        for (int row = 0; row < block.getRowCount(); row++) {
+            conditions[row] = exitTicks[row] == 0 || branches[row] >= table.countBranches((int) states[row]) ? 1 : 0;
         }
+        VertexBlock unscheduled = block.selectRows(conditions);
+        unscheduled.writeLongs(fields.branch(), unscheduled.createColumn());
+        scheduleExits(unscheduled, unscheduled.gatherColumn(states));
     }
 
-    private boolean isBranching(int state) {
-        return branchesByState[state].transitions().length > 1;
+    private long[] drawBranches(VertexBlock block, long[] states) {
+        return table.selectBranches(
+                block,
+                states,
+                block.drawLongs(branchStream),
+                variants == null ? null : variants.computeSeverities(block, states));
     }
 }

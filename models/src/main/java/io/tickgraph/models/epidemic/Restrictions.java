@@ -1,9 +1,8 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.EdgeSignal;
-import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TriggerRule;
-import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -121,16 +120,26 @@ record Restrictions(
         return all.length > 0 || format.isExtended() || schedules != null;
     }
 
-    /** Returns the restrictions in {@code candidateMask} of which {@code person} is a member in {@code tick}. */
-    int computeMembership(Vertex person, int tick, int candidateMask) {
-        int mask = usesIsolation && fields.isIsolated(person, tick) ? ISOLATION_BIT : 0;
+    /** Returns the restrictions in {@code candidateMask} of which each row is a member in {@code tick}. */
+    long[] computeMemberships(VertexBlock block, int tick, int candidateMask) {
+        long[] masks = usesIsolation && (candidateMask & ISOLATION_BIT) != 0
+                ? fields.flagIsolated(block, tick)
+                : block.createColumn();
         for (int bit = 1; bit < byMembershipBit.length; bit++) {
-            if ((candidateMask & (1 << bit)) != 0
-                    && byMembershipBit[bit].members().test(person)) {
-                mask |= 1 << bit;
+            for (int row = 0; (candidateMask & (1 << bit)) != 0 && row < block.getRowCount(); row++) {
+                masks[row] |= byMembershipBit[bit].members().test(block.getVertex(row)) ? 1L << bit : 0;
             }
         }
-        return mask & candidateMask;
+        return masks;
+    }
+
+    /** Returns the {@link Exposure} payloads of this tick for the states or tracing rules in {@code indexes}. */
+    long[] encodePayloads(VertexBlock senders, long[] indexes) {
+        long[] payloads = computeMemberships(senders, senders.getTick(), ~0);
+        for (int row = 0, rowCount = senders.getRowCount(); row < rowCount; row++) {
+            payloads[row] = Exposure.encodePayload((int) indexes[row], (int) payloads[row]);
+        }
+        return payloads;
     }
 
     /**
@@ -163,34 +172,5 @@ record Restrictions(
             signal.setWord(1, format.encodeSecondWord(signal, layer));
         }
         return true;
-    }
-
-    /** Returns the product of the restrictions that {@link #restrictSignal} left. {@code word} is the signal's first. */
-    double computeRecipientFactor(Vertex recipient, SignalType type, int signalIndex, long word, boolean isTracing) {
-        double factor = format.isExtended() ? computeExtendedFactor(recipient, type, signalIndex, isTracing) : 1;
-        for (int mask = computeMembership(recipient, recipient.getTick() - 1, Exposure.getMask(word));
-                mask != 0;
-                mask &= mask - 1) {
-            factor *= byMembershipBit[Integer.numberOfTrailingZeros(mask)].factor();
-        }
-        return factor;
-    }
-
-    private double computeExtendedFactor(Vertex recipient, SignalType type, int signalIndex, boolean isTracing) {
-        long word = recipient.getSignalWord(type, signalIndex, 1);
-        int layer = ExposureFormat.getLayer(word);
-        double factor = schedules == null
-                ? 1
-                : schedules.getFactors(recipient.getTick() - 1, isTracing).computeRecipientFactor(recipient, layer);
-        for (Restriction closure : recipientClosures.getValue(recipient.getTick() - 1)) {
-            if (closure.layers()[layer]
-                    && (closure.affectedPerson(recipient, recipient)
-                            || closure.affectedPerson(
-                                    recipient,
-                                    format.decodeSender(recipient.getSignalSourceId(type, signalIndex), word)))) {
-                factor *= closure.factor();
-            }
-        }
-        return factor;
     }
 }

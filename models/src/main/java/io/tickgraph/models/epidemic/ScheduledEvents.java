@@ -1,11 +1,11 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
 import java.util.stream.Stream;
 
 /** Seeds and vaccinations: the changes that neither a signal nor a dwell time causes. */
-record ScheduledEvents(
-        Seeding seeding, TickCache<Vaccination[]> vaccinations, boolean occursAfterTickZero, boolean defersWakes) {
+record ScheduledEvents(Seeding seeding, TickCache<Vaccination[]> vaccinations, boolean defersWakes) {
     static ScheduledEvents declareEvents(Configuration configuration) {
         Seeding seeding = SeedParser.declareSeeding(configuration);
         Vaccination[] vaccinations = InterventionEntry.listEntries(configuration.stage(), "vaccination").stream()
@@ -14,7 +14,6 @@ record ScheduledEvents(
         return new ScheduledEvents(
                 seeding,
                 TickCache.indexByTick(vaccinations, Vaccination::activity),
-                seeding.hasImports() || vaccinations.length > 0,
                 !seeding.wakeTickBounds().isEmpty() || Stream.of(vaccinations).anyMatch(Rollout.class::isInstance));
     }
 
@@ -27,13 +26,13 @@ record ScheduledEvents(
         person.deferTriggerWakes(nextTick);
     }
 
-    /** Returns the {@link StateChange} of this tick, given the change that the disease alone would cause. */
-    long applyEvents(Vertex person, int state, long diseaseChange) {
-        int seededState = seeding.findSeededState(person, state);
-        long change = seededState == StateChange.NONE ? diseaseChange : seededState;
-        for (Vaccination vaccination : vaccinations.getValue(person.getTick())) {
-            change = vaccination.vaccinatePerson(person, state, change);
+    /** Replaces {@code changes}, which the disease alone would cause, with the {@link StateChange}s of this tick. */
+    void applyEvents(VertexBlock block, long[] states, long[] changes) {
+        seeding.applySeeds(block, states, changes);
+        for (Vaccination vaccination : vaccinations.getValue(block.getTick())) {
+            for (int row = 0; row < block.getRowCount(); row++) {
+                changes[row] = vaccination.vaccinatePerson(block.getVertex(row), (int) states[row], changes[row]);
+            }
         }
-        return change;
     }
 }

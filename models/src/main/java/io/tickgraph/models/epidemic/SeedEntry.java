@@ -103,6 +103,7 @@ record SeedEntry(Parameter table, int index, int tick, boolean isNew, BitSet fro
         List<String> names = Variants.parseNames(configuration.stage());
         boolean infects = variant.isPresent() || (!names.isEmpty() && hasDefaultVariant(configuration));
         return new Seeding.Seed(
+                parseTicks(configuration.stage().calendar()),
                 selected,
                 from,
                 infects

@@ -67,22 +67,23 @@ final class SeedParser {
                         .add(entry);
             }
         }
-        var seedsByTick = new ArrayList<Seeding.Seed[]>();
+        var seeds = new ArrayList<Seeding.Seed>();
         var checks = new ArrayList<Consumer<Vertex>>();
         entriesByTick.forEach((tick, entries) -> {
             if (tick > 0) {
                 configuration.builder().addTrigger("seeds." + tick, createWakeRule(configuration, entries.getFirst()));
             }
             var parser = new SeedParser(configuration, "seeds." + tick, entries);
-            seedsByTick.add(parser.seeds.toArray(Seeding.Seed[]::new));
+            seeds.addAll(parser.seeds);
             if (tick >= configuration.stage().firstTick()) {
                 checks.addAll(parser.checks);
             }
         });
+        seeds.addAll(periodicSeeds);
         return new Seeding(
-                entriesByTick.keySet().stream().mapToInt(Integer::intValue).toArray(),
-                seedsByTick.toArray(Seeding.Seed[][]::new),
-                periodicSeeds.toArray(Seeding.Seed[]::new),
+                new TickCache<>(tick -> seeds.stream()
+                        .filter(seed -> SeedEntry.occursIn(seed.ticks(), tick))
+                        .toArray(Seeding.Seed[]::new)),
                 List.copyOf(checks),
                 List.copyOf(wakeTickBounds));
     }

@@ -1,20 +1,20 @@
 package io.tickgraph.models.epidemic;
 
+import io.tickgraph.api.VertexBlock;
+
 /** Packs a new state and its cause into a {@code long}. A plain state index is a change without an infector. */
 final class StateChange {
     static final int NONE = -1;
 
-    /** The signal index of a change that no signal caused. */
-    static final int NO_SIGNAL = -1;
-    /** The signal index of an infection by signals that were only counted. */
-    static final int UNKNOWN_SIGNAL = -2;
-
     private static final int VARIANT_SHIFT = 16;
+
+    private static final long INFECTION_BIT = 1L << Integer.SIZE;
 
     private StateChange() {}
 
-    static long encodeInfection(int state, int signalIndex) {
-        return ((signalIndex + 1L) << Integer.SIZE) | state;
+    /** Returns {@code change} as one that a signal caused. */
+    static long encodeInfection(int change) {
+        return INFECTION_BIT | change;
     }
 
     static int getState(long change) {
@@ -31,7 +31,44 @@ final class StateChange {
         return (int) change >>> VARIANT_SHIFT;
     }
 
-    static int getSignalIndex(long change) {
-        return (int) (change >> Integer.SIZE) - 1;
+    static VertexBlock selectChanged(VertexBlock block, long[] changes) {
+        long[] conditions = block.createColumn();
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            conditions[row] = changes[row] - NONE;
+        }
+        return block.selectRows(conditions);
+    }
+
+    static VertexBlock selectUnchanged(VertexBlock block, long[] changes) {
+        long[] conditions = block.createColumn();
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            conditions[row] = Columns.maskEqual(changes[row], NONE);
+        }
+        return block.selectRows(conditions);
+    }
+
+    /** Returns the rows that have a change, and whose new state has a flag other than 0. */
+    static VertexBlock selectEntries(VertexBlock block, long[] changes, long[] states, long[] flagsByState) {
+        long[] conditions = Columns.lookUp(block, flagsByState, states);
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            conditions[row] &= ~Columns.maskEqual(changes[row], NONE);
+        }
+        return block.selectRows(conditions);
+    }
+
+    /** No element of {@code changes} is {@link #NONE}. */
+    static long[] getStates(VertexBlock block, long[] changes) {
+        long[] states = block.createColumn();
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            states[row] = changes[row] & ((1 << VARIANT_SHIFT) - 1);
+        }
+        return states;
+    }
+
+    /** Sets the elements of {@code infectorIds} to -1 for the {@code changes} that no signal caused. */
+    static void clearInfectors(VertexBlock block, long[] changes, long[] infectorIds) {
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            infectorIds[row] |= (changes[row] >>> Integer.SIZE) - 1;
+        }
     }
 }

@@ -3,6 +3,7 @@ package io.tickgraph.models.epidemic;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.api.VertexAttribute;
+import io.tickgraph.api.VertexBlock;
 import io.tickgraph.api.VertexView;
 import java.util.Arrays;
 import java.util.List;
@@ -46,6 +47,24 @@ record StratifiedValue(@Nullable VertexAttribute attribute, double[] breaks, dou
         return new StratifiedValue(attribute, breaks, values);
     }
 
+    /** Returns strata in which each of {@code parts} is constant. These must not depend on different attributes. */
+    static StratifiedValue mergeStrata(List<StratifiedValue> parts) {
+        StratifiedValue first = parts.stream()
+                .filter(part -> part.attribute != null)
+                .findFirst()
+                .orElse(createConstant(0));
+        double[] breaks = parts.stream()
+                .flatMapToDouble(part -> Arrays.stream(part.breaks))
+                .sorted()
+                .distinct()
+                .toArray();
+        int stratumCount = Math.max(first.values.length, breaks.length + 1);
+        return new StratifiedValue(
+                first.attribute,
+                breaks,
+                IntStream.range(0, stratumCount).asDoubleStream().toArray());
+    }
+
     static double[] parseBreaks(Parameter parameter) {
         double[] breaks = Parameters.getElements(parameter).stream()
                 .mapToDouble(Parameter::asDouble)
@@ -76,15 +95,33 @@ record StratifiedValue(@Nullable VertexAttribute attribute, double[] breaks, dou
         return attribute == null ? values[0] : getValueAt(CurrentAge.getDouble(person, attribute));
     }
 
+    double[] readValues(VertexBlock block) {
+        if (attribute == null) {
+            double[] column = block.createDoubleColumn();
+            Arrays.fill(column, 0, block.getRowCount(), values[0]);
+            return column;
+        }
+        double[] column = CurrentAge.readDoubles(block, attribute);
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            column[row] = getValueAt(column[row]);
+        }
+        return column;
+    }
+
     double getValueAt(double attributeValue) {
+        return values[findStratum(attributeValue)];
+    }
+
+    int findStratum(double attributeValue) {
         if (attribute != null && attribute.type() == ValueType.CATEGORY) {
-            return values[(int) attributeValue];
+            return (int) attributeValue;
         }
         int stratum = 0;
-        for (double lowerBound : breaks) {
-            stratum += attributeValue >= lowerBound ? 1 : 0;
+        // An unsigned comparison keeps the compiler from splitting and unrolling this short loop.
+        for (int index = 0; Integer.compareUnsigned(index, breaks.length) < 0; index++) {
+            stratum += attributeValue >= breaks[index] ? 1 : 0;
         }
-        return values[stratum];
+        return stratum;
     }
 
     /** Returns the smallest attribute value of each stratum; nothing for a constant. */

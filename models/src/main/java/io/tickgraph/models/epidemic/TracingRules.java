@@ -4,6 +4,8 @@ import io.tickgraph.api.EdgeSignal;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.Stream;
 
@@ -56,13 +58,12 @@ record TracingRules(Rule[] rules, ContactStrength strength, Restrictions restric
                 : 1;
     }
 
-    void sendSignal(Vertex person, SignalType type, int ruleMask) {
+    void sendSignals(VertexBlock senders, SignalType type, long[] ruleMasks) {
         if (describesSender) {
-            long payload =
-                    Exposure.encodePayload(ruleMask, restrictions.computeMembership(person, person.getTick(), ~0));
-            restrictions.format().sendPayload(person, type, payload, false);
+            senders.broadcast(
+                    type, restrictions.format().addProfiles(senders, restrictions.encodePayloads(senders, ruleMasks)));
         } else {
-            person.broadcast(type, ruleMask);
+            senders.broadcast(type, ruleMasks);
         }
     }
 
@@ -85,17 +86,23 @@ record TracingRules(Rule[] rules, ContactStrength strength, Restrictions restric
         return restrictions.restrictSignal(signal, layer, strength.computeStrength(signal, layer), tracedMask, true);
     }
 
-    /** Returns the longest duration for which the signals of {@code type} make {@code person} isolate; 0 if none. */
-    int receiveSignals(Vertex person, SignalType type) {
-        int tracedMask = 0;
-        for (int index = person.getSignalCount(type) - 1; index >= 0; index--) {
-            long word = person.getSignalWord(type, index, 0);
-            tracedMask |= restrictions.computeRecipientFactor(person, type, index, word, true) > 0
-                    ? Exposure.getIndex(word)
-                    : 0;
+    /** Returns the rules by which {@code signals} reach each of their recipients. */
+    long[] combineRuleMasks(ReceivedSignals signals) {
+        double[] factors = new double[signals.getCount()];
+        Arrays.fill(factors, 1);
+        signals.applyRestrictions(restrictions, true, factors);
+        long[] ruleMasks = signals.recipients().createColumn();
+        for (int position = 0; position < factors.length; position++) {
+            ruleMasks[signals.getRow(position)] |=
+                    factors[position] > 0 ? Exposure.getIndex(signals.getWord(position)) : 0;
         }
+        return ruleMasks;
+    }
+
+    /** Returns the longest duration for which the rules in {@code ruleMask} make {@code person} isolate; 0 if none. */
+    int findDuration(Vertex person, int ruleMask) {
         int durationTicks = 0;
-        for (; tracedMask != 0; tracedMask &= tracedMask - 1) {
+        for (int tracedMask = ruleMask; tracedMask != 0; tracedMask &= tracedMask - 1) {
             CaseRule rule = rules[Integer.numberOfTrailingZeros(tracedMask)].detection();
             if (rule.members().test(person)) {
                 durationTicks = Math.max(durationTicks, rule.durationTicks());

@@ -2,7 +2,7 @@ package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.RandomStream;
-import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -26,21 +26,20 @@ record TransmissionTable(int[][] contactClasses, int classCount, Outcomes[][] ou
     private static final long MAX_RULE_COUNT = 4_000_000;
 
     /** The competing transmissions of one signal, in ascending order of target state. */
-    record Outcomes(int[] states, double[] rates, double totalRate, long unitHazard) {
+    record Outcomes(int[] states, double[] rates, double totalRate) {
         private static final Outcomes NONE = createOutcomes(List.of());
 
         private static Outcomes createOutcomes(List<Rule> rules) {
             double[] rates = rules.stream().mapToDouble(Rule::rate).toArray();
             double totalRate = Arrays.stream(rates).reduce(0, Double::sum);
-            return new Outcomes(
-                    rules.stream().mapToInt(Rule::to).toArray(), rates, totalRate, Hazard.quantizeRate(totalRate));
+            return new Outcomes(rules.stream().mapToInt(Rule::to).toArray(), rates, totalRate);
         }
 
-        /** Draws a target state in proportion to the rates. */
-        int selectState(Vertex person, RandomStream stream) {
+        /** Draws a target state for {@code row} in proportion to the rates. */
+        int selectState(VertexBlock block, int row, RandomStream stream) {
             int index = 0;
             if (states.length > 1) {
-                double position = person.drawDouble(stream) * totalRate;
+                double position = block.getVertex(row).drawDouble(stream) * totalRate;
                 for (double cumulative = rates[0]; position >= cumulative && cumulative < totalRate; ) {
                     cumulative += rates[++index];
                 }

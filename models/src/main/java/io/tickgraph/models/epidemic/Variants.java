@@ -5,6 +5,7 @@ import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
 import io.tickgraph.api.Parameter;
 import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
 import io.tickgraph.api.VertexState;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -130,21 +131,28 @@ record Variants(
         return 1 - protection;
     }
 
-    /** Returns the multiplier of the severe transitions from {@code state}. */
-    double computeSeverity(Vertex person, int state) {
-        if (!severeStates.get(state)) {
-            return 1;
+    /** Returns the multipliers of the severe transitions from {@code states}. */
+    double[] computeSeverities(VertexBlock block, long[] states) {
+        double[] severities = block.createDoubleColumn();
+        for (int row = 0; row < block.getRowCount(); row++) {
+            severities[row] = severeStates.get((int) states[row]) ? computeSeverity(block.getVertex(row)) : 1;
         }
+        return severities;
+    }
+
+    private double computeSeverity(Vertex person) {
         int variant = getVariant(person);
         return (variantField == null ? 1 : all[variant].severity) * (1 - computeProtection(person, variant, true));
     }
 
-    /** Begins or ends an infection. Its immunity starts when it ends, so it does not affect the infection itself. */
-    void handleChange(Vertex person, long change) {
-        if (variantField == null) {
-            return;
+    /** Begins or ends infections. Their immunity starts when they end, so it does not affect the infection itself. */
+    void handleChanges(VertexBlock block, long[] states, long[] changes) {
+        for (int row = 0; variantField != null && row < block.getRowCount(); row++) {
+            handleChange(block.getVertex(row), variantField, (int) states[row], changes[row]);
         }
-        int state = StateChange.getState(change);
+    }
+
+    private void handleChange(Vertex person, Field variantField, int state, long change) {
         int number = StateChange.getVariantNumber(change);
         if (number == 0 && infectedStates.get(state) && person.getLong(variantField) == 0) {
             number = 1;

@@ -1,0 +1,50 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** The loops over the columns of a {@link VertexBlock} that several rules share. */
+final class Columns {
+    private Columns() {}
+
+    /** Returns a table for {@link #lookUp} with 1 for each index below {@code length} that matches, and otherwise 0. */
+    static long[] tabulateFlags(int length, IntPredicate predicate) {
+        return IntStream.range(0, length)
+                .mapToLong(index -> predicate.test(index) ? 1 : 0)
+                .toArray();
+    }
+
+    static long[] createConstant(VertexBlock block, long value) {
+        long[] column = block.createColumn();
+        Arrays.fill(column, 0, block.getRowCount(), value);
+        return column;
+    }
+
+    static long[] lookUp(VertexBlock block, long[] table, long[] indexes) {
+        long[] values = block.createColumn();
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            values[row] = table[(int) indexes[row]];
+        }
+        return values;
+    }
+
+    /** Returns the rows whose element of {@code indexes} has a flag other than 0. */
+    static VertexBlock selectFlagged(VertexBlock block, long[] flags, long[] indexes) {
+        return block.selectRows(lookUp(block, flags, indexes));
+    }
+
+    static void visitVertices(VertexBlock block, Consumer<Vertex> action) {
+        for (int row = 0; row < block.getRowCount(); row++) {
+            action.accept(block.getVertex(row));
+        }
+    }
+
+    /** Returns all ones if {@code left == right}, and otherwise 0, without a branch. */
+    static long maskEqual(long left, long right) {
+        return ~((left - right) | (right - left)) >> (Long.SIZE - 1);
+    }
+}

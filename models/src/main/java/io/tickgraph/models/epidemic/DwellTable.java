@@ -1,0 +1,84 @@
+package io.tickgraph.models.epidemic;
+
+import io.tickgraph.api.VertexBlock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Samples the dwell times of all transitions, most of them with one lookup by the high bits of the random value. */
+final class DwellTable {
+    /** Up to 64 distributions, {@link #guide} has at most 2^14 elements and fits the first-level cache. */
+    private static final int TOTAL_GUIDE_BITS = 14;
+
+    private static final int MIN_GUIDE_BITS = 8;
+    private static final int MAX_GUIDE_BITS = 12;
+
+    private final @Nullable DwellTime[] dwellsByTransition;
+    private final long[] stratifiedFlags;
+    private final long[] firstDistributions;
+    private final List<@Nullable DwellDistribution> distributions = new ArrayList<>();
+    private final boolean hasStrata;
+    private final int guideBits;
+
+    /** The tick count by distribution and high bits: 0 for a terminal state, -1 if it requires the distribution. */
+    private final short[] guide;
+
+    /** An element of {@code dwellsByTransition} is null for a terminal state. */
+    DwellTable(@Nullable DwellTime[] dwellsByTransition) {
+        this.dwellsByTransition = dwellsByTransition;
+        stratifiedFlags = new long[dwellsByTransition.length];
+        firstDistributions = new long[dwellsByTransition.length];
+        for (int transition = 0; transition < dwellsByTransition.length; transition++) {
+            DwellTime dwell = dwellsByTransition[transition];
+            firstDistributions[transition] = distributions.size();
+            if (dwell == null) {
+                distributions.add(null);
+            } else {
+                distributions.addAll(dwell.distributions());
+                stratifiedFlags[transition] = dwell.distributions().size() - 1L;
+            }
+        }
+        hasStrata = distributions.size() > dwellsByTransition.length;
+        int indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(distributions.size() - 1);
+        guideBits = Math.clamp(TOTAL_GUIDE_BITS - (long) indexBits, MIN_GUIDE_BITS, MAX_GUIDE_BITS);
+        guide = new short[Math.multiplyExact(distributions.size(), 1 << guideBits)];
+        for (int index = 0; index < guide.length; index++) {
+            DwellDistribution distribution = distributions.get(index >> guideBits);
+            long lowestDraw = (long) index << (Long.SIZE - guideBits);
+            int tickCount = distribution == null
+                    ? 0
+                    : distribution.findCommonTicks(lowestDraw, lowestDraw | (-1L >>> guideBits));
+            guide[index] = (short) (tickCount > Short.MAX_VALUE ? -1 : tickCount);
+        }
+    }
+
+    /** See {@link TransitionTable#sampleExitTicks}. */
+    long[] sampleExitTicks(VertexBlock block, long[] transitions, long[] draws) {
+        long[] indexes = hasStrata ? findDistributions(block, transitions) : transitions;
+        long[] exitTicks = block.createColumn();
+        int tick = block.getTick();
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            int index = (int) indexes[row];
+            int tickCount = guide[(index << guideBits) | (int) (draws[row] >>> -guideBits)];
+            if (tickCount < 0) {
+                tickCount = Objects.requireNonNull(distributions.get(index)).sampleTicks(draws[row]);
+            }
+            exitTicks[row] = PersonFields.addTicks(tick, tickCount) & (-tickCount >> (Integer.SIZE - 1));
+        }
+        return exitTicks;
+    }
+
+    private long[] findDistributions(VertexBlock block, long[] transitions) {
+        long[] indexes = Columns.lookUp(block, firstDistributions, transitions);
+        VertexBlock stratified = Columns.selectFlagged(block, stratifiedFlags, transitions);
+        long[] rowIndexes = stratified.gatherColumn(indexes);
+        long[] rowTransitions = stratified.gatherColumn(transitions);
+        for (int row = 0; row < stratified.getRowCount(); row++) {
+            DwellTime dwell = Objects.requireNonNull(dwellsByTransition[(int) rowTransitions[row]]);
+            rowIndexes[row] += (long) dwell.indexes().getValue(stratified.getVertex(row));
+        }
+        stratified.scatterColumn(rowIndexes, indexes);
+        return indexes;
+    }
+}
