@@ -4,6 +4,7 @@
 
 Users' scenarios gave wrong results with exit status 0. The naive implementation shared several of the misreadings, and the random
 forks changed only seeds and interventions. As [before](epidemic-corrections.md), other scenarios must keep their digests.
+[Forks with another seed](fork-seeds.md) have their own entry.
 
 New scenarios have `format_version` 3. `requireCorrectedRule` takes the last affected version, and stops a stored run whose results
 would change. A new refusal tests `isSubmittedAfter` instead, so a stored run continues: its results follow the rule that was

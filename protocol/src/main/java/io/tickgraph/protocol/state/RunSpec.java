@@ -42,6 +42,9 @@ public record RunSpec(
 
     private static final long MIN_HEAVY_STATE_BYTES = 64L << 20;
 
+    /** Occurs in every scenario that release 0.2.0 stored. Resolving the ancestors of another one changes nothing. */
+    private static final String SECOND_VERSION_ENTRY = "\"format_version\":2";
+
     /** Stands for the run ids that format version 1 did not record. */
     public static final long UNKNOWN_RUN_ID = 0;
 
@@ -179,9 +182,13 @@ public record RunSpec(
         return origin.map(Origin::tick).orElse(-1);
     }
 
-    /** Returns {@link #scenarioJson} with the fork's ancestors, which release 0.1.0 did not store in it. */
+    /**
+     * Returns {@link #scenarioJson} with the fork's ancestors, which release 0.1.0 did not store in it, and their seeds,
+     * which release 0.2.0 did not store.
+     */
     public String resolveScenarioJson() {
-        return origin.filter(parent -> parent.parentRunId() == UNKNOWN_RUN_ID)
+        return origin.filter(
+                        parent -> parent.parentRunId() == UNKNOWN_RUN_ID || scenarioJson.contains(SECOND_VERSION_ENTRY))
                 .map(parent -> Scenario.parseJson(scenarioJson)
                         .asForkOf(Scenario.parseJson(parent.spec().resolveScenarioJson()), parent.tick())
                         .toJson())
