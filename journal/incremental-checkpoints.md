@@ -48,3 +48,12 @@ all vertices. With the same 3% changing in every tick, 30,000 ticks wrote 0.85 G
 
 States of 64 MiB or more try a delta first, and abandon it once it exceeds a quarter of the bytes compared plus 1% of the
 base. Smaller states are always written whole.
+
+## Removal
+
+Deltas gained nothing on either `heavy` workload, and only a model that keeps changing the same few vertices of a large state
+profited. Their writing and their separate download are deleted, with `CheckpointBenchmark`; 8c1ccae has them. A stored delta still
+opens, is served to followers together with its base, and disappears with the next checkpoint.
+
+Merging a stored delta into its base at start-up would have removed the reading code from replicas too. It was not built: it needs
+disk for a second copy at the moment when a replica must be recovered.

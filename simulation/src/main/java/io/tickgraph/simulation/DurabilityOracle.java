@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 
@@ -30,8 +29,7 @@ final class DurabilityOracle {
 
     private record Parsed(int syncedBytes, Map<Integer, Map<LogPosition, List<LogPosition>>> successors) {}
 
-    /** The position of a checkpoint file together with the delta file that it had. */
-    private record Verified(int syncedBytes, Optional<Inode> delta, LogPosition position) {}
+    private record Verified(int syncedBytes, LogPosition position) {}
 
     DurabilityOracle(World world) {
         this.world = world;
@@ -74,8 +72,7 @@ final class DurabilityOracle {
         var segments = new ArrayList<Map<LogPosition, List<LogPosition>>>();
         files.forEach((path, inode) -> {
             if (path.equals(checkpointPath)) {
-                Optional<Inode> delta = Optional.ofNullable(files.get(StoredCheckpoint.getDeltaPath(path)));
-                positions.set(0, verifyCheckpoint(host, inode, delta, runKey, shard));
+                positions.set(0, verifyCheckpoint(host, inode, runKey, shard));
             } else if (path.contains(RunFiles.SEGMENT_PREFIX)) {
                 segments.add(parseSegment(host, inode, runKey).successors().getOrDefault(shard, Map.of()));
             }
@@ -94,31 +91,19 @@ final class DurabilityOracle {
     }
 
     /** Returns {@link LogPosition#INITIAL} for an unreadable checkpoint. */
-    private LogPosition verifyCheckpoint(Host host, Inode inode, Optional<Inode> delta, long runKey, int shard) {
-        int syncedBytes =
-                inode.syncedBytes + delta.map(file -> file.syncedBytes).orElse(0);
+    private LogPosition verifyCheckpoint(Host host, Inode inode, long runKey, int shard) {
+        int syncedBytes = inode.syncedBytes;
         Verified verified = verifiedCheckpoints.get(inode);
-        if (verified != null
-                && verified.syncedBytes() == syncedBytes
-                && verified.delta().equals(delta)) {
+        if (verified != null && verified.syncedBytes() == syncedBytes) {
             return verified.position();
         }
         LogPosition position = LogPosition.INITIAL;
-        try (var checkpoint = new StoredCheckpoint(
-                openSynced(host, inode),
-                delta.map(file -> openSynced(host, file)).orElse(null))) {
+        try (var checkpoint = new StoredCheckpoint(openSynced(host, inode), null)) {
             position = checkpoint.verifyBlocks(runKey, shard);
-            if (checkpoint.getLayout().hasDelta()) {
-                world.recordPath(
-                        delta.isPresent() ? "observed: delta file" : "observed: delta downloaded with its base",
-                        host.name);
-            } else if (delta.isPresent()) {
-                world.recordPath("observed: obsolete delta file", host.name);
-            }
         } catch (IOException exception) {
             world.recordPath("observed: unreadable checkpoint file", exception);
         }
-        verifiedCheckpoints.put(inode, new Verified(syncedBytes, delta, position));
+        verifiedCheckpoints.put(inode, new Verified(syncedBytes, position));
         return position;
     }
 

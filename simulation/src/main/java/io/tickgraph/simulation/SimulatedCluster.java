@@ -103,7 +103,6 @@ final class SimulatedCluster implements AutoCloseable {
                                 memoryBytes,
                                 host.heapBytes,
                                 checkpointBytesPerSecond,
-                                world.drawChance(0.7) ? 0 : WorkerSettings.DEFAULT_MIN_DELTA_STATE_BYTES,
                                 minRelayWorkerCount,
                                 true)));
     }

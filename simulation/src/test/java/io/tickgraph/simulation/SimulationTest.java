@@ -24,8 +24,6 @@ class SimulationTest {
                 "event: REPLAY by a standby",
                 "event: REPLAY from a checkpoint",
                 "observed: task waits for a blocked thread",
-                "observed: delta file",
-                "observed: delta downloaded with its base",
                 "recovery: stored history compared",
                 "recovery: new run epoch",
                 "recovery: stale coordinator fenced",

@@ -48,14 +48,10 @@ public final class CheckpointFile {
     }
 
     public static void writeCheckpoint(OutputStream target, Header header, StateWriter state) throws IOException {
-        writeCheckpoint(target, MAGIC, header, state);
-    }
-
-    static void writeCheckpoint(OutputStream target, int magic, Header header, StateWriter state) throws IOException {
         var blocks = new BlockOutputStream(target);
         byte[] encodedHeader = CODEC.encode(header);
         var output = new DataOutputStream(blocks);
-        output.writeInt(magic);
+        output.writeInt(MAGIC);
         output.writeInt(FORMAT_VERSION);
         output.writeInt(encodedHeader.length);
         output.write(encodedHeader);

@@ -6,8 +6,4 @@ public record CheckpointLayout(Base base, long sizeBytes) {
 
     /** Identifies a whole checkpoint by its size, and by the checksums of its first block and of all blocks. */
     public record Base(long sizeBytes, long checksums) {}
-
-    public boolean hasDelta() {
-        return sizeBytes > base.sizeBytes();
-    }
 }

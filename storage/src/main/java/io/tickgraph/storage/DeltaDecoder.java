@@ -5,11 +5,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 
-/** Yields the capture that a {@link DeltaEncoder} received. Both input streams verify their own checksums. */
+/**
+ * Applies a delta to the capture of its base. Both input streams verify their own checksums. A delta has each frame's
+ * header and, for each window of its content, a 32-bit size and that many bytes of edits: a varint count of unchanged
+ * bytes, an 8-bit count of new bytes, and the new bytes.
+ */
 final class DeltaDecoder extends ChunkedInputStream {
     private final BaseCursor base;
     private final DataInputStream delta;
-    private final ByteBuffer edits = ByteBuffer.allocate(DeltaEncoder.MAX_EDIT_BYTES);
+    private final ByteBuffer edits = ByteBuffer.allocate(2 * BaseCursor.MAX_WINDOW_BYTES);
 
     DeltaDecoder(InputStream base, InputStream delta) {
         super(BaseCursor.MAX_WINDOW_BYTES);

@@ -7,7 +7,8 @@ import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's open checkpoint: a whole {@link CheckpointFile}, called the base, and at most one {@link DeltaFile}.
+ * A replica's open checkpoint: a whole {@link CheckpointFile}, called the base, and at most one {@link DeltaFile}
+ * of an earlier release.
  *
  * <p>The delta has its own file, or follows the base in the main file if both were downloaded together. Either way one
  * rename installs a checkpoint. A delta file of another base is left over from a crash, and is ignored.
@@ -115,7 +116,7 @@ public final class StoredCheckpoint implements Closeable {
         }
     }
 
-    CheckpointFile.Reader openBase(long runKey, int shard) throws IOException {
+    private CheckpointFile.Reader openBase(long runKey, int shard) throws IOException {
         return CheckpointFile.openReader(DiskStreams.openInput(mainFile), runKey, shard);
     }
 

@@ -9,11 +9,12 @@ import io.tickgraph.engine.BatchSet;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,39 +23,28 @@ class StoredCheckpointTest {
     private static final String PATH = "checkpoint";
     private static final String DELTA_PATH = StoredCheckpoint.getDeltaPath(PATH);
 
-    private final SplittableRandom random = new SplittableRandom(1);
-
     @TempDir
     Path directory;
 
     @Test
-    void restoresScatteredChangesAndResizedFramesFromSmallDelta() throws IOException {
-        for (int round = 0; round < 20; round++) {
-            List<byte[]> frames = createFrames(0, 7, 300_000, 2 * BaseCursor.MAX_WINDOW_BYTES, 900, 3);
-            writeBase(1, frames);
-            frames.replaceAll(frame -> Arrays.copyOf(frame, Math.max(0, frame.length + random.nextInt(-9, 10))));
-            for (byte[] frame : frames) {
-                for (int index = frame.length - 1; index >= 0; index -= random.nextInt(1, 2000)) {
-                    frame[index]++;
-                }
+    void restoresStoredDeltaAlsoAfterDownload() throws IOException {
+        copyStoredFiles();
+        List<byte[]> frames = createFrames(0, 9, 990, 905, 3, 20);
+        for (byte[] frame : frames) {
+            for (int index = 0; index < frame.length; index += 400) {
+                frame[index]++;
             }
-            frames.removeLast();
-            frames.addAll(createFrames(random.ints(round % 3, 0, 1000).toArray()));
-            CheckpointLayout layout = writeDelta(2, frames);
-            assertTrue(layout.sizeBytes() < 1.02 * layout.base().sizeBytes(), layout.toString());
-            assertCheckpoint(2, frames);
-
-            var downloaded = new byte[(int) layout.sizeBytes()];
-            try (StoredCheckpoint checkpoint = StoredCheckpoint.open(new LocalDisk(directory), PATH)) {
-                checkpoint.readBytes(0, downloaded);
-            }
-            Files.write(directory.resolve(PATH), downloaded);
-            Files.delete(directory.resolve(DELTA_PATH));
-            assertCheckpoint(2, frames);
-            frames.get(2)[round]++;
-            writeDelta(3, frames);
-            assertCheckpoint(3, frames);
         }
+        assertCheckpoint(2, frames);
+
+        byte[] downloaded;
+        try (StoredCheckpoint checkpoint = StoredCheckpoint.open(new LocalDisk(directory), PATH)) {
+            downloaded = new byte[(int) checkpoint.getLayout().sizeBytes()];
+            checkpoint.readBytes(0, downloaded);
+        }
+        Files.write(directory.resolve(PATH), downloaded);
+        Files.delete(directory.resolve(DELTA_PATH));
+        assertCheckpoint(2, frames);
     }
 
     /** A checkpoint whose tick is uncommitted must not be usable, even under the installed checkpoint's name. */
@@ -70,31 +60,21 @@ class StoredCheckpointTest {
 
     @Test
     void ignoresDeltaOfEarlierBase() throws IOException {
-        List<byte[]> frames = createFrames(1000);
-        writeBase(1, frames);
-        writeDelta(2, frames);
+        copyStoredFiles();
         List<byte[]> newFrames = createFrames(1000);
         writeBase(3, newFrames);
         assertCheckpoint(3, newFrames);
     }
 
     @Test
-    void abandonsDeltaEarlyIfEverythingChanged() throws IOException {
-        writeBase(1, createFrames(20_000_000));
-        assertThrows(DeltaFile.UnusableBaseException.class, () -> writeDelta(2, createFrames(20_000_000)));
-        assertTrue(Files.size(directory.resolve(DELTA_PATH)) < 400_000);
-    }
-
-    @Test
     void neverReturnsDamagedDelta() throws IOException {
-        List<byte[]> baseFrames = createFrames(1000);
-        writeBase(1, baseFrames);
-        writeDelta(2, List.of(Arrays.copyOf(baseFrames.getFirst(), 990), new byte[] {1}));
+        copyStoredFiles();
+        List<byte[]> baseFrames = createFrames(0, 7, 1000, 900, 3);
         byte[] intact = Files.readAllBytes(directory.resolve(DELTA_PATH));
         int rejectedCount = 0;
         for (int index = 0; index < intact.length; index++) {
             byte[] damaged = intact.clone();
-            damaged[index] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+            damaged[index] ^= (byte) (1 << new SplittableRandom(index).nextInt(Byte.SIZE));
             Files.write(directory.resolve(DELTA_PATH), damaged);
             try {
                 assertCheckpoint(1, baseFrames);
@@ -123,24 +103,20 @@ class StoredCheckpointTest {
         }
     }
 
-    private CheckpointLayout writeDelta(int tick, List<byte[]> frames) throws IOException {
-        var disk = new LocalDisk(directory);
-        CheckpointFile.StateWriter state = output -> output.write(encodeCapture(frames));
-        try (DiskFile file = disk.createFile("temporary")) {
-            return DeltaFile.sealFile(
-                    file,
-                    tick,
-                    DeltaFile.writeDelta(DiskStreams.openOutput(file), createHeader(tick), state, disk, PATH, _ -> {}));
-        } finally {
-            disk.renamePath("temporary", DELTA_PATH);
+    /** Release 0.2.0 wrote these files: a base of tick 1 and its delta of tick 2. */
+    private void copyStoredFiles() throws IOException {
+        for (String name : List.of(PATH, DELTA_PATH)) {
+            try (InputStream content = Objects.requireNonNull(StoredCheckpointTest.class.getResourceAsStream(name))) {
+                Files.copy(content, directory.resolve(name));
+            }
         }
     }
 
-    private List<byte[]> createFrames(int... sizes) {
+    private static List<byte[]> createFrames(int... sizes) {
         var frames = new ArrayList<byte[]>();
         for (int sizeBytes : sizes) {
             frames.add(new byte[sizeBytes]);
-            random.nextBytes(frames.getLast());
+            new SplittableRandom(1).nextBytes(frames.getLast());
         }
         return frames;
     }

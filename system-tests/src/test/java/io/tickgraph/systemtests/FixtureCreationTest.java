@@ -54,7 +54,7 @@ class FixtureCreationTest extends SystemTestBase {
         storeRunPage();
         storeModelRuns(graph);
         long largeRunId = startLargeStateRun();
-        waitForDeltaCheckpoint(largeRunId);
+        waitForLargeCheckpoint(largeRunId);
         // Cancelling a completed run changes nothing, but appends an entry.
         while (!hasFile("coordinator-1", "snapshot.")) {
             cluster.getClient().cancelRun(parentId);
@@ -146,11 +146,11 @@ class FixtureCreationTest extends SystemTestBase {
     }
 
     /** The run is paused most of the time, which keeps its history short until its changes are old enough for a checkpoint. */
-    private void waitForDeltaCheckpoint(long runId) throws Exception {
-        Polling.waitUntil("a delta checkpoint", () -> {
+    private void waitForLargeCheckpoint(long runId) throws Exception {
+        Polling.waitUntil("a checkpoint of the large state", () -> {
             advanceRun(runId);
             Thread.sleep(3000);
-            return hasFile("worker-1", ".delta") && getCheckpointTick(runId) > 1;
+            return getCheckpointTick(runId) > 1;
         });
     }
 

@@ -192,7 +192,7 @@ final class RunInputs {
                 },
                 layout -> {
                     importingShards.clear(shard);
-                    store.installCheckpoint(shard, file, position, layout, false);
+                    store.installCheckpoint(shard, file, position, layout);
                 },
                 failure -> {
                     store.getDirectory().recordWriteError(failure);

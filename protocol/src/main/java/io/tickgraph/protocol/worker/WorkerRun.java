@@ -120,14 +120,7 @@ final class WorkerRun implements ReplicaStore.Listener {
         checkpointServer = new CheckpointServer(scope, run, store, transfers, deferredSends);
         checkpointDownloader = new CheckpointDownloader(scope, run, session, store, transfers, this::getExecutorTick);
         checkpointWriter = new CheckpointWriter(
-                scope,
-                run,
-                session,
-                store,
-                transfers,
-                this::getRunner,
-                checkpointServer::isBeingDownloaded,
-                settings.minDeltaStateBytes());
+                scope, run, session, store, transfers, this::getRunner, checkpointServer::isBeingDownloaded);
         jobs = new JobRunner(scope, run, session, services.blobs(), store.getDirectory(), transfers, this::getRunner);
         localReplays = new LocalReplays(
                 scope,

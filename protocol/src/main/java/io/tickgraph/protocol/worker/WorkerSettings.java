@@ -14,7 +14,6 @@ public record WorkerSettings(
         long memoryLimitBytes,
         long heapBytes,
         long checkpointBytesPerSecond,
-        long minDeltaStateBytes,
         int minRelayWorkerCount,
         boolean allowsFaultInjection) {
     /** About a quarter of the write bandwidth of a small machine's disk. */
@@ -22,7 +21,4 @@ public record WorkerSettings(
 
     /** Fewer workers send their frames directly; see journal/frame-relay.md. */
     public static final int DEFAULT_MIN_RELAY_WORKER_COUNT = 20;
-
-    /** A smaller state is always checkpointed whole; see journal/incremental-checkpoints.md. */
-    public static final long DEFAULT_MIN_DELTA_STATE_BYTES = 64L << 20;
 }

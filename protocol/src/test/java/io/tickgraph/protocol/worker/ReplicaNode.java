@@ -110,7 +110,7 @@ final class ReplicaNode implements ReplicaStore.Listener, AutoCloseable {
         var header = new CheckpointFile.Header(
                 run.runKey(), SHARD, getPosition(tick), 0, BatchSet.createEmpty(1), List.of());
         CheckpointFile.writeCheckpoint(file, header, output -> output.write(state));
-        store.installCheckpoint(SHARD, file, getPosition(tick), CheckpointFile.sealFile(file.getFile()), false);
+        store.installCheckpoint(SHARD, file, getPosition(tick), CheckpointFile.sealFile(file.getFile()));
     }
 
     int getDurableTick() {

@@ -88,7 +88,6 @@ public final class ServerProcess {
                 getExecutorBytes(limits.memoryBytes()),
                 Runtime.getRuntime().maxMemory(),
                 limits.checkpointBytesPerSecond(),
-                WorkerSettings.DEFAULT_MIN_DELTA_STATE_BYTES,
                 WorkerSettings.DEFAULT_MIN_RELAY_WORKER_COUNT,
                 limits.allowsFaultInjection());
         LOGGER.info(

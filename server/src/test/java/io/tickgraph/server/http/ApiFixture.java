@@ -70,7 +70,6 @@ final class ApiFixture implements AutoCloseable {
                         1L << 30,
                         1L << 30,
                         WorkerSettings.DEFAULT_CHECKPOINT_BYTES_PER_SECOND,
-                        WorkerSettings.DEFAULT_MIN_DELTA_STATE_BYTES,
                         WorkerSettings.DEFAULT_MIN_RELAY_WORKER_COUNT,
                         false)));
         api = HttpApi.start(

@@ -31,7 +31,7 @@ record Capture(
         CheckpointFile.writeCheckpoint(output, header, this::writeState);
     }
 
-    void writeState(OutputStream output) throws IOException {
+    private void writeState(OutputStream output) throws IOException {
         verifyInputs.run();
         checkDigest(state.writeTo(output), header.digest());
     }

@@ -29,20 +29,11 @@ final class CheckpointOutput extends FilterOutputStream {
 
     @Override
     public void write(byte[] source, int offset, int length) throws IOException {
-        awaitBudget(length);
-        out.write(source, offset, length);
-        transfers.recordWrite(length);
-    }
-
-    /** Charges a byte that is captured and compared with the base, but not written, at half price. */
-    void paceComparison(int sizeBytes) throws IOException {
-        awaitBudget(sizeBytes / 2);
-    }
-
-    private void awaitBudget(int sizeBytes) throws IOException {
         if (scope.isClosed() || isCancelled) {
             throw new IOException("The run or the executor was closed while a checkpoint was being written");
         }
-        scope.pauseTask(transfers.reserveBytes(sizeBytes));
+        scope.pauseTask(transfers.reserveBytes(length));
+        out.write(source, offset, length);
+        transfers.recordWrite(length);
     }
 }

@@ -14,11 +14,7 @@ import io.tickgraph.protocol.worker.replica.ReplicaStore;
 import io.tickgraph.protocol.worker.replica.RunDirectory;
 import io.tickgraph.protocol.worker.replica.TemporaryFile;
 import io.tickgraph.storage.CheckpointFile;
-import io.tickgraph.storage.CheckpointLayout;
-import io.tickgraph.storage.DeltaFile;
 import io.tickgraph.storage.LogPosition;
-import java.io.IOException;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +26,7 @@ import java.util.function.IntPredicate;
 
 /**
  * Checkpoints this worker's executors, one at a time and within the byte budget, most overdue first. A checkpoint is
- * installed only once its tick is committed, since it replaces the log before it. A large state is first tried as a
- * delta, and captured again for a whole checkpoint if too much of it has changed.
+ * installed only once its tick is committed, since it replaces the log before it.
  */
 public final class CheckpointWriter {
     private final TaskScope scope;
@@ -41,11 +36,9 @@ public final class CheckpointWriter {
     private final TransferScheduler transfers;
     private final IntFunction<ShardRunner> runners;
     private final IntPredicate isBeingDownloaded;
-    private final long minDeltaStateBytes;
     private final RunDirectory directory;
     private final CheckpointSchedule schedule;
     private final Map<Integer, Pending> pendingByShard = new TreeMap<>();
-    private final BitSet shardsWithUnusableBase = new BitSet();
     private long nextWriteNanos;
 
     /** The states of a checkpoint before its installation, in order. */
@@ -53,14 +46,7 @@ public final class CheckpointWriter {
 
     private record Writing(CheckpointOutput output) implements Pending {}
 
-    private record Uncommitted(TemporaryFile file, LogPosition position, Optional<CheckpointLayout.Base> deltaBase)
-            implements Pending {
-        CheckpointLayout sealFile() throws IOException {
-            return deltaBase.isPresent()
-                    ? DeltaFile.sealFile(file.getFile(), position.tick(), deltaBase.get())
-                    : CheckpointFile.sealFile(file.getFile());
-        }
-    }
+    private record Uncommitted(TemporaryFile file, LogPosition position) implements Pending {}
 
     private record Sealing() implements Pending {}
 
@@ -71,8 +57,7 @@ public final class CheckpointWriter {
             ReplicaStore store,
             TransferScheduler transfers,
             IntFunction<ShardRunner> runners,
-            IntPredicate isBeingDownloaded,
-            long minDeltaStateBytes) {
+            IntPredicate isBeingDownloaded) {
         this.scope = scope;
         this.run = run;
         this.coordinator = coordinator;
@@ -80,7 +65,6 @@ public final class CheckpointWriter {
         this.transfers = transfers;
         this.runners = runners;
         this.isBeingDownloaded = isBeingDownloaded;
-        this.minDeltaStateBytes = minDeltaStateBytes;
         directory = store.getDirectory();
         schedule = new CheckpointSchedule(scope, run, store);
         nextWriteNanos = scope.getNanos();
@@ -103,12 +87,7 @@ public final class CheckpointWriter {
             }
         }
         if (canWrite) {
-            Map<Integer, LoadedShard> candidates = findCandidates();
-            candidates.keySet().stream()
-                    .filter(shardsWithUnusableBase::get)
-                    .findFirst()
-                    .or(() -> schedule.findDueShard(candidates))
-                    .ifPresent(this::startCheckpoint);
+            schedule.findDueShard(findCandidates()).ifPresent(this::startCheckpoint);
         }
     }
 
@@ -138,16 +117,16 @@ public final class CheckpointWriter {
         Environment.Lane lane =
                 store.computeLogFraction(shard) > 2 ? Environment.Lane.DISK : Environment.Lane.BACKGROUND;
         int resetCount = store.getReplica(shard).getResetCount();
-        boolean isDelta = shouldWriteDelta(shard);
-        shardsWithUnusableBase.clear(shard);
         pendingByShard.put(shard, new Writing(output));
         schedule.recordCapture(shard);
         Consumer<Capture> writeCapture = capture -> scope.submit(
                 lane,
-                () -> writeFile(capture, output, isDelta),
-                deltaBase -> {
-                    pendingByShard.put(
-                            shard, new Uncommitted(file, capture.header().position(), deltaBase));
+                () -> {
+                    capture.writeTo(output);
+                    return capture.header().position();
+                },
+                position -> {
+                    pendingByShard.put(shard, new Uncommitted(file, position));
                     capture.release().accept(Optional.empty());
                     advanceCheckpoints();
                 },
@@ -156,50 +135,17 @@ public final class CheckpointWriter {
                     capture.release().accept(Optional.of(failure));
                     file.discardFile();
                     if (!output.isCancelled() && store.getReplica(shard).getResetCount() == resetCount) {
-                        handleWriteFailure(shard, failure);
+                        handleWriteFailure(failure);
                     }
                 });
         runners.apply(shard).captureState(run.runKey(), writeCapture, () -> pendingByShard.remove(shard));
     }
 
-    private void handleWriteFailure(int shard, Throwable failure) {
-        if (failure instanceof DeltaFile.UnusableBaseException) {
-            if (failure.getCause() != null) {
-                coordinator.reportCorruption(
-                        shard,
-                        store.getReplica(shard).getCheckpoint().tick(),
-                        failure.getCause().toString());
-            }
-            shardsWithUnusableBase.set(shard);
-            advanceCheckpoints();
-        } else if (!(failure instanceof CorruptStateException || failure instanceof ExecutorLostException)) {
+    private void handleWriteFailure(Throwable failure) {
+        if (!(failure instanceof CorruptStateException || failure instanceof ExecutorLostException)) {
             directory.recordWriteError(failure);
             nextWriteNanos = scope.getNanos() + scope.getSettings().worker().failureBackoffNanos();
         }
-    }
-
-    private boolean shouldWriteDelta(int shard) {
-        Replica replica = store.getReplica(shard);
-        long stateBytes = run.spec().stateBytes()[shard];
-        // Admission reserves no disk for deltas, which add up to a quarter to each replica.
-        long requiredDiskBytes = 2 * stateBytes
-                + stateBytes / 4 * coordinator.getPlacement().memberShards.size();
-        return stateBytes >= minDeltaStateBytes
-                && directory.getFreeBytes() >= requiredDiskBytes
-                && replica.hasBase(replica.getLayout().base())
-                && !shardsWithUnusableBase.get(shard);
-    }
-
-    /** Returns the base of a delta. Runs in a task. */
-    private Optional<CheckpointLayout.Base> writeFile(Capture capture, CheckpointOutput output, boolean isDelta)
-            throws IOException {
-        if (!isDelta) {
-            capture.writeTo(output);
-            return Optional.empty();
-        }
-        String basePath = directory.getCheckpointPath(capture.header().shard());
-        return Optional.of(DeltaFile.writeDelta(
-                output, capture.header(), capture::writeState, directory.getDisk(), basePath, output::paceComparison));
     }
 
     private void installIfCommitted(int shard, Uncommitted written) {
@@ -214,16 +160,11 @@ public final class CheckpointWriter {
             pendingByShard.put(shard, new Sealing());
             scope.submit(
                     Environment.Lane.DISK,
-                    written::sealFile,
+                    () -> CheckpointFile.sealFile(written.file().getFile()),
                     layout -> {
                         if (replica.contains(written.position())) {
                             pendingByShard.remove(shard);
-                            store.installCheckpoint(
-                                    shard,
-                                    written.file(),
-                                    written.position(),
-                                    layout,
-                                    written.deltaBase().isPresent());
+                            store.installCheckpoint(shard, written.file(), written.position(), layout);
                         } else {
                             discard.run();
                         }

@@ -104,24 +104,19 @@ public final class ReplicaStore {
     /**
      * Makes a synced file the shard's checkpoint, unless the present one is as recent, and truncates the log. The tick of
      * {@code position} must be committed.
-     *
-     * @param isDelta whether the file lacks the base of {@code layout}
      */
-    public void installCheckpoint(
-            int shard, TemporaryFile file, LogPosition position, CheckpointLayout layout, boolean isDelta) {
+    public void installCheckpoint(int shard, TemporaryFile file, LogPosition position, CheckpointLayout layout) {
         Replica replica = replicas[shard];
         int resetCount = replica.resetCount;
         enqueueFileOperation(replica, () -> {
-            if (replica.resetCount != resetCount
-                    || position.tick() <= replica.checkpoint.tick()
-                    || (isDelta && !replica.hasBase(layout.base()))) {
+            if (replica.resetCount != resetCount || position.tick() <= replica.checkpoint.tick()) {
                 file.discardFile();
                 finishFileOperation(replica);
                 return;
             }
             environment.submit(
                     Environment.Lane.DISK,
-                    () -> renameCheckpoint(file, directory.getCheckpointPath(shard), isDelta),
+                    () -> renameCheckpoint(file, directory.getCheckpointPath(shard)),
                     _ -> {
                         if (replica.resetCount == resetCount) {
                             rebaseReplica(replica, position, layout, replica.contains(position));
@@ -156,11 +151,9 @@ public final class ReplicaStore {
         rebaseReplica(replica, LogPosition.INITIAL, CheckpointLayout.EMPTY, false);
     }
 
-    private String renameCheckpoint(TemporaryFile file, String path, boolean isDelta) throws IOException {
-        file.renameDurably(isDelta ? StoredCheckpoint.getDeltaPath(path) : path);
-        if (!isDelta) {
-            StoredCheckpoint.deleteDeltaFile(directory.getDisk(), directory.getPath(), path);
-        }
+    private String renameCheckpoint(TemporaryFile file, String path) throws IOException {
+        file.renameDurably(path);
+        StoredCheckpoint.deleteDeltaFile(directory.getDisk(), directory.getPath(), path);
         return path;
     }
 

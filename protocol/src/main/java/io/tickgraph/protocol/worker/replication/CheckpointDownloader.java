@@ -9,8 +9,6 @@ import io.tickgraph.protocol.worker.common.LocalPlacement;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
 import io.tickgraph.protocol.worker.replica.TemporaryFile;
-import io.tickgraph.storage.CheckpointLayout;
-import io.tickgraph.storage.DeltaFile;
 import io.tickgraph.storage.DiskFile;
 import io.tickgraph.storage.StoredCheckpoint;
 import java.io.IOException;
@@ -60,10 +58,6 @@ public final class CheckpointDownloader {
         final int shard;
         final TemporaryFile file;
         State state = State.QUEUED;
-
-        /** The size of the base if the replica has it, and otherwise 0. */
-        long startOffset;
-
         long offset;
 
         Download(String address, PeerMessage.CheckpointOffer offer, TemporaryFile file) {
@@ -138,12 +132,6 @@ public final class CheckpointDownloader {
                 .toList()) {
             if (next.state == State.QUEUED && canStart(next)) {
                 repairDownloadCounts[next.shard] = isRefresh(next) ? 0 : repairDownloadCounts[next.shard] + 1;
-                CheckpointLayout layout = next.offer.layout();
-                next.startOffset =
-                        layout.hasDelta() && store.getReplica(next.shard).hasBase(layout.base())
-                                ? layout.base().sizeBytes()
-                                : 0;
-                next.offset = next.startOffset;
                 scheduleNextChunk(next);
             }
         }
@@ -155,7 +143,7 @@ public final class CheckpointDownloader {
         int shard = download.shard;
         int tick = download.offer.position().tick();
         boolean checkpointsItself = placement.isStandby(shard) && executorTicks.applyAsInt(shard) >= tick;
-        boolean isStartedRefresh = download.offset > download.startOffset && isRefresh(download);
+        boolean isStartedRefresh = download.offset > 0 && isRefresh(download);
         return placement.isMember(shard)
                 && (isFromSource(download) || (isStartedRefresh && placement.hasMemberAt(shard, download.address)))
                 && tick > store.getReplica(shard).getCheckpoint().tick()
@@ -247,11 +235,6 @@ public final class CheckpointDownloader {
         file.syncContent();
         PeerMessage.CheckpointOffer offer = download.offer;
         try {
-            if (download.startOffset > 0) {
-                DeltaFile delta = DeltaFile.openSeparate(file);
-                return delta.layout().equals(offer.layout())
-                        && delta.verifyBlocks(run.runKey(), offer.shard()).equals(offer.position());
-            }
             var checkpoint = new StoredCheckpoint(file, null);
             return checkpoint.getLayout().equals(offer.layout())
                     && checkpoint.verifyBlocks(run.runKey(), offer.shard()).equals(offer.position());
@@ -266,12 +249,7 @@ public final class CheckpointDownloader {
         if (isFailed) {
             download.file.discardFile();
         } else if (isLast) {
-            store.installCheckpoint(
-                    download.shard,
-                    download.file,
-                    download.offer.position(),
-                    download.offer.layout(),
-                    download.startOffset > 0);
+            store.installCheckpoint(download.shard, download.file, download.offer.position(), download.offer.layout());
         } else {
             scheduleNextChunk(download);
         }

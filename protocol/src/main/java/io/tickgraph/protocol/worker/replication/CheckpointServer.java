@@ -89,8 +89,7 @@ public final class CheckpointServer {
                             address,
                             environment.getNanos()
                                     + (isLast ? FINAL_LEASE_INTERVALS : LEASE_INTERVALS) * intervalNanos);
-        } else if (request.offset() == 0
-                || request.offset() == replica.getLayout().base().sizeBytes()) {
+        } else if (request.offset() == 0) {
             // The follower starts again after a complete download, so it may have found the file corrupt.
             verifyCheckpoint(replica);
         }
