@@ -56,6 +56,15 @@ public final class ByteWriter {
         size = position;
     }
 
+    /** Like the overload, for the elements of an array on the heap. */
+    public void writeElements(long[] values, int[] indexes, int start, int end, int sizeBytes) {
+        byte[] output = reserveBytes((long) (end - start) * sizeBytes + Long.BYTES);
+        for (int index = start; index < end; index++) {
+            LONG_VIEW.set(output, size + (index - start) * sizeBytes, values[indexes[index]]);
+        }
+        size += (end - start) * sizeBytes;
+    }
+
     /** Writes, for each of the ascending {@code indexes[start..end)}, how many were skipped before it, as a varint. */
     public void writeGaps(int[] indexes, int start, int end) {
         byte[] output = reserveBytes((long) (end - start) * MAX_VARINT_BYTES / 2);
@@ -89,8 +98,12 @@ public final class ByteWriter {
     }
 
     public void writeBytes(byte[] bytes) {
-        System.arraycopy(bytes, 0, reserveBytes(bytes.length), size, bytes.length);
-        size += bytes.length;
+        writeBytes(bytes, 0, bytes.length);
+    }
+
+    public void writeBytes(byte[] bytes, int start, int end) {
+        System.arraycopy(bytes, start, reserveBytes(end - start), size, end - start);
+        size += end - start;
     }
 
     public void writeString(String text) {

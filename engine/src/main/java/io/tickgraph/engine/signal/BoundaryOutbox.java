@@ -3,7 +3,6 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.IndexList;
-import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.graph.GraphShard;
 import java.lang.ref.SoftReference;
@@ -11,8 +10,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts one tick's broadcasts and changes of repeating broadcasts of one type into sections. The entries are in the
- * thread's workspace from {@link #setSenders} to the last {@link #encodeBatch} of the tick.
+ * Converts the broadcasts of one type that last one tick into sections. The entries are in the thread's workspace from
+ * {@link #setSenders} to the last {@link #writeSections} of the tick.
  */
 final class BoundaryOutbox {
     private final SignalType type;
@@ -23,26 +22,22 @@ final class BoundaryOutbox {
     /** For each payload word, its values by vertex. */
     private final NativeArray[] payloads;
 
-    /** Indexed by the roles of {@link SectionKind}; null for a role without entries. */
-    private final @Nullable BoundaryEntries[] entriesByRole = new BoundaryEntries[SectionKind.ROLE_COUNT];
+    /** Null if no vertex broadcasts once. */
+    private @Nullable BoundaryEntries currentEntries;
 
     /** The entries of all vertices, retained from the first tick in which all broadcast once, if the heap allows. */
     private SoftReference<@Nullable BoundaryEntries> allEntries = new SoftReference<>(null);
 
     private int allEntriesChecksum;
-    private final PreparedEntries[] preparedByRole = new PreparedEntries[SectionKind.ROLE_COUNT];
-    private final RepeatCounts repeatCounts;
     private final boolean combinesFanIn;
     private @Nullable PartialResults partials;
 
-    BoundaryOutbox(SignalType type, ShardTopology topology, NativeArray[] payloads, CheckedParts parts) {
+    BoundaryOutbox(SignalType type, ShardTopology topology, NativeArray[] payloads) {
         this.type = type;
         this.topology = topology;
         this.payloads = payloads;
         format = new PayloadFormat(type);
         graph = topology.getGraph();
-        repeatCounts = parts.addPart(new RepeatCounts(graph, parts));
-        Arrays.setAll(preparedByRole, _ -> new PreparedEntries(parts));
         // Without a payload, a dense broadcast already costs at most one bit.
         combinesFanIn = PayloadFormat.combinesPayloads(type)
                 && type.payloadBytes() > 0
@@ -50,92 +45,46 @@ final class BoundaryOutbox {
     }
 
     void clearSections() {
-        Arrays.fill(entriesByRole, null);
+        currentEntries = null;
     }
 
-    /**
-     * Sets the ascending {@code senders} of {@code role}, and returns the sum of their out-degrees times their weights.
-     *
-     * @param weights 1 for a broadcast that starts, -1 for one that stops and 0 for one that gets a new payload
-     */
-    long setSenders(int role, IndexList senders, int[] weights, Workspace workspace) {
-        if (senders.getSize() == 0) {
-            return 0;
-        }
+    /** Sets the ascending {@code senders}, and returns the sum of their out-degrees. */
+    long setSenders(IndexList senders, Workspace workspace) {
         BoundaryEntries entries;
-        if (role == SectionKind.ONCE && senders.getSize() == graph.getVertexCount()) {
+        if (senders.getSize() == graph.getVertexCount()) {
             entries = allEntries.get();
             if (entries == null || entries.computeChecksum() != allEntriesChecksum) {
                 entries = new BoundaryEntries();
-                entries.loadEntries(graph, senders, weights, hasPayloads(role), workspace);
+                loadEntries(senders, entries, workspace);
                 allEntries = new SoftReference<>(entries);
                 allEntriesChecksum = entries.computeChecksum();
             }
         } else {
-            entries = getBuffer(role, workspace);
-            if (!preparedByRole[role].takeEntries(senders, weights, entries)) {
-                entries.loadEntries(graph, senders, weights, hasPayloads(role), workspace);
-            }
+            entries = workspace.getTypeBuffers(type).sender().onceEntries();
+            loadEntries(senders, entries, workspace);
         }
-        if (role != SectionKind.ONCE) {
-            repeatCounts.addCounts(entries.getWeightSums());
-        } else if (combinesFanIn && senders.getSize() >= FanInClasses.MIN_CLASS_SIZE) {
+        if (combinesFanIn && senders.getSize() >= FanInClasses.MIN_CLASS_SIZE) {
             topology.discardCorruptFanInClasses();
             partials = null;
         }
-        entriesByRole[role] = entries;
+        currentEntries = entries;
         return entries.getSignalCount();
     }
 
-    /** Does most of the work of a later {@link #setSenders}, if that gets equal arguments. */
-    void prepareSenders(int role, IndexList senders, int[] weights, Workspace workspace) {
-        // With fewer senders, keeping the entries would cost more than loading them.
-        if (senders.getSize() >= graph.getShardCount()) {
-            BoundaryEntries entries = getBuffer(role, workspace);
-            entries.loadEntries(graph, senders, weights, hasPayloads(role), workspace);
-            preparedByRole[role].storeEntries(senders, weights, entries);
-        }
-    }
-
-    /** Returns whether there is anything to encode. */
     boolean hasSections() {
-        BoundaryEntries once = entriesByRole[SectionKind.ONCE];
-        return repeatCounts.hasRepeats() || (once != null && !once.isEmpty());
+        return currentEntries != null && !currentEntries.isEmpty();
     }
 
-    void encodeBatch(int destinationShard, ByteWriter output, Workspace workspace) {
-        writeSections(SectionKind.ONCE, destinationShard, output, workspace);
-        if (!repeatCounts.hasRepeats(destinationShard)) {
-            return;
-        }
-        int sizeBytes = output.getSizeBytes();
-        for (int role = SectionKind.START; role <= SectionKind.TOGGLE; role++) {
-            writeSections(role, destinationShard, output, workspace);
-        }
-        if (output.getSizeBytes() == sizeBytes) {
-            SectionKind.writeHeader(output, type, SectionKind.computeCode(SectionKind.TOGGLE, SectionKind.GAPS), 0);
-        }
-    }
-
-    private BoundaryEntries getBuffer(int role, Workspace workspace) {
-        return workspace.getTypeBuffers(type).sender().entriesByRole().get(role);
-    }
-
-    private boolean hasPayloads(int role) {
-        return role != SectionKind.TOGGLE && payloads.length > 0;
-    }
-
-    private void writeSections(int role, int destinationShard, ByteWriter output, Workspace workspace) {
-        BoundaryEntries entries = entriesByRole[role];
+    void writeSections(int destinationShard, ByteWriter output, Workspace workspace) {
+        BoundaryEntries entries = currentEntries;
         if (entries == null) {
             return;
         }
         int[] indexes = entries.getBoundaryIndexes();
-        int[] vertices = entries.getVertices();
+        int[] vertices = entries.getTags();
         int start = entries.getStart(destinationShard);
         int end = entries.getEnd(destinationShard);
         if (combinesFanIn
-                && role == SectionKind.ONCE
                 && end - start >= FanInClasses.MIN_CLASS_SIZE
                 && topology.getFanInClasses().classCount() > 0) {
             indexes = workspace.boundaryEntries.resize(end - start);
@@ -144,11 +93,17 @@ final class BoundaryOutbox {
             end = writePartials(entries, destinationShard, indexes, vertices, output);
         }
         if (start < end) {
-            writeSenders(role, destinationShard, indexes, start, end, output);
-        }
-        if (start < end && hasPayloads(role)) {
+            int listSize = graph.getBoundaryListSize(destinationShard);
+            BoundaryEntries.writeSenders(type, SectionKind.ONCE, listSize, indexes, start, end, output);
             format.writePayloads(payloads, vertices, start, end, output);
         }
+    }
+
+    private void loadEntries(IndexList senders, BoundaryEntries entries, Workspace workspace) {
+        int[] weights = workspace.senderWeights.resize(senders.getSize());
+        Arrays.fill(weights, 0, senders.getSize(), 1);
+        workspace.positions.resize(0);
+        entries.loadEntries(graph, senders, weights, payloads.length > 0 ? senders : workspace.positions, workspace);
     }
 
     /**
@@ -166,7 +121,7 @@ final class BoundaryOutbox {
         }
         int retainedCount = 0;
         int[] indexes = entries.getBoundaryIndexes();
-        int[] vertices = entries.getVertices();
+        int[] vertices = entries.getTags();
         int firstSlot = topology.getFirstSlot(destinationShard);
         int end = entries.getEnd(destinationShard);
         for (int position = entries.getStart(destinationShard); position < end; position++) {
@@ -186,27 +141,5 @@ final class BoundaryOutbox {
         }
         partials.drainTo(output);
         return retainedCount;
-    }
-
-    private void writeSenders(int role, int destinationShard, int[] indexes, int start, int end, ByteWriter output) {
-        int senderCount = end - start;
-        int listSize = graph.getBoundaryListSize(destinationShard);
-        int wordCount = IndexSet.countWords(listSize);
-        if (senderCount == listSize) {
-            SectionKind.writeHeader(output, type, SectionKind.computeCode(role, SectionKind.ALL), senderCount);
-        } else if (senderCount > wordCount * Long.BYTES) {
-            SectionKind.writeHeader(output, type, SectionKind.computeCode(role, SectionKind.BITMAP), senderCount);
-            int position = start;
-            for (int word = 0; word < wordCount; word++) {
-                long bits = 0;
-                while (position < end && indexes[position] >>> IndexSet.WORD_SHIFT == word) {
-                    bits |= 1L << indexes[position++];
-                }
-                output.writeFixed(bits, Long.BYTES);
-            }
-        } else {
-            SectionKind.writeHeader(output, type, SectionKind.computeCode(role, SectionKind.GAPS), senderCount);
-            output.writeGaps(indexes, start, end);
-        }
     }
 }

@@ -1,5 +1,13 @@
 package io.tickgraph.engine.signal;
 
+import static io.tickgraph.engine.signal.CallList.HAS_PAYLOAD;
+import static io.tickgraph.engine.signal.CallList.IS_MEMBER;
+import static io.tickgraph.engine.signal.CallList.NEW_PAYLOAD;
+import static io.tickgraph.engine.signal.CallList.ONCE;
+import static io.tickgraph.engine.signal.CallList.WAS_MEMBER;
+import static io.tickgraph.engine.signal.CallList.createSelector;
+import static io.tickgraph.engine.signal.CallList.hasFlag;
+
 import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
@@ -7,34 +15,42 @@ import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.state.ShardState;
-import io.tickgraph.engine.state.StateColumn;
 import io.tickgraph.graph.GraphShard;
 import java.util.Arrays;
-import java.util.List;
-import java.util.stream.Stream;
 
-/** The broadcasts of one type. A model's calls are only listed; {@link #finishTick} then processes them in bulk. */
+/**
+ * The broadcasts of one type. A model's calls are only listed, as changes of the set of vertices whose broadcast repeats;
+ * {@link #finishTick} then applies them in bulk.
+ */
 public final class BroadcastSender implements Sender {
     /** Above this share of edges with a signal, gathering is faster than a push (journal/push-or-pull.md). */
     private static final int MIN_GATHER_PERCENT = 80;
 
+    // Selectors of calls.
+    private static final int ONCE_SENDERS = createSelector(flags -> hasFlag(flags, ONCE));
+    private static final int EFFECTIVE_CALLS =
+            CallList.TOGGLES | createSelector(flags -> hasFlag(flags, ONCE | NEW_PAYLOAD));
+    private static final int REMOVALS = EFFECTIVE_CALLS & createSelector(flags -> hasFlag(flags, WAS_MEMBER));
+    private static final int ADDITIONS = ONCE_SENDERS | RepeatSections.STARTS;
+
     /** The memory that is needed only within one tick, and therefore belongs to the thread's workspace. */
-    record Buffers(BroadcastCalls calls, List<BoundaryEntries> entriesByRole) {
+    record Buffers(CallList calls, BoundaryEntries onceEntries, PayloadColumns.Buffers payloads) {
         Buffers() {
-            this(
-                    new BroadcastCalls(),
-                    Stream.generate(BoundaryEntries::new)
-                            .limit(SectionKind.ROLE_COUNT)
-                            .toList());
+            this(new CallList(), new BoundaryEntries(), new PayloadColumns.Buffers());
         }
     }
 
+    private final CheckedParts parts;
     private final GraphShard graph;
     private final PayloadFormat format;
-    private final StateColumn[] payloads;
-    private final BoundaryOutbox outbox;
+    private final PayloadColumns payloads;
+    private final BoundaryOutbox onceSections;
+    private final RepeatSections repeatSections;
     private final BroadcastChanges changes;
     private final boolean allowsGathering;
+
+    /** {@link CallList#HAS_PAYLOAD} if the type has a payload; otherwise 0. */
+    private final int payloadFlag;
 
     /** The vertices that broadcast in the last finished tick. */
     private final IndexSet senders;
@@ -42,8 +58,6 @@ public final class BroadcastSender implements Sender {
     /** The members of {@link #senders} whose broadcast does not repeat. */
     private final IndexSet onceSenders;
 
-    private final CheckedLong repeatingSenderCount;
-    private final CheckedLong repeatingSignalCount;
     private final CheckedLong onceSenderCount;
     private final CheckedLong onceSignalCount;
 
@@ -51,101 +65,91 @@ public final class BroadcastSender implements Sender {
     private final CheckedLong hasLocalOnceSignal;
 
     private final SourceList suspendedCalls;
-    private BroadcastCalls calls = new BroadcastCalls();
+    private Buffers buffers = new Buffers();
+    private CallList calls = buffers.calls();
+    private boolean resumed;
+
+    /** Whether calls after {@link #resumeTick} last had an effect, which makes it futile to prepare sections. A hint. */
+    private boolean expectsLateChanges;
 
     /** {@code changes} gets the difference between the broadcasts of each tick and those of the previous one. */
     BroadcastSender(
             SignalType type, ShardTopology topology, ShardState state, BroadcastChanges changes, CheckedParts parts) {
         this.changes = changes;
+        this.parts = parts;
         graph = topology.getGraph();
         format = new PayloadFormat(type);
-        payloads = new StateColumn[format.getWordCount()];
-        for (int word = 0; word < payloads.length; word++) {
-            payloads[word] = state.addColumn("payload " + word + " " + type.name(), format.getWordBytes(word));
-            payloads[word].enableAccessTracking();
-        }
+        payloads = new PayloadColumns(type, state);
+        payloadFlag = format.getWordCount() > 0 ? HAS_PAYLOAD : 0;
         allowsGathering = PayloadFormat.combinesPayloads(type) && !topology.isDirected();
-        outbox = new BoundaryOutbox(type, topology, payloads, parts);
+        onceSections = new BoundaryOutbox(type, topology, payloads.getColumns());
+        repeatSections = new RepeatSections(type, graph, parts);
         senders = parts.addPart(new IndexSet(graph.getVertexCount()));
         onceSenders = parts.addPart(new IndexSet(graph.getVertexCount()));
-        suspendedCalls = parts.addPart(new SourceList(payloads.length));
-        repeatingSenderCount = parts.addPart(new CheckedLong());
-        repeatingSignalCount = parts.addPart(new CheckedLong());
+        suspendedCalls = parts.addPart(new SourceList(format.getWordCount()));
         onceSenderCount = parts.addPart(new CheckedLong());
         onceSignalCount = parts.addPart(new CheckedLong());
         hasLocalOnceSignal = parts.addPart(new CheckedLong());
     }
 
-    /** Replaces the broadcast of {@code vertex}. If this or an overload throws, nothing has changed. */
+    /** Replaces the broadcast of {@code vertex}. If this or another call of a model throws, nothing has changed. */
     public void setBroadcast(int vertex, boolean repeating) {
         format.checkWordCount(0);
-        appendCall(vertex, repeating);
+        calls.appendCall(vertex, repeating ? IS_MEMBER : ONCE);
     }
 
     public void setBroadcast(int vertex, boolean repeating, long payload) {
         format.checkPayload(payload);
-        appendCall(vertex, repeating);
-        calls.appendPayloadWord(payload);
+        int position = calls.appendCall(vertex, (repeating ? IS_MEMBER : ONCE) | HAS_PAYLOAD);
+        calls.getWords()[position] = payload;
     }
 
     public void setBroadcast(int vertex, boolean repeating, long[] payload) {
         format.checkPayload(payload);
-        appendCall(vertex, repeating);
-        for (long word : payload) {
-            calls.appendPayloadWord(word);
-        }
+        int position = calls.appendCall(vertex, (repeating ? IS_MEMBER : ONCE) | payloadFlag);
+        System.arraycopy(payload, 0, calls.getWords(), position, payload.length);
     }
 
     public void stopBroadcast(int vertex) {
-        calls.appendCall(vertex, BroadcastCalls.NONE);
+        calls.appendCall(vertex, 0);
     }
 
     /** Broadcasts from the first {@code count} of the ascending {@code vertices}, with a column per payload word. */
     public void broadcastOnce(int[] vertices, int count, long[][] payloadColumns) {
-        for (int row = 0; row < count; row++) {
-            setRowBroadcast(vertices[row], false, payloadColumns, row);
+        if (count > 0) {
+            format.checkColumns(payloadColumns, count, null);
+            calls.appendCalls(vertices, count, ONCE | payloadFlag, payloadColumns);
         }
     }
 
     /** Like {@link #broadcastOnce}, for broadcasts that repeat if their condition is not 0 and otherwise stop. */
     public void setRepeating(int[] vertices, int count, long[] conditions, long[][] payloadColumns) {
-        for (int row = 0; row < count; row++) {
-            if (conditions[row] != 0) {
-                setRowBroadcast(vertices[row], true, payloadColumns, row);
-            } else {
-                stopBroadcast(vertices[row]);
-            }
-        }
-    }
-
-    private void setRowBroadcast(int vertex, boolean repeating, long[][] payloadColumns, int row) {
-        format.checkWordCount(payloadColumns.length);
-        for (int word = 0; word < payloadColumns.length; word++) {
-            format.checkWord(word, payloadColumns[word][row]);
-        }
-        appendCall(vertex, repeating);
-        for (long[] column : payloadColumns) {
-            calls.appendPayloadWord(column[row]);
+        format.checkColumns(payloadColumns, count, conditions);
+        parts.markAccessed();
+        if (payloadFlag == 0 && onceSenderCount.get() == 0) {
+            calls.appendChanges(vertices, count, conditions, true, senders);
+        } else {
+            calls.appendBlock(vertices, count, conditions, payloadColumns, senders);
         }
     }
 
     /** Returns a live view of the broadcasts of the last finished tick. */
     Broadcasts getBroadcasts() {
-        return new Broadcasts(false, senders, payloads);
+        return new Broadcasts(false, senders, payloads.getColumns());
     }
 
     @Override
     public boolean hasSignals() {
-        return repeatingSenderCount.get() + onceSenderCount.get() > 0;
+        return getRepeatingSenderCount() + onceSenderCount.get() > 0;
     }
 
     private long getSignalCount() {
-        return repeatingSignalCount.get() + onceSignalCount.get();
+        return repeatSections.getSignalCount() + onceSignalCount.get();
     }
 
     @Override
     public long getRepeatingSenderCount() {
-        return repeatingSenderCount.get();
+        return repeatSections.getSenderCount();
     }
 
     @Override
@@ -153,53 +157,59 @@ public final class BroadcastSender implements Sender {
         long edgeCount = (long) graph.getLocalEdgeCount() + graph.getOutgoingEdgeCount();
         long signalCount = getSignalCount();
         if (allowsGathering && signalCount > edgeCount * MIN_GATHER_PERCENT / 100) {
-            ((PushInbox) inbox).gatherFromNeighbors(signalCount == edgeCount ? null : senders, payloads, workspace);
+            ((PushInbox) inbox)
+                    .gatherFromNeighbors(signalCount == edgeCount ? null : senders, payloads.getColumns(), workspace);
         } else if (signalCount > 0) {
-            inbox.deliverSenders(false, senders, payloads, workspace);
+            inbox.deliverSenders(false, senders, payloads.getColumns(), workspace);
         }
     }
 
     @Override
-    public void beginTick(Buffers buffers) {
+    public void beginTick(Buffers tickBuffers) {
+        buffers = tickBuffers;
         calls = buffers.calls();
-        calls.clear();
+        calls.clear(format.getWordCount());
+        resumed = false;
     }
 
     @Override
     public void suspendTick(Workspace workspace) {
+        resolveCalls(workspace);
         calls.copyTo(suspendedCalls);
-        if (hasCalls()) {
-            IndexList vertices = workspace.sources;
-            calls.flagNewPayloads(payloads, vertices);
-            calls.retainLastCalls();
-            int[] weights = workspace.senderWeights.resize(calls.getSize());
-            if (payloads.length > 0) {
-                calls.selectStarts(senders, vertices, weights);
-                outbox.prepareSenders(SectionKind.START, vertices, weights, workspace);
-            }
-            calls.selectToggles(senders, payloads.length == 0, vertices, weights);
-            outbox.prepareSenders(SectionKind.TOGGLE, vertices, weights, workspace);
+        if (expectsLateChanges) {
+            repeatSections.discardChanges();
+        } else {
+            repeatSections.encodeChanges(calls, workspace);
         }
     }
 
     @Override
     public void resumeTick() {
-        calls.appendCalls(suspendedCalls);
+        resumed = true;
     }
 
     @Override
     public boolean hasCalls() {
-        return calls.getSize() > 0;
+        return calls.getSize() > 0 || (resumed && suspendedCalls.getSize() > 0);
     }
 
     @Override
     public long finishTick(Workspace workspace) {
-        outbox.clearSections();
+        onceSections.clearSections();
         if (onceSenderCount.get() > 0) {
             removeOnceSenders(workspace.sources);
         }
-        if (hasCalls()) {
-            storePayloads(workspace.sources);
+        resolveCalls(workspace);
+        boolean hasLateChanges = calls.getSize() > 0;
+        if (resumed) {
+            expectsLateChanges = hasLateChanges;
+            calls.mergeCalls(suspendedCalls);
+        }
+        if (!resumed || hasLateChanges || !repeatSections.hasChanges()) {
+            repeatSections.encodeChanges(calls, workspace);
+        }
+        repeatSections.commitChanges();
+        if (calls.getSize() > 0) {
             applyCalls(workspace);
         }
         return getSignalCount();
@@ -207,20 +217,22 @@ public final class BroadcastSender implements Sender {
 
     @Override
     public boolean hasBatches() {
-        return outbox.hasSections();
+        return repeatSections.hasSections() || onceSections.hasSections();
     }
 
     @Override
     public void encodeBatch(int destinationShard, ByteWriter output, Workspace workspace) {
-        outbox.encodeBatch(destinationShard, output, workspace);
+        onceSections.writeSections(destinationShard, output, workspace);
+        repeatSections.writeSections(destinationShard, output);
         if (destinationShard == graph.getShardCount() - 1) {
-            outbox.clearSections();
+            onceSections.clearSections();
+            repeatSections.discardChanges();
         }
     }
 
     @Override
     public boolean needsNextTick() {
-        return repeatingSignalCount.get() > 0 || hasLocalOnceSignal.get() != 0;
+        return repeatSections.getSignalCount() > 0 || hasLocalOnceSignal.get() != 0;
     }
 
     @Override
@@ -236,22 +248,19 @@ public final class BroadcastSender implements Sender {
         senders.listMembers(workspace.sources);
         for (int index = 0; index < workspace.sources.getSize(); index++) {
             int vertex = workspace.sources.getValues()[index];
-            appendCall(vertex, !onceSenders.contains(vertex));
+            calls.appendCall(vertex, onceSenders.contains(vertex) ? ONCE : IS_MEMBER);
         }
         senders.clear();
         onceSenders.clear();
-        applyCalls(workspace);
-        outbox.clearSections();
-    }
-
-    private void appendCall(int vertex, boolean repeating) {
-        calls.appendCall(vertex, repeating ? BroadcastCalls.REPEATING : BroadcastCalls.ONCE);
+        finishTick(workspace);
+        onceSections.clearSections();
+        repeatSections.discardChanges();
     }
 
     private void removeOnceSenders(IndexList scratch) {
         if (changes.isComplete()) {
             onceSenders.listMembers(scratch);
-            changes.recordRemovals(scratch, payloads);
+            changes.recordRemovals(scratch, payloads.getColumns());
         }
         senders.removeAll(onceSenders);
         onceSenders.clear();
@@ -260,59 +269,38 @@ public final class BroadcastSender implements Sender {
         hasLocalOnceSignal.set(0);
     }
 
-    private void storePayloads(IndexList scratch) {
-        senders.prefetchIfDense(calls.getSize());
-        changes.requireCapacity(calls.countCalls(BroadcastCalls.ONCE));
-        if (changes.isComplete() || calls.countCalls(BroadcastCalls.REPEATING) > 0) {
-            calls.flagNewPayloads(payloads, scratch);
+    /** Leaves one call for each vertex whose broadcast or payload changes. */
+    private void resolveCalls(Workspace workspace) {
+        if (calls.getSize() > 0) {
+            parts.markAccessed();
+            calls.resolveCalls(senders, onceSenderCount.get() > 0 ? onceSenders : null);
+            payloads.flagNewPayloads(calls, buffers.payloads(), workspace);
+            calls.retainCalls(EFFECTIVE_CALLS);
         }
-        if (payloads.length > 0 && changes.isComplete()) {
-            calls.selectNewPayloads(senders, scratch);
-            changes.recordRemovals(scratch, payloads);
-        }
-        calls.storePayloads(payloads);
     }
 
     private void applyCalls(Workspace workspace) {
-        calls.retainLastCalls();
         IndexList vertices = workspace.sources;
+        changes.requireCapacity(calls.getSize());
         if (changes.isComplete()) {
-            calls.selectStops(senders, vertices);
-            changes.recordRemovals(vertices, payloads);
-            calls.selectNewBroadcasts(senders, vertices);
-            changes.recordAdditions(vertices, payloads);
+            calls.selectVertices(REMOVALS, vertices);
+            changes.recordRemovals(vertices, payloads.getColumns());
         }
-        int[] weights = workspace.senderWeights.resize(calls.getSize());
-        boolean hasRepeatingCall = calls.countCalls(BroadcastCalls.REPEATING) > 0;
-        if (payloads.length > 0 && hasRepeatingCall) {
-            calls.selectStarts(senders, vertices, weights);
-            countRepeats(SectionKind.START, vertices, weights, workspace);
-            senders.addAscending(vertices.getValues(), vertices.getSize());
+        payloads.storePayloads(calls, buffers.payloads(), workspace);
+        if (changes.isComplete()) {
+            calls.selectVertices(ADDITIONS, vertices);
+            changes.recordAdditions(vertices, payloads.getColumns());
         }
-        if (hasRepeatingCall || repeatingSenderCount.get() > 0) {
-            calls.selectToggles(senders, payloads.length == 0, vertices, weights);
-            countRepeats(SectionKind.TOGGLE, vertices, weights, workspace);
-            senders.toggleAscending(vertices.getValues(), vertices.getSize());
-        }
-        if (calls.countCalls(BroadcastCalls.ONCE) > 0) {
-            vertices = calls.reduceToOnceSenders();
-            Arrays.fill(weights, 0, vertices.getSize(), 1);
+        calls.selectVertices(CallList.TOGGLES, vertices);
+        senders.toggleAscending(vertices.getValues(), vertices.getSize());
+        calls.selectVertices(ONCE_SENDERS, vertices);
+        if (vertices.getSize() > 0) {
             onceSenderCount.set(vertices.getSize());
-            onceSignalCount.set(outbox.setSenders(SectionKind.ONCE, vertices, weights, workspace));
+            onceSignalCount.set(onceSections.setSenders(vertices, workspace));
             onceSenders.addAscending(vertices.getValues(), vertices.getSize());
             senders.addAll(onceSenders);
             hasLocalOnceSignal.set(hasLocalEdge(vertices) ? 1 : 0);
         }
-    }
-
-    /** Passes changes of repeating broadcasts to the outbox; see {@link BoundaryOutbox#setSenders}. */
-    private void countRepeats(int role, IndexList vertices, int[] weights, Workspace workspace) {
-        repeatingSignalCount.add(outbox.setSenders(role, vertices, weights, workspace));
-        int change = 0;
-        for (int index = 0; index < vertices.getSize(); index++) {
-            change += weights[index];
-        }
-        repeatingSenderCount.add(change);
     }
 
     private boolean hasLocalEdge(IndexList vertices) {

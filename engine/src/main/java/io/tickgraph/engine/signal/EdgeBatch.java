@@ -112,15 +112,6 @@ final class EdgeBatch extends RowBatch {
         return positions.getSize();
     }
 
-    /** Appends the source of each target to {@code output}. Requires {@link #targetRows}. */
-    void appendSourceOfEachTarget(IndexList output) {
-        int first = output.getSize();
-        int[] values = output.resize(first + targetCount);
-        for (int position = 0; position < targetCount; position++) {
-            values[first + position] = sources[targetRows[position]];
-        }
-    }
-
     long getSourceId(GraphShard graph, int row) {
         return remote ? graph.getGroupSourceId(sources[row]) : graph.getVertexId(sources[row]);
     }

@@ -7,6 +7,7 @@ import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.graph.Prefetcher;
+import org.jspecify.annotations.Nullable;
 
 /** The size and the valid range of each payload word of a signal type. */
 final class PayloadFormat {
@@ -84,6 +85,39 @@ final class PayloadFormat {
         for (int position = start; wordBytes.length > 0 && position < end; position++) {
             for (int word = 0; word < wordBytes.length; word++) {
                 output.writeFixed(payloads[word].get(indexes[position]), wordBytes[word]);
+            }
+        }
+    }
+
+    /** Like the overload, for payloads that are consecutive in {@code words}. */
+    void writePayloads(long[] words, int[] indexes, int start, int end, ByteWriter output) {
+        if (wordBytes.length == 1) {
+            output.writeElements(words, indexes, start, end, wordBytes[0]);
+            return;
+        }
+        for (int position = start; position < end; position++) {
+            for (int word = 0; word < wordBytes.length; word++) {
+                output.writeFixed(words[indexes[position] * wordBytes.length + word], wordBytes[word]);
+            }
+        }
+    }
+
+    /** Checks the first {@code count} rows of a column per word, except those whose element of {@code conditions} is 0. */
+    void checkColumns(long[][] columns, int count, long @Nullable [] conditions) {
+        boolean isValid = columns.length == wordBytes.length;
+        for (int word = 0; isValid && word < columns.length; word++) {
+            long usedBits = 0;
+            for (int row = 0; row < count; row++) {
+                usedBits |= columns[word][row];
+            }
+            isValid = Long.compareUnsigned(usedBits, maxValues[word]) <= 0;
+        }
+        for (int row = 0; !isValid && row < count; row++) {
+            if (conditions == null || conditions[row] != 0) {
+                checkWordCount(columns.length);
+                for (int word = 0; word < columns.length; word++) {
+                    checkWord(word, columns[word][row]);
+                }
             }
         }
     }

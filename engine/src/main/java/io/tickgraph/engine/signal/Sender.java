@@ -23,7 +23,10 @@ sealed interface Sender permits BroadcastSender, EdgeSender {
     /** Copies the calls of model code out of the workspace. */
     default void suspendTick(Workspace workspace) {}
 
-    /** Repeats the calls that {@link #suspendTick} has copied, after another {@link #beginTick}. */
+    /**
+     * Restores the calls that {@link #suspendTick} has copied, after another {@link #beginTick}. Later calls must be for
+     * other vertices.
+     */
     default void resumeTick() {}
 
     /** Returns whether model code has called this sender since {@link #beginTick}. */

@@ -2,20 +2,22 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /** The wake flags of one type. A model's changes are only listed, so the flags at delivery stay readable in a tick. */
 final class WakeFlags {
+    private final CheckedParts parts;
     private final IndexSet nonWaking;
+    private CallList calls = new CallList();
 
-    /** Each change is twice its vertex, plus 1 if the flag is turned off. */
-    private IndexList changes = new IndexList();
+    /** The vertices whose flag the calls before {@link #suspendTick} toggle. */
+    private final SourceList suspendedToggles;
 
-    private final SourceList suspendedChanges;
+    private boolean resumed;
 
     WakeFlags(int vertexCount, CheckedParts parts) {
+        this.parts = parts;
         nonWaking = parts.addPart(new IndexSet(vertexCount));
-        suspendedChanges = parts.addPart(new SourceList(0));
+        suspendedToggles = parts.addPart(new SourceList(0));
     }
 
     IndexSet getNonWaking() {
@@ -23,52 +25,55 @@ final class WakeFlags {
     }
 
     /** Lists the changes of a tick in {@code buffer}. */
-    void beginTick(IndexList buffer) {
-        changes = buffer;
-        changes.resize(0);
+    void beginTick(CallList buffer) {
+        calls = buffer;
+        calls.clear(0);
+        resumed = false;
     }
 
     void suspendTick() {
-        suspendedChanges.copyFrom(changes, LongArrays.EMPTY_ARRAY, 0);
+        suspendedToggles.clear();
+        drainToggles(suspendedToggles.getSources());
+        suspendedToggles.addToChecksum(0);
     }
 
+    /** Restores the changes before {@link #suspendTick}. Later calls must be for other vertices. */
     void resumeTick() {
-        suspendedChanges.appendSourcesTo(changes);
+        resumed = suspendedToggles.getSize() > 0;
     }
 
     boolean hasChanges() {
-        return changes.getSize() > 0;
+        return calls.getSize() > 0 || resumed;
     }
 
     void setFlag(int vertex, boolean wakes) {
-        changes.append(2 * vertex + (wakes ? 0 : 1));
+        calls.appendCall(vertex, wakes ? 0 : CallList.IS_MEMBER);
     }
 
     void setFlags(int[] vertices, int count, long[] conditions) {
-        for (int row = 0; row < count; row++) {
-            setFlag(vertices[row], conditions[row] != 0);
-        }
+        parts.markAccessed();
+        calls.appendChanges(vertices, count, conditions, false, nonWaking);
     }
 
     void applyChanges() {
-        nonWaking.prefetchIfDense(changes.getSize());
-        for (int start = 0; start < changes.getSize(); ) {
-            start = applyAscendingRun(changes.getValues(), start, changes.getSize());
+        if (calls.getSize() > 0) {
+            IndexList vertices = Workspace.getCurrent().sources;
+            drainToggles(vertices);
+            nonWaking.toggleAscending(vertices.getValues(), vertices.getSize());
         }
-        changes.resize(0);
+        if (resumed) {
+            resumed = false;
+            suspendedToggles.verifyChecksum();
+            nonWaking.toggleAscending(suspendedToggles.getSources().getValues(), suspendedToggles.getSize());
+        }
     }
 
-    /** Applies the changes from index {@code start} while their vertices ascend, and returns the next index. */
-    private int applyAscendingRun(int[] values, int start, int end) {
-        int toggleCount = 0;
-        int index = start;
-        for (int previous = -1; index < end && values[index] >>> 1 > previous; index++) {
-            int change = values[index];
-            previous = change >>> 1;
-            values[toggleCount] = previous;
-            toggleCount += (nonWaking.getBit(previous) ^ change) & 1;
+    private void drainToggles(IndexList output) {
+        if (calls.getSize() > 0) {
+            parts.markAccessed();
         }
-        nonWaking.toggleAscending(values, toggleCount);
-        return index;
+        calls.resolveCalls(nonWaking, null);
+        calls.selectVertices(CallList.TOGGLES, output);
+        calls.clear(0);
     }
 }

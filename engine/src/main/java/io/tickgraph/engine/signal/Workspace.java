@@ -14,7 +14,7 @@ final class Workspace {
 
     /** The memory that one signal type uses from the start to the end of a tick. */
     record TypeBuffers(
-            BroadcastSender.Buffers sender, SignalLists.Buffers lists, PullInbox.Slots slots, IndexList flagChanges) {}
+            BroadcastSender.Buffers sender, SignalLists.Buffers lists, PullInbox.Slots slots, CallList flagChanges) {}
 
     private final NativeArena arena = NativeArena.createWithHugePages();
 
@@ -24,6 +24,8 @@ final class Workspace {
     final IndexList senderWeights = new IndexList();
     final IndexList boundaryEntries = new IndexList();
     final IndexList boundarySenders = new IndexList();
+    final BoundaryEntries startEntries = new BoundaryEntries();
+    final BoundaryEntries toggleEntries = new BoundaryEntries();
     final EdgeBatch edges = new EdgeBatch();
     final EdgeBatch neighbors = new EdgeBatch();
     final SignalCursor.Buffers cursorBuffers = new SignalCursor.Buffers();
@@ -52,7 +54,7 @@ final class Workspace {
                     new BroadcastSender.Buffers(),
                     new SignalLists.Buffers(arena),
                     new PullInbox.Slots(),
-                    new IndexList()));
+                    new CallList()));
         }
         return typeBuffers.get(type.index());
     }
