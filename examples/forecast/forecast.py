@@ -30,7 +30,7 @@ def fit_probability(cluster: Cluster, graph_id: str, observed: pd.DataFrame) -> 
     def compute_loss(probability: float) -> float:
         overrides = {
             "ticks": 7 * len(observed) - 1,
-            "model.start_date": f"{start_date:%Y-%m-%d}",
+            "model.start_date": start_date,
             "model.transmissions.0.probability": probability,
         }
         run = cluster.submit_toml(SCENARIO_PATH.read_text(encoding="utf-8"), graph_id, overrides)

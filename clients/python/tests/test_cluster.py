@@ -8,6 +8,7 @@ import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from datetime import date
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -17,6 +18,7 @@ import pytest
 
 from cluster_fixtures import ENDEMIC_SCENARIO, TIMEOUT_SECONDS, LocalCluster, run_tickgraph
 from tickgraph import Cluster, ClusterUnavailableError, InvalidInputError, Run, RunFailedError, run_sweep
+from tickgraph._calendar import TickArgument
 from tickgraph._tables import read_result_file
 
 
@@ -114,6 +116,25 @@ def test_fork_shares_the_past_of_its_parent(cluster: Cluster, graph_directory: P
 
     pd.testing.assert_frame_equal(fork_ticks.head(fork_tick + 1), parent_ticks.head(fork_tick + 1))
     assert fork_ticks["new_E"].iloc[fork_tick + 2 :].sum() == 0 < parent_ticks["new_E"].iloc[fork_tick + 2 :].sum()
+
+
+def test_dates_replace_ticks(cluster: Cluster, graph_directory: Path, tmp_path: Path) -> None:
+    overrides = {"model.start_date": date(2024, 2, 28), "model.ticks_per_day": 2, "ticks": date(2024, 3, 1)}
+    run = cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, overrides)
+    ticks = run.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS).read_ticks()
+    run.download_results(tmp_path)
+
+    assert ticks["date"].tolist() == sorted(["2024-02-28", "2024-02-29", "2024-03-01"] * 2)
+    pd.testing.assert_frame_equal(ticks, read_result_file(tmp_path / "manifest.json", "ticks.csv"))
+    pd.testing.assert_frame_equal(run.read_state(date(2024, 2, 29)), run.read_state(3))
+    leap_days: list[TickArgument] = [date(2024, 2, 29), ticks["date"][2], pd.Timestamp(2024, 2, 29)]
+    for leap_day in leap_days:
+        status = run.fork_at_tick(leap_day, {"ticks": date(2024, 3, 2)}).get_status()
+        assert (status.fork_tick, status.final_tick) == (3, 7)
+    with pytest.raises(InvalidInputError, match="tick=-1 is not a committed tick"):
+        run.fork_at_tick(date(2024, 2, 27))
+    with pytest.raises(InvalidInputError, match=r"2024-02-29 requires model\.start_date"):
+        cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, {"ticks": 0}).fork_at_tick(date(2024, 2, 29))
 
 
 def test_lost_response_starts_no_second_run(cluster: Cluster, graph_directory: Path, lossy_proxy: LossyProxy) -> None:

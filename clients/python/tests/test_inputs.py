@@ -1,8 +1,10 @@
 """Conversions and checks that need no cluster."""
 
+import datetime
 import math
 from pathlib import Path
 
+import pandas as pd
 import pytest
 
 from tickgraph import Cluster, InvalidInputError
@@ -31,6 +33,18 @@ def test_constructor_refuses_an_invalid_cluster_file(tmp_path: Path, content: st
 def test_override_without_a_toml_value_is_refused(value: object) -> None:
     with pytest.raises((TypeError, ValueError)):
         format_overrides({"model.key": [value]})
+
+
+def test_override_formats_every_type_of_date() -> None:
+    timestamps = pd.Series([pd.Timestamp(2024, 2, 29)], dtype="datetime64[ns]")
+    for dates in [[datetime.date(2024, 2, 29)], timestamps, timestamps.to_numpy(), list(timestamps.to_numpy())]:
+        assert format_overrides({"snapshot_ticks": dates}) == ["snapshot_ticks=[2024-02-29]"]
+
+
+@pytest.mark.parametrize("value", [datetime.datetime(2024, 2, 29, 12), pd.NaT])
+def test_timestamp_that_is_no_date_is_refused(value: object) -> None:
+    with pytest.raises(InvalidInputError, match="without a time of day"):
+        format_overrides({"ticks": value})
 
 
 def test_table_keeps_numbers_exact(tmp_path: Path) -> None:

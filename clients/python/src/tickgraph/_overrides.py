@@ -1,8 +1,13 @@
 """Converts Python values to the KEY=VALUE overrides of a scenario."""
 
+import datetime
 import json
 import os
 from collections.abc import Mapping
+
+import numpy as np
+
+from tickgraph._calendar import parse_date
 
 Overrides = Mapping[str, object]
 
@@ -12,6 +17,10 @@ def format_overrides(overrides: Overrides | None) -> list[str]:
 
 
 def _format_toml(value: object) -> str:
+    if isinstance(value, datetime.date | np.datetime64):
+        return parse_date(value).isoformat()
+    if isinstance(value, np.ndarray) and value.dtype.kind == "M":  # tolist would convert nanoseconds to integers.
+        return _format_toml(list(value) if value.ndim else value[()])
     if hasattr(value, "tolist"):  # A NumPy scalar or array, or a pandas Series.
         value = value.tolist()
     if isinstance(value, str | os.PathLike):
@@ -23,7 +32,7 @@ def _format_toml(value: object) -> str:
         return "{" + ", ".join(f"{_format_toml(str(key))} = {_format_toml(item)}" for key, item in value.items()) + "}"
     if isinstance(value, list | tuple | range):
         return "[" + ", ".join(map(_format_toml, value)) + "]"
-    raise TypeError(f"Cannot use {value!r} in an override: expected a number, bool, string, path, list or dict")
+    raise TypeError(f"Cannot use {value!r} in an override: expected a number, bool, string, date, path, list or dict")
 
 
 def _escape_character(character: str) -> str:

@@ -1,18 +1,21 @@
 """One run on a cluster: status, control, forks and results."""
 
 import dataclasses
+import functools
 import json
 import math
 import operator
 import tempfile
 import time
 import uuid
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, Literal
 
 import pandas as pd
 from tqdm.auto import tqdm
 
+from tickgraph._calendar import Calendar, DateArgument, TickArgument, format_tick
 from tickgraph._labels import Labels, Priority
 from tickgraph._launcher import PathArgument, resolve_path, run_command
 from tickgraph._overrides import Overrides, format_overrides
@@ -103,7 +106,7 @@ class Run:
 
     def fork_at_tick(
         self,
-        tick: int,
+        tick: TickArgument,
         overrides: Overrides | None = None,
         *,
         request_id: str | None = None,
@@ -111,11 +114,14 @@ class Run:
         owner: str | None = None,
         priority: Priority = "normal",
     ) -> "Run":
-        """Queues a run that shares the ticks 0..tick with this one. The overrides cannot refer to files."""
+        """Queues a run that shares the ticks 0..tick with this one. A date stands for its last tick.
+
+        The overrides cannot refer to files.
+        """
         return Run.submit_request(
             self._session,
             f"{self._path}/fork",
-            {"tick": operator.index(tick), **Labels(name, owner, priority).to_json()},
+            {"tick": self._find_ticks(tick)[-1], **Labels(name, owner, priority).to_json()},
             overrides,
             request_id,
         )
@@ -140,13 +146,16 @@ class Run:
         ticks = self._session.send_request("GET", f"{self._path}/ticks")
         self.get_status().check_no_suspect_ticks()
         counter_names = list(ticks[-1]["counters"]) if ticks else []
-        return pd.DataFrame(
+        table = pd.DataFrame(
             [
                 [tick["tick"], tick["digest"], *(tick["counters"].get(name, 0) for name in counter_names)]
                 for tick in ticks
             ],
             columns=["tick", "digest", *counter_names],
         )
+        if self._calendar.start_date is not None:
+            table["date"] = self._calendar.format_dates(table["tick"])
+        return table
 
     def read_events(self) -> pd.DataFrame:
         """Returns the latest takeovers, replays, migrations and pauses."""
@@ -163,12 +172,20 @@ class Run:
         """Returns an output table, such as "transitions" or "rt"."""
         return self._session.table_reader.read_table(self.run_id, name)
 
-    def read_state(self, tick: int) -> pd.DataFrame:
-        """Returns the state of every vertex after a committed tick."""
+    def read_state(self, tick: TickArgument) -> pd.DataFrame:
+        """Returns the state of every vertex after a committed tick, or after the last tick of a date."""
         with tempfile.TemporaryDirectory(prefix="tickgraph-") as directory:
             path = Path(directory, "state.csv")
-            columns = self._run_command("export", f"--tick={tick}", f"--output={path}", "--print-columns")
+            columns = self._run_command("export", f"--tick={format_tick(tick)}", f"--output={path}", "--print-columns")
             return read_csv_table(path, json.loads(columns))
+
+    @functools.cached_property
+    def _calendar(self) -> Calendar:
+        calendar = self._session.send_request("GET", f"{self._path}/calendar")
+        return Calendar(calendar["start_date"], calendar["ticks_per_day"])
+
+    def _find_ticks(self, tick: TickArgument) -> Sequence[int]:
+        return self._calendar.find_ticks(tick) if isinstance(tick, DateArgument) else [operator.index(tick)]
 
     def _send_action(self, action: str, body: object = None) -> RunStatus:
         return RunStatus.from_json(self._session.send_request("POST", f"{self._path}/{action}", body, is_fenced=True))

@@ -1,10 +1,12 @@
 package io.tickgraph.cli.sweep;
 
+import io.tickgraph.api.TickCalendar;
 import java.text.NumberFormat;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Draws medians with quantile bands as inline SVG, which needs no script. The classes are styled in report.css. */
 final class BandChart {
@@ -14,6 +16,7 @@ final class BandChart {
     private static final int RIGHT = 965;
     private static final int TOP = 20;
     private static final int BOTTOM = 440;
+    private static final int DATE_LABEL_WIDTH = 120;
     private static final int AXIS_INTERVAL_COUNT = 6;
 
     private final StringBuilder svg = new StringBuilder();
@@ -41,9 +44,9 @@ final class BandChart {
         axisFormat.setMaximumFractionDigits(1);
     }
 
-    static String drawChart(int[] ticks, List<Series> series) {
+    static String drawChart(int[] ticks, @Nullable TickCalendar calendar, List<Series> series) {
         var chart = new BandChart(ticks, series);
-        chart.drawAxes();
+        chart.drawAxes(calendar);
         series.forEach(chart::drawSeries);
         return "<svg viewBox=\"0 0 " + WIDTH + " " + HEIGHT + "\" role=\"img\">" + chart.svg + "</svg>";
     }
@@ -56,7 +59,7 @@ final class BandChart {
         return power * (ratio <= 1 ? 1 : ratio <= 2 ? 2 : ratio <= 5 ? 5 : 10);
     }
 
-    private void drawAxes() {
+    private void drawAxes(@Nullable TickCalendar calendar) {
         for (double value = minValue; value <= maxValue; value += valueStep) {
             svg.append("<path class=\"" + (value == 0 ? "zero" : "grid") + "\" d=\"M" + LEFT + " " + scaleValue(value)
                     + "H" + RIGHT + "\"/>");
@@ -64,8 +67,16 @@ final class BandChart {
         }
         for (int tick = 0; tick <= lastTick; tick += (int) selectAxisStep(lastTick)) {
             drawLabel(scaleTick(tick), BOTTOM + 34, "middle", axisFormat.format(tick));
+            if (calendar != null) {
+                long x = Math.min(scaleTick(tick), WIDTH - DATE_LABEL_WIDTH / 2);
+                svg.append("<g class=\"date\">");
+                drawLabel(x, HEIGHT - 12, "middle", calendar.getDate(tick).toString());
+                svg.append("</g>");
+            }
         }
-        drawLabel((LEFT + RIGHT) / 2, HEIGHT - 12, "middle", "tick");
+        if (calendar == null) {
+            drawLabel((LEFT + RIGHT) / 2, HEIGHT - 12, "middle", "tick");
+        }
     }
 
     private void drawLabel(long x, long y, String anchor, String text) {

@@ -6,7 +6,6 @@ import io.tickgraph.engine.results.TableColumn;
 import io.tickgraph.engine.results.TableColumn.SqlType;
 import io.tickgraph.engine.scenario.Sweep;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -15,8 +14,11 @@ import java.util.stream.Stream;
 final class SweepColumns {
     private SweepColumns() {}
 
-    static void checkCounterNames(Sweep sweep, Collection<String> counterNames) {
-        for (TableColumn column : listTickKeyColumns(sweep)) {
+    static void checkCounterNames(Sweep sweep, SweepModels models) {
+        List<String> counterNames = models.getCounterNames();
+        List<TableColumn> columns = listTickKeyColumns(sweep);
+        appendDateColumn(columns, models);
+        for (TableColumn column : columns) {
             if (counterNames.contains(column.name())) {
                 throw new InvalidInputException("The model's counter '" + column.name()
                         + "' has the name of another column of sweep.csv. Rename it.");
@@ -34,6 +36,7 @@ final class SweepColumns {
             columns.add(new TableColumn(
                     name, SqlType.BIGINT, namesByModel.stream().anyMatch(names -> !names.contains(name))));
         }
+        appendDateColumn(columns, models);
         return columns;
     }
 
@@ -50,6 +53,13 @@ final class SweepColumns {
         Stream.of("mean", "q05", "q25", "median", "q75", "q95", "difference", "difference_low", "difference_high")
                 .forEach(name -> columns.add(new TableColumn(name, SqlType.DOUBLE).toNullable()));
         return columns;
+    }
+
+    private static void appendDateColumn(List<TableColumn> columns, SweepModels models) {
+        long datedCount = models.countVariantsWithDates();
+        if (datedCount > 0) {
+            columns.add(new TableColumn("date", SqlType.VARCHAR, datedCount < models.countVariants()));
+        }
     }
 
     private static List<TableColumn> listTickKeyColumns(Sweep sweep) {

@@ -147,7 +147,7 @@ public final class SweepCommand implements Callable<Integer> {
         var tables = new SweepTables(sweep, models, outputDirectory);
         List<GroupSummary> summaries = tables.writeTables(runs);
         tables.writeRunIds(deletesRuns ? Map.of() : backend.findRunIds());
-        new SweepReport(sweep, models.getReportCounterNames())
+        new SweepReport(sweep, models)
                 .writeReport(
                         outputDirectory.resolve("report.html"),
                         String.valueOf(sweepFile.getFileName()),

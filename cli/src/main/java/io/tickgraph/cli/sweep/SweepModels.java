@@ -4,6 +4,7 @@ import io.tickgraph.api.Counter;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.Parameter;
+import io.tickgraph.api.TickCalendar;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.scenario.Sweep;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The configured models of a sweep's first replicate. Loading them finds invalid input before any run starts. */
 final class SweepModels {
@@ -24,7 +26,7 @@ final class SweepModels {
 
     private final GraphManifest graph;
     private final Map<String, ModelDefinition> modelsByScenarioJson = new LinkedHashMap<>();
-    private final Map<VariantKey, List<Counter>> countersByVariant = new HashMap<>();
+    private final Map<VariantKey, ModelDefinition> modelsByVariant = new HashMap<>();
     private final Set<String> counterNames = new LinkedHashSet<>();
     private List<String> reportCounterNames = List.of();
 
@@ -50,7 +52,7 @@ final class SweepModels {
             group.variants().forEach(variant -> models.validateVariant(sweep, group, variant));
         }
         checkCounterNames(sweep.reportCounters(), models.counterNames);
-        SweepColumns.checkCounterNames(sweep, models.counterNames);
+        SweepColumns.checkCounterNames(sweep, models);
         models.reportCounterNames = sweep.reportCounters().isEmpty()
                 ? models.counterNames.stream()
                         .limit(DEFAULT_REPORT_COUNTER_COUNT)
@@ -83,7 +85,22 @@ final class SweepModels {
 
     /** Returns the counters of a variant. Those of a fork include, and are ordered by, the events of its parent. */
     List<Counter> getCounters(Sweep.Group group, Sweep.Variant variant) {
-        return Objects.requireNonNull(countersByVariant.get(new VariantKey(group, variant)));
+        return getModel(group, variant).counters();
+    }
+
+    @Nullable
+    TickCalendar getCalendar(Sweep.Group group, Sweep.Variant variant) {
+        return getModel(group, variant).calendar();
+    }
+
+    long countVariantsWithDates() {
+        return modelsByVariant.values().stream()
+                .filter(model -> model.calendar() != null)
+                .count();
+    }
+
+    int countVariants() {
+        return modelsByVariant.size();
     }
 
     /** Returns the counters of a forked parent's scenario. */
@@ -101,6 +118,10 @@ final class SweepModels {
         return reportCounterNames;
     }
 
+    private ModelDefinition getModel(Sweep.Group group, Sweep.Variant variant) {
+        return Objects.requireNonNull(modelsByVariant.get(new VariantKey(group, variant)));
+    }
+
     private void validateVariant(Sweep sweep, Sweep.Group group, Sweep.Variant variant) {
         try {
             ModelDefinition model;
@@ -112,7 +133,7 @@ final class SweepModels {
             } else {
                 model = loadModel(variant.scenario());
             }
-            countersByVariant.put(new VariantKey(group, variant), model.counters());
+            modelsByVariant.put(new VariantKey(group, variant), model);
             counterNames.addAll(listNames(model.counters()));
         } catch (InvalidInputException exception) {
             throw new InvalidInputException("Scenario '" + variant.name() + "': " + exception.getMessage(), exception);

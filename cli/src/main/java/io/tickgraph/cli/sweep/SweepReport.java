@@ -2,6 +2,7 @@ package io.tickgraph.cli.sweep;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tickgraph.api.TickCalendar;
 import io.tickgraph.engine.results.ManifestFile;
 import io.tickgraph.engine.results.PendingFile;
 import io.tickgraph.engine.scenario.Scenario;
@@ -15,10 +16,13 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.DoubleFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Writes {@code report.html}: one file without scripts or external resources. Single use. */
 final class SweepReport {
@@ -35,13 +39,17 @@ final class SweepReport {
 
     private final StringBuilder html = new StringBuilder();
     private final Sweep sweep;
-    private final List<String> counterNames;
+    private final SweepModels models;
 
-    private record Row(String label, int colorIndex, CounterSummary summary) {}
+    private record Row(
+            String label,
+            int colorIndex,
+            CounterSummary summary,
+            @Nullable TickCalendar calendar) {}
 
-    SweepReport(Sweep sweep, List<String> counterNames) {
+    SweepReport(Sweep sweep, SweepModels models) {
         this.sweep = sweep;
-        this.counterNames = counterNames;
+        this.models = models;
     }
 
     /** Returns evenly spaced ticks that include the first and the last; none if the sweep has too many curves. */
@@ -115,9 +123,9 @@ final class SweepReport {
         if (!summary.group().gridValues().isEmpty()) {
             appendElement("h2", formatGridValues(summary.group().gridValues()));
         }
-        sweep.forkRule().ifPresent(_ -> appendElement("p", describeForks(summary.forkTicks())));
+        sweep.forkRule().ifPresent(_ -> appendElement("p", describeForks(summary)));
         List<Sweep.Variant> variants = summary.group().variants();
-        for (String counterName : counterNames) {
+        for (String counterName : models.getReportCounterNames()) {
             html.append("<details open>");
             appendElement("summary", counterName);
             for (int firstVariant = 1;
@@ -125,10 +133,10 @@ final class SweepReport {
                     firstVariant += VARIANTS_PER_CHART) {
                 List<Row> rows = collectRows(summary, counterName, firstVariant);
                 html.append("<div class=\"charts\">");
-                appendChart(counterName + " by tick", summary.plottedTicks(), rows, CounterSummary::curve);
+                appendChart(counterName + " by tick", summary, rows, CounterSummary::curve);
                 appendChart(
                         "Paired difference from " + formatLabel(variants.getFirst()),
-                        summary.plottedTicks(),
+                        summary,
                         rows,
                         CounterSummary::differenceCurve);
                 html.append("</div>\n");
@@ -139,7 +147,7 @@ final class SweepReport {
     }
 
     /** Returns the rows of one chart: the baseline, then the variants from {@code firstVariant} that have the counter. */
-    private static List<Row> collectRows(GroupSummary summary, String counterName, int firstVariant) {
+    private List<Row> collectRows(GroupSummary summary, String counterName, int firstVariant) {
         List<Sweep.Variant> variants = summary.group().variants();
         List<Row> rows = new ArrayList<>();
         for (int colorIndex = 0;
@@ -148,26 +156,45 @@ final class SweepReport {
             int index = colorIndex == 0 ? 0 : firstVariant + colorIndex - 1;
             CounterSummary counter = summary.variantCounters().get(index).get(counterName);
             if (counter != null) {
-                rows.add(new Row(formatLabel(variants.get(index)), colorIndex, counter));
+                rows.add(new Row(
+                        formatLabel(variants.get(index)),
+                        colorIndex,
+                        counter,
+                        models.getCalendar(summary.group(), variants.get(index))));
             }
         }
         return rows;
     }
 
-    private String describeForks(int[] forkTicks) {
+    /** Returns null unless all variants have the same calendar. */
+    private @Nullable TickCalendar findCommonCalendar(GroupSummary summary) {
+        Sweep.Group group = summary.group();
+        TickCalendar first = models.getCalendar(group, group.variants().getFirst());
+        return group.variants().stream().allMatch(variant -> Objects.equals(first, models.getCalendar(group, variant)))
+                ? first
+                : null;
+    }
+
+    private String describeForks(GroupSummary summary) {
+        int[] forkTicks = summary.forkTicks();
+        TickCalendar calendar = findCommonCalendar(summary);
         if (forkTicks.length == 0) {
             return "No replicate reached the fork threshold, so all scenarios are equal.";
         }
         IntSummaryStatistics range = IntStream.of(forkTicks).summaryStatistics();
         return forkTicks.length + " of " + sweep.replicateCount() + " replicates were forked, at tick " + range.getMin()
-                + (range.getMax() > range.getMin() ? " to " + range.getMax() : "") + "."
+                + formatDateSuffix(range.getMin(), calendar)
+                + (range.getMax() > range.getMin()
+                        ? " to " + range.getMax() + formatDateSuffix(range.getMax(), calendar)
+                        : "")
+                + "."
                 + (forkTicks.length < sweep.replicateCount()
                         ? " The others never reached the threshold and count with a difference of 0."
                         : "");
     }
 
     private void appendChart(
-            String caption, int[] ticks, List<Row> rows, Function<CounterSummary, List<double[]>> getCurve) {
+            String caption, GroupSummary summary, List<Row> rows, Function<CounterSummary, List<double[]>> getCurve) {
         List<Row> plottedRows = rows.stream()
                 .filter(row -> !getCurve.apply(row.summary()).isEmpty())
                 .toList();
@@ -177,7 +204,8 @@ final class SweepReport {
         html.append("<figure>");
         appendElement("figcaption", caption);
         html.append(BandChart.drawChart(
-                ticks,
+                summary.plottedTicks(),
+                findCommonCalendar(summary),
                 plottedRows.stream()
                         .map(row -> new BandChart.Series(row.colorIndex(), getCurve.apply(row.summary())))
                         .toList()));
@@ -202,8 +230,12 @@ final class SweepReport {
     private void appendTableRow(Row row, CounterSummary.OutcomeSummary summary, boolean hasDifferences) {
         double[] quantiles = summary.quantiles();
         html.append("<tr><td>" + summary.outcome().getName().replace('_', ' ') + "<td>" + formatLegend(row));
-        html.append("<td>" + formatNumber(summary.mean()) + "<td>" + formatNumber(quantiles[quantiles.length / 2]));
-        html.append("<td>" + formatRange(quantiles[0], quantiles[quantiles.length - 1]));
+        TickCalendar calendar = summary.outcome() == Outcome.PEAK_TICK ? row.calendar() : null;
+        DoubleFunction<String> formatValue = value -> formatNumber(value) + formatDateSuffix(value, calendar);
+        html.append("<td>" + formatValue.apply(summary.mean()));
+        html.append("<td>" + formatValue.apply(quantiles[quantiles.length / 2]));
+        html.append(
+                "<td>" + formatValue.apply(quantiles[0]) + " to " + formatValue.apply(quantiles[quantiles.length - 1]));
         if (hasDifferences) {
             html.append(summary.difference()
                     .map(difference -> "<td>" + formatNumber(difference.mean()) + "<td>"
@@ -234,6 +266,10 @@ final class SweepReport {
 
     private static String formatRange(double low, double high) {
         return Double.isNaN(low) ? "" : formatNumber(low) + " to " + formatNumber(high);
+    }
+
+    private static String formatDateSuffix(double tick, @Nullable TickCalendar calendar) {
+        return calendar == null ? "" : " (" + calendar.getDate((int) Math.round(tick)) + ")";
     }
 
     private static String formatNumber(double value) {

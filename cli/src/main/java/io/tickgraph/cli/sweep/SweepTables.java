@@ -1,6 +1,7 @@
 package io.tickgraph.cli.sweep;
 
 import io.tickgraph.api.Counter;
+import io.tickgraph.api.TickCalendar;
 import io.tickgraph.engine.results.CsvWriter;
 import io.tickgraph.engine.results.ManifestFile;
 import io.tickgraph.engine.results.PendingFile;
@@ -29,6 +30,7 @@ final class SweepTables {
     private final Path outputDirectory;
     private final List<String> gridKeys;
     private final int[] plottedTicks;
+    private final boolean hasDateColumn;
     private final MergedTables mergedTables;
 
     SweepTables(Sweep sweep, SweepModels models, Path outputDirectory) {
@@ -36,6 +38,7 @@ final class SweepTables {
         this.models = models;
         mergedTables = new MergedTables(SweepColumns.listRunKeyColumns(sweep));
         this.outputDirectory = outputDirectory;
+        hasDateColumn = models.countVariantsWithDates() > 0;
         gridKeys = List.copyOf(sweep.gridKinds().keySet());
         plottedTicks = SweepReport.selectPlottedTicks(
                 sweep, models.getReportCounterNames().size());
@@ -106,6 +109,7 @@ final class SweepTables {
             CsvWriter csv, String keyFields, Sweep.Group group, Sweep.Variant variant, List<SweepRun> runs)
             throws IOException {
         List<Counter> counters = models.getCounters(group, variant);
+        TickCalendar calendar = models.getCalendar(group, variant);
         Map<String, CounterSamples> samplesByName = new LinkedHashMap<>();
         for (Counter counter : counters) {
             boolean isPlotted = models.getReportCounterNames().contains(counter.name());
@@ -136,6 +140,12 @@ final class SweepTables {
                                 csv.writeLong(value);
                                 samplesByColumn[column].addValue(run.replicate(), tick, (double) value);
                             }
+                        }
+                        if (hasDateColumn) {
+                            csv.writeEncoded(
+                                    calendar == null
+                                            ? ""
+                                            : calendar.getDate(tick).toString());
                         }
                         csv.endRow();
                     });

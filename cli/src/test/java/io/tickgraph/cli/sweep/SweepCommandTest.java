@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -127,6 +128,34 @@ class SweepCommandTest {
         writeSweep("set = { ticks = 0 }");
         runner.assertSuccess(COMMAND + "merged");
         assertFalse(Files.exists(directory.resolve("merged/sweep-counts.csv")));
+    }
+
+    @Test
+    void writesTheDatesOfEachScenario() throws Exception {
+        writeSweep("""
+                set = { ticks = 2 }
+                scenarios = [
+                  { name = "none" },
+                  { name = "daily", set = { "model.start_date" = 2024-02-28 } },
+                  { name = "twice", set = { "model.start_date" = 2023-12-31, "model.ticks_per_day" = 2 } },
+                ]
+                """);
+        runner.assertSuccess(COMMAND + "dates");
+        assertEquals(
+                "date,,,,2024-02-28,2024-02-29,2024-03-01,2023-12-31,2023-12-31,2024-01-01",
+                Files.readAllLines(directory.resolve("dates/sweep.csv")).stream()
+                        .map(line -> line.substring(line.lastIndexOf(',') + 1))
+                        .collect(Collectors.joining(",")));
+        String report = Files.readString(directory.resolve("dates/report.html"));
+        // S is largest at tick 0.
+        assertTrue(report.contains("daily</span><td>0.0 (2024-02-28)<td>"));
+        assertTrue(report.contains("twice</span><td>0.0 (2023-12-31)<td>"));
+        assertFalse(report.contains("-28</text>"));
+
+        writeSweep("set = { ticks = 2, 'model.start_date' = 2024-02-28 }\nfork.tick = 1");
+        runner.assertSuccess(COMMAND + "dates");
+        report = Files.readString(directory.resolve("dates/report.html"));
+        assertTrue(report.contains("at tick 1 (2024-02-29).") && report.contains(">2024-03-01</text>"));
     }
 
     @Test

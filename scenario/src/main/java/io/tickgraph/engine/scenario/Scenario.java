@@ -165,6 +165,15 @@ public final class Scenario {
         return Math.clamp(tick, Integer.MIN_VALUE, Integer.MAX_VALUE);
     }
 
+    /** Returns the calendar that {@code [model]} declares, without loading the model; null without a valid one. */
+    public @Nullable TickCalendar findCalendar() {
+        try {
+            return TickCalendar.parseCalendar(createModelParameters());
+        } catch (InvalidInputException _) {
+            return null; // A model jar may give start_date and ticks_per_day another meaning.
+        }
+    }
+
     /** Returns the last tick; tick 0 is the initial state. */
     public int getFinalTick() {
         return tickCount;

@@ -77,19 +77,36 @@ public record StoredSchema(
     /** Decodes the result of {@link #encodeSchema} for the same {@code manifest}. */
     public static StoredSchema decodeSchema(byte[] encoded, GraphManifest manifest) throws IOException {
         GraphSchema graph = GraphSchemas.convertManifest(manifest);
-        try (var decompressor = new InflaterInputStream(new ByteArrayInputStream(encoded))) {
-            Document document = MAPPER.readValue(decompressor, Document.class);
-            return new StoredSchema(
-                    document.fields,
-                    document.counters,
-                    document.rowTables,
-                    document.counterTables.stream()
-                            .map(table -> decodeTable(table, graph))
-                            .toList(),
-                    document.startDate == null
-                            ? null
-                            : new TickCalendar(LocalDate.parse(document.startDate), document.ticksPerDay));
+        Document document = decodeDocument(encoded);
+        return new StoredSchema(
+                document.fields,
+                document.counters,
+                document.rowTables,
+                document.counterTables.stream()
+                        .map(table -> decodeTable(table, graph))
+                        .toList(),
+                createCalendar(document));
+    }
+
+    /** Decodes only the calendar, which needs no graph. */
+    public static @Nullable TickCalendar decodeCalendar(byte[] encoded) {
+        try {
+            return createCalendar(decodeDocument(encoded));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         }
+    }
+
+    private static Document decodeDocument(byte[] encoded) throws IOException {
+        try (var decompressor = new InflaterInputStream(new ByteArrayInputStream(encoded))) {
+            return MAPPER.readValue(decompressor, Document.class);
+        }
+    }
+
+    private static @Nullable TickCalendar createCalendar(Document document) {
+        return document.startDate == null
+                ? null
+                : new TickCalendar(LocalDate.parse(document.startDate), document.ticksPerDay);
     }
 
     private static GroupedTable encodeTable(CounterTable table, GraphSchema graph) {

@@ -40,6 +40,7 @@ final class RunRoutes {
         routes.get("/api/v1/runs", this::listRuns);
         routes.get(Requests.RUN_PATH, this::getRun);
         registerView(routes, "/inputs", RunViews::describeInputs);
+        registerView(routes, "/calendar", RunViews::describeCalendar);
         registerView(routes, "/shards", RunViews::describeShards);
         routes.get(Requests.RUN_PATH + "/events", this::listEvents);
         registerView(routes, "/timings", run -> run.activity().timings());

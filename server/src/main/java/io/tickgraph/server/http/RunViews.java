@@ -1,6 +1,9 @@
 package io.tickgraph.server.http;
 
+import io.tickgraph.api.TickCalendar;
 import io.tickgraph.engine.Engine;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.engine.scenario.StoredSchema;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.admission.QueueEntry;
 import io.tickgraph.protocol.state.Activity;
@@ -13,6 +16,7 @@ import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.protocol.state.TickSummary;
 import io.tickgraph.server.api.CommittedTick;
 import io.tickgraph.server.api.EventStatus;
+import io.tickgraph.server.api.RunCalendar;
 import io.tickgraph.server.api.RunInputs;
 import io.tickgraph.server.api.RunStatus;
 import io.tickgraph.server.api.ShardStatus;
@@ -128,6 +132,16 @@ final class RunViews {
                                 entry.getValue().resultSchema()))
                         .toList(),
                 getParentRunId(run));
+    }
+
+    static RunCalendar describeCalendar(RunRecord run) {
+        RunSpec spec = run.getSpec();
+        TickCalendar calendar = spec.resultSchema().length > 0
+                ? StoredSchema.decodeCalendar(spec.resultSchema())
+                : Scenario.parseJson(spec.resolveScenarioJson()).findCalendar();
+        return calendar == null
+                ? new RunCalendar(null, 1)
+                : new RunCalendar(calendar.startDate().toString(), calendar.ticksPerDay());
     }
 
     private static long getParentRunId(RunRecord run) {
