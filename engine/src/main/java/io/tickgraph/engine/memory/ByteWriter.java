@@ -15,6 +15,7 @@ public final class ByteWriter {
             MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
     private static final int MAX_VARINT_BYTES = 10;
+    private static final int MAX_SIGNED_STORE_BYTES = 2 * Long.BYTES;
     private static final long CONTINUATION_BITS = 0x80808080_80808080L;
     private static final int MAX_SIZE_BYTES = Integer.MAX_VALUE - 64;
     private static final int INITIAL_BYTES = 32;
@@ -86,15 +87,33 @@ public final class ByteWriter {
 
     /** Writes {@code value} as a zigzag-encoded varint. */
     public void writeSigned(long value) {
+        size = storeSigned(reserveBytes(MAX_SIGNED_STORE_BYTES), size, value);
+    }
+
+    /** Like {@link #writeSigned} for each of {@code values[0..count)}. */
+    public void writeSignedValues(long[] values, int count) {
+        byte[] output = reserveBytes((long) count * MAX_SIGNED_STORE_BYTES);
+        int position = size;
+        for (int index = 0; index < count; index++) {
+            position = storeSigned(output, position, values[index]);
+        }
+        size = position;
+    }
+
+    /** Returns the position after the varint. */
+    private static int storeSigned(byte[] output, int start, long value) {
+        int position = start;
         long remaining = (value << 1) ^ (value >> (Long.SIZE - 1));
         if (remaining >>> (7 * Long.BYTES) != 0) {
-            writeFixed(Long.expand(remaining, ~CONTINUATION_BITS) | CONTINUATION_BITS, Long.BYTES);
+            LONG_VIEW.set(output, position, Long.expand(remaining, ~CONTINUATION_BITS) | CONTINUATION_BITS);
+            position += Long.BYTES;
             remaining >>>= 7 * Long.BYTES;
         }
         // Up to 8 bytes are written without a branch on their number, which would be unpredictable.
         long groups = Long.expand(remaining, ~CONTINUATION_BITS);
         int unusedBits = Long.numberOfLeadingZeros(groups | 1);
-        writeFixed(groups | (CONTINUATION_BITS & (-1L >>> unusedBits)), Long.BYTES - (unusedBits >>> 3));
+        LONG_VIEW.set(output, position, groups | (CONTINUATION_BITS & (-1L >>> unusedBits)));
+        return position + Long.BYTES - (unusedBits >>> 3);
     }
 
     public void writeBytes(byte[] bytes) {

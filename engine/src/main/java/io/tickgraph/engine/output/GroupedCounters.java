@@ -1,5 +1,6 @@
 package io.tickgraph.engine.output;
 
+import io.tickgraph.api.Counter;
 import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.api.VertexState;
@@ -8,6 +9,7 @@ import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.graph.GraphShard;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The counter deltas of one {@link CounterTable} in the current tick, by group. It keeps nothing between ticks. */
 final class GroupedCounters {
@@ -39,7 +41,10 @@ final class GroupedCounters {
     // Additions are applied in batches, so that the cache misses on the attributes overlap.
     private final int[] batchVertices = new int[BATCH_SIZE];
     private final int[] batchRows = new int[BATCH_SIZE];
+
+    /** By column, then by index in the batch. */
     private final long[] batchKeys;
+
     private int batchVertexCount;
     private int lastVertex = -1;
 
@@ -47,6 +52,9 @@ final class GroupedCounters {
     private final long[] additions = new long[2 * BATCH_SIZE];
 
     private int batchSize;
+
+    /** The block whose groups are in {@link #batchRows}, so that consecutive additions by column look them up once. */
+    private @Nullable OutputRows resolvedBlock;
 
     GroupedCounters(CounterTable table, int counterCount, GraphShard graph) {
         this.table = table;
@@ -69,27 +77,83 @@ final class GroupedCounters {
     void addDelta(VertexState state, int vertex, int counterIndex, long delta) {
         int position = counterPositions[counterIndex];
         if (position >= 0) {
-            if (hasComputedKeys) {
-                computeKey(state, vertex);
-            } else if (vertex != lastVertex) {
-                lastVertex = vertex;
-                batchVertices[batchVertexCount++] = vertex;
+            addAtPosition(state, vertex, position, delta);
+        }
+    }
+
+    void addDeltas(OutputRows block, Counter counter, long[] deltas) {
+        int position = counterPositions[counter.index()];
+        int rowCount = position < 0 ? 0 : block.getRowCount();
+        if (rowCount > 0 && resolveBlock(block)) {
+            for (int row = 0; row < rowCount; row++) {
+                rows[batchRows[row] + position] += deltas[row];
             }
-            additions[2 * batchSize + 1] = delta;
-            additions[2 * batchSize] = ((batchVertexCount - 1L) << Integer.SIZE) + position;
-            if (++batchSize == BATCH_SIZE) {
-                applyBatch();
+            return;
+        }
+        for (int row = 0; row < rowCount; row++) {
+            addAtPosition(block.getState(row), block.getVertices()[row], position, deltas[row]);
+        }
+    }
+
+    /** The {@code indexes} must be valid for {@code counters}. */
+    void addDeltas(OutputRows block, @Nullable Counter[] counters, long[] indexes, long delta) {
+        int[] positions = new int[counters.length];
+        int includedCount = 0;
+        for (int index = 0; index < counters.length; index++) {
+            Counter counter = counters[index];
+            positions[index] = counter == null ? -1 : counterPositions[counter.index()];
+            includedCount += positions[index] < 0 ? 0 : 1;
+        }
+        int rowCount = includedCount == 0 ? 0 : block.getRowCount();
+        // Otherwise a row may make no addition, and must then not create its group.
+        if (includedCount == counters.length && resolveBlock(block)) {
+            for (int row = 0; row < rowCount; row++) {
+                rows[batchRows[row] + positions[(int) indexes[row]]] += delta;
             }
+            return;
+        }
+        for (int row = 0; row < rowCount; row++) {
+            int position = positions[(int) indexes[row]];
+            if (position >= 0) {
+                addAtPosition(block.getState(row), block.getVertices()[row], position, delta);
+            }
+        }
+    }
+
+    /** Finds or adds the group of every row. Returns false if each addition must do so instead. */
+    private boolean resolveBlock(OutputRows block) {
+        if (hasComputedKeys || block.getRowCount() > BATCH_SIZE) {
+            return false;
+        }
+        if (block != resolvedBlock) {
+            applyBatch();
+            resolveGroups(block.getVertices(), block.getRowCount());
+            resolvedBlock = block;
+        }
+        return true;
+    }
+
+    private void addAtPosition(VertexState state, int vertex, int position, long delta) {
+        if (hasComputedKeys) {
+            computeKey(state, vertex);
+        } else if (vertex != lastVertex) {
+            lastVertex = vertex;
+            batchVertices[batchVertexCount++] = vertex;
+        }
+        additions[2 * batchSize + 1] = delta;
+        additions[2 * batchSize] = ((batchVertexCount - 1L) << Integer.SIZE) + position;
+        if (++batchSize == BATCH_SIZE) {
+            applyBatch();
         }
     }
 
     /** The key can change between two additions of one vertex. */
     private void computeKey(VertexState state, int vertex) {
-        int offset = batchVertexCount * keyLength;
         boolean isNew = vertex != lastVertex;
         for (int column = 0; column < keyLength; column++) {
-            batchKeys[offset + column] = table.groupFunctions().get(column).applyAsLong(state);
-            isNew = isNew || batchKeys[offset + column] != batchKeys[offset + column - keyLength];
+            int offset = column * BATCH_SIZE + batchVertexCount;
+            batchKeys[offset] = table.groupFunctions().get(column).applyAsLong(state);
+            isNew = isNew || batchKeys[offset] != batchKeys[offset - 1];
         }
         if (isNew) {
             lastVertex = vertex;
@@ -150,41 +214,48 @@ final class GroupedCounters {
     }
 
     private void applyBatch() {
-        if (groupCount == 0) {
-            Arrays.fill(slots, 0);
-        }
-        for (int column = 0; column < keyLength && !hasComputedKeys; column++) {
-            var attribute = graph.getVertexAttribute(table.groupBy().get(column).index());
-            for (int index = 0; index < batchVertexCount; index++) {
-                batchKeys[index * keyLength + column] = attribute.getLong(batchVertices[index]);
-            }
-        }
-        for (int index = 0; index < batchVertexCount; index++) {
-            int row = findOrAddRow(index * keyLength);
-            long rank = ((long) batchVertices[index] << Integer.SIZE) + sequenceNumber++;
-            rows[row + rowLength - 1] = Math.min(rows[row + rowLength - 1], rank);
-            batchRows[index] = row + keyLength;
-        }
+        resolveGroups(batchVertices, batchVertexCount);
         for (int index = 0; index < 2 * batchSize; index += 2) {
             rows[batchRows[(int) (additions[index] >>> Integer.SIZE)] + (int) additions[index]] += additions[index + 1];
         }
         clearBatch();
     }
 
+    /** Stores the offset of the deltas of each vertex's group in {@link #batchRows}. */
+    private void resolveGroups(int[] vertices, int count) {
+        if (groupCount == 0) {
+            Arrays.fill(slots, 0);
+        }
+        for (int column = 0; column < keyLength && !hasComputedKeys; column++) {
+            graph.getVertexAttribute(table.groupBy().get(column).index())
+                    .gatherValues(vertices, count, batchKeys, column * BATCH_SIZE);
+        }
+        for (int index = 0; index < count; index++) {
+            int row = findOrAddRow(index);
+            long rank = ((long) vertices[index] << Integer.SIZE) + sequenceNumber + index;
+            rows[row + rowLength - 1] = Math.min(rows[row + rowLength - 1], rank);
+            batchRows[index] = row + keyLength;
+        }
+        sequenceNumber += count;
+    }
+
     private void clearBatch() {
         batchSize = 0;
         batchVertexCount = 0;
         lastVertex = -1;
+        resolvedBlock = null;
     }
 
-    private int findOrAddRow(int keyOffset) {
+    private int findOrAddRow(int batchIndex) {
         if (4 * groupCount == slots.length) {
             resizeTable(Math.max(MIN_GROUP_CAPACITY, 2 * groupCount));
         }
-        int slot = findSlot(batchKeys, keyOffset);
+        int slot = findSlot(batchKeys, batchIndex, BATCH_SIZE);
         if (slots[slot] == 0) {
             int row = groupCount++ * rowLength;
-            System.arraycopy(batchKeys, keyOffset, rows, row, keyLength);
+            for (int column = 0; column < keyLength; column++) {
+                rows[row + column] = batchKeys[column * BATCH_SIZE + batchIndex];
+            }
             Arrays.fill(rows, row + keyLength, row + rowLength, 0);
             rows[row + rowLength - 1] = Long.MAX_VALUE;
             slots[slot] = row + 1;
@@ -192,24 +263,27 @@ final class GroupedCounters {
         return slots[slot] - 1;
     }
 
-    /** Returns the slot of the key at {@code keyOffset} of {@code keys}, or the empty slot in which to insert it. */
-    private int findSlot(long[] keys, int keyOffset) {
+    /**
+     * Returns the slot of the key whose words are {@code stride} apart from {@code keyOffset} of {@code keys}, or the empty
+     * slot in which to insert it.
+     */
+    private int findSlot(long[] keys, int keyOffset, int stride) {
         long hash = 0;
         // Unsigned comparisons keep the compiler from splitting and unrolling the short loops over a key.
         for (int column = 0; Integer.compareUnsigned(column, keyLength) < 0; column++) {
-            hash = (Long.rotateLeft(hash, Integer.SIZE) + keys[keyOffset + column]) * Hashing.GAMMA;
+            hash = (Long.rotateLeft(hash, Integer.SIZE) + keys[keyOffset + column * stride]) * Hashing.GAMMA;
         }
         int slot = (int) (hash >>> Long.numberOfLeadingZeros(slots.length - 1L));
-        while (slots[slot] != 0 && !matchesKey(slots[slot] - 1, keys, keyOffset)) {
+        while (slots[slot] != 0 && !matchesKey(slots[slot] - 1, keys, keyOffset, stride)) {
             slot = (slot + 1) & (slots.length - 1);
         }
         return slot;
     }
 
-    private boolean matchesKey(int row, long[] keys, int keyOffset) {
+    private boolean matchesKey(int row, long[] keys, int keyOffset, int stride) {
         long difference = 0;
         for (int column = 0; Integer.compareUnsigned(column, keyLength) < 0; column++) {
-            difference |= rows[row + column] ^ keys[keyOffset + column];
+            difference |= rows[row + column] ^ keys[keyOffset + column * stride];
         }
         return difference == 0;
     }
@@ -218,7 +292,7 @@ final class GroupedCounters {
         rows = Arrays.copyOf(rows, Math.multiplyExact(groupCapacity, rowLength));
         slots = new int[4 * groupCapacity];
         for (int row = 0; row < groupCount * rowLength; row += rowLength) {
-            slots[findSlot(rows, row)] = row + 1;
+            slots[findSlot(rows, row, 1)] = row + 1;
         }
     }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class OutputCollector implements CheckedState {
     private static final byte[] NO_OUTPUT = new byte[0];
     private static final int RETAINED_BYTES = 1 << 20;
+    private static final int PACKED_HISTOGRAM_ROWS = 128;
     private static final ThreadLocal<ByteWriter> ENCODED_OUTPUT = ThreadLocal.withInitial(ByteWriter::new);
 
     private final RowBuffer[] rowBuffers;
@@ -79,36 +80,57 @@ public final class OutputCollector implements CheckedState {
     }
 
     public void appendRows(OutputRows rows, RowTable table, long[][] columns) {
-        long[] ids = rows.getIds();
-        long[] values = new long[columns.length];
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            for (int column = 0; column < columns.length; column++) {
-                values[column] = columns[column][row];
-            }
-            appendRow(table, ids[row], values);
-        }
+        rowBuffers[table.index()].appendRows(rows.getIds(), columns, rows.getRowCount());
     }
 
     public void addToCounter(OutputRows rows, Counter counter, long[] deltas) {
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            addToRowCounter(rows, row, counter, deltas[row]);
+        contributions[counter.index()] += CheckedState.sumRange(deltas, 0, rows.getRowCount());
+        for (GroupedCounters grouped : groupedCounters) {
+            grouped.addDeltas(rows, counter, deltas);
         }
     }
 
     /** See {@link io.tickgraph.api.VertexBlock#addToCounters}. */
     public void addToCounters(OutputRows rows, @Nullable Counter[] counters, long[] indexes, long delta) {
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            Counter counter = counters[Math.toIntExact(indexes[row])];
-            if (counter != null) {
-                addToRowCounter(rows, row, counter, delta);
+        int rowCount = rows.getRowCount();
+        if (counters.length <= Long.BYTES && areIndexes(indexes, rowCount, counters.length)) {
+            for (int start = 0; start < rowCount; start += PACKED_HISTOGRAM_ROWS) {
+                long histogram = packHistogram(indexes, start, Math.min(rowCount, start + PACKED_HISTOGRAM_ROWS));
+                for (int index = 0; index < counters.length; index++) {
+                    addContribution(counters[index], delta * ((histogram >>> (Byte.SIZE * index)) & 0xFF));
+                }
             }
+        } else {
+            for (int row = 0; row < rowCount; row++) {
+                addContribution(counters[Math.toIntExact(indexes[row])], delta);
+            }
+        }
+        for (GroupedCounters grouped : groupedCounters) {
+            grouped.addDeltas(rows, counters, indexes, delta);
         }
     }
 
-    private void addToRowCounter(OutputRows rows, int row, Counter counter, long delta) {
-        contributions[counter.index()] += delta;
-        if (groupedCounters.length > 0) {
-            addCounterDelta(rows.getState(row), rows.getVertices()[row], counter.index(), delta);
+    /** Returns whether all of {@code values[0..count)} are in {@code 0..length-1}. */
+    static boolean areIndexes(long[] values, int count, long length) {
+        long signs = 0;
+        for (int row = 0; row < count; row++) {
+            signs |= values[row] | (length - 1 - values[row]);
+        }
+        return signs >= 0;
+    }
+
+    /** Counts each index in one byte of the result. Unlike increments in memory, this loop is vectorized. */
+    private static long packHistogram(long[] indexes, int start, int end) {
+        long histogram = 0;
+        for (int row = start; row < end; row++) {
+            histogram += 1L << (indexes[row] << 3);
+        }
+        return histogram;
+    }
+
+    private void addContribution(@Nullable Counter counter, long delta) {
+        if (counter != null) {
+            contributions[counter.index()] += delta;
         }
     }
 

@@ -12,6 +12,7 @@ import java.util.Arrays;
 /** The rows of one table in the current tick. */
 final class RowBuffer {
     private static final int RETAINED_WORD_COUNT = 1 << 12;
+    private static final int ENCODED_CHUNK_ROWS = 128;
 
     private final RowTable table;
 
@@ -63,6 +64,26 @@ final class RowBuffer {
         wordCount = end;
     }
 
+    void appendRows(long[] vertexIds, long[][] columns, int rowCount) {
+        if (columns.length != labelCounts.length) {
+            throw createLengthError(columns.length);
+        }
+        int rowLength = columns.length + 1;
+        int end = Math.addExact(wordCount, rowCount * rowLength);
+        words = LongArrays.grow(words, end);
+        storeColumn(vertexIds, rowCount, wordCount, rowLength);
+        for (int column = 0; column < columns.length; column++) {
+            long[] values = columns[column];
+            if (labelCounts[column] >= 0 && !OutputCollector.areIndexes(values, rowCount, labelCounts[column])) {
+                for (int row = 0; row < rowCount; row++) {
+                    checkValue(column, values[row]);
+                }
+            }
+            storeColumn(values, rowCount, wordCount + 1 + column, rowLength);
+        }
+        wordCount = end;
+    }
+
     /** Sorts the rows of the current block stably by vertex id. */
     void finishBlock() {
         int rowLength = labelCounts.length + 1;
@@ -99,23 +120,18 @@ final class RowBuffer {
     void drainTo(ByteWriter output) {
         int rowLength = labelCounts.length + 1;
         output.writeVarint(wordCount / rowLength);
+        int[] offsets = new int[Math.min(ENCODED_CHUNK_ROWS, wordCount / rowLength)];
+        long[] chunk = new long[offsets.length * rowLength];
         int first = 0;
         int second = firstPassEnd;
         long previousId = 0;
         while (first < firstPassEnd || second < wordCount) {
-            // All ones if the row of the first pass is next. Ids are not negative, so the difference cannot overflow.
-            int firstMask = first == firstPassEnd
-                    ? 0
-                    : second == wordCount ? -1 : (int) ((words[first] - words[second]) >> (Long.SIZE - 1));
-            int row = second + ((first - second) & firstMask);
-            first += rowLength & firstMask;
-            second += rowLength & ~firstMask;
-            output.writeSigned(words[row] - previousId);
-            previousId = words[row];
-            // An unsigned comparison keeps the compiler from splitting and unrolling this short loop.
-            for (int column = 1; Integer.compareUnsigned(column, rowLength) < 0; column++) {
-                output.writeSigned(OutputDecoder.encodeValue(words[row + column]));
-            }
+            int rowCount = Math.min(offsets.length, (firstPassEnd - first + wordCount - second) / rowLength);
+            int firstWordCount = mergePasses(first, second, offsets, rowCount);
+            first += firstWordCount;
+            second += rowCount * rowLength - firstWordCount;
+            previousId = gatherRows(offsets, rowCount, previousId, chunk);
+            output.writeSignedValues(chunk, rowCount * rowLength);
         }
         if (words.length > RETAINED_WORD_COUNT + 4L * wordCount) {
             words = LongArrays.EMPTY_ARRAY;
@@ -123,11 +139,55 @@ final class RowBuffer {
         clear();
     }
 
+    /** Stores the offsets of the next {@code rowCount} rows, and returns the number of words from the first pass. */
+    private int mergePasses(int firstStart, int secondStart, int[] offsets, int rowCount) {
+        int rowLength = labelCounts.length + 1;
+        int first = firstStart;
+        int second = secondStart;
+        for (int row = 0; row < rowCount; row++) {
+            // All ones if the row of the first pass is next. Ids are not negative, so the difference cannot overflow.
+            int firstMask = first == firstPassEnd
+                    ? 0
+                    : second == wordCount ? -1 : (int) ((words[first] - words[second]) >> (Long.SIZE - 1));
+            offsets[row] = second + ((first - second) & firstMask);
+            first += rowLength & firstMask;
+            second += rowLength & ~firstMask;
+        }
+        return first - firstStart;
+    }
+
+    /** Stores the rows at {@code offsets} in {@code chunk} as they are encoded, and returns the last id. */
+    private long gatherRows(int[] offsets, int rowCount, long previousId, long[] chunk) {
+        int rowLength = labelCounts.length + 1;
+        long lastId = previousId;
+        for (int row = 0; row < rowCount; row++) {
+            long id = words[offsets[row]];
+            chunk[row * rowLength] = id - lastId;
+            lastId = id;
+        }
+        for (int column = 1; column < rowLength; column++) {
+            for (int row = 0; row < rowCount; row++) {
+                chunk[row * rowLength + column] = OutputDecoder.encodeValue(words[offsets[row] + column]);
+            }
+        }
+        return lastId;
+    }
+
+    private void storeColumn(long[] values, int rowCount, int firstOffset, int rowLength) {
+        for (int row = 0; row < rowCount; row++) {
+            words[firstOffset + row * rowLength] = values[row];
+        }
+    }
+
     private void storeValue(int column, long value) {
+        checkValue(column, value);
+        words[wordCount + 1 + column] = value;
+    }
+
+    private void checkValue(int column, long value) {
         if (labelCounts[column] >= 0 && Long.compareUnsigned(value, labelCounts[column]) >= 0 && value != Column.NULL) {
             throw createLabelError(column, value);
         }
-        words[wordCount + 1 + column] = value;
     }
 
     private IllegalArgumentException createLengthError(int valueCount) {
