@@ -1,5 +1,6 @@
 package io.tickgraph.cli.client;
 
+import io.tickgraph.engine.results.ResultTasks;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.api.BlobList;
@@ -16,11 +17,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.apache.commons.codec.digest.DigestUtils;
@@ -129,27 +128,13 @@ final class BlobTransfers {
                 var _ = completions.submit(createTask.apply(index));
             }
             for (int index = 0; index < taskCount; index++) {
-                awaitResult(completions.take());
+                ResultTasks.awaitResult(completions.take());
             }
         } catch (InterruptedException exception) {
             throw Backoff.convertInterrupt(exception);
         } finally {
             executor.shutdownNow();
             executor.close();
-        }
-    }
-
-    /** Returns the result of {@code task}, or rethrows its exception. */
-    static <T> T awaitResult(Future<T> task) throws IOException {
-        try {
-            return task.get();
-        } catch (InterruptedException exception) {
-            throw Backoff.convertInterrupt(exception);
-        } catch (ExecutionException exception) {
-            if (exception.getCause() instanceof RuntimeException cause) {
-                throw cause;
-            }
-            throw exception.getCause() instanceof IOException cause ? cause : new IOException(exception);
         }
     }
 

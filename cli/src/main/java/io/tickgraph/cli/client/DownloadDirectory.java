@@ -27,10 +27,15 @@ final class DownloadDirectory implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
+    /** Throws {@link MissingBlobException} if a blob has no live holder. */
+    void downloadBlobs(List<BlobRef> blobs) throws IOException {
+        client.downloadBlobs(blobs, directory, listener);
+    }
+
     /** Returns false if a blob has no live holder. */
     boolean tryDownload(List<BlobRef> blobs) throws IOException {
         try {
-            client.downloadBlobs(blobs, directory, listener);
+            downloadBlobs(blobs);
             return true;
         } catch (MissingBlobException exception) {
             return false;

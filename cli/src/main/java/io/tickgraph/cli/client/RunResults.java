@@ -4,10 +4,11 @@ import io.tickgraph.api.Counter;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.ResultSchema;
-import io.tickgraph.engine.results.OutputParts;
+import io.tickgraph.api.TickCalendar;
 import io.tickgraph.engine.results.OutputTables;
 import io.tickgraph.engine.results.Provenance;
 import io.tickgraph.engine.results.ResultDirectory;
+import io.tickgraph.engine.results.ResultSelection;
 import io.tickgraph.engine.results.StateFile;
 import io.tickgraph.engine.results.TableColumn;
 import io.tickgraph.engine.results.TicksWriter;
@@ -17,9 +18,7 @@ import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.scenario.StoredSchema;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.IdDictionary;
-import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.server.api.CommittedTick;
-import io.tickgraph.server.api.OutputStatus;
 import io.tickgraph.server.api.RunInputs;
 import io.tickgraph.server.api.RunStatus;
 import io.tickgraph.server.api.SnapshotStatus;
@@ -31,16 +30,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Downloads the committed results of one run, and writes the same files as the reference engine. */
@@ -56,9 +53,16 @@ public final class RunResults {
     private final NavigableMap<Integer, ResultSchema> schemasByFirstTick = new TreeMap<>();
     private final Provenance provenance;
     private @Nullable String selectedTable;
+    private @Nullable OutputFormat selectedFormat;
+    private int firstSelectedTick;
+    private int lastSelectedTick = Integer.MAX_VALUE;
+    private TransferListener tickListener = TransferListener.NONE;
 
-    /** The last tick in {@code ticks.csv}, and in the output tables, which trail it while the run is in progress. */
-    public record Extent(int lastTick, int lastOutputTick) {}
+    /** The ticks in {@code ticks.csv}, and the last of the output tables, which trail it while the run is in progress. */
+    public record Extent(int firstTick, int lastTick, int lastOutputTick) {}
+
+    /** The last committed tick, which may be -1, and whether the results end with it. */
+    public record Target(int lastTick, boolean isFinal) {}
 
     public RunResults(ClusterClient client, long runId) throws IOException {
         this.client = client;
@@ -85,9 +89,42 @@ public final class RunResults {
         return Scenario.parseJson(client.getInputs(runId).segments().getLast().scenarioJson());
     }
 
-    /** Makes {@link #writeResults} write only the output table {@code name}, as CSV; null selects all tables. */
+    /** Makes {@link #writeResults} write only the output table {@code name}, by default as CSV; null selects all tables. */
     public RunResults selectTable(@Nullable String name) {
         selectedTable = name;
+        return this;
+    }
+
+    /** Sets the format of the output tables; null selects the scenario's formats. */
+    public RunResults selectFormat(@Nullable OutputFormat format) {
+        selectedFormat = format;
+        return this;
+    }
+
+    /** Keeps only the rows from and to a tick or a date, both included; null is no limit. */
+    public RunResults selectTicks(@Nullable String from, @Nullable String to) {
+        TickCalendar calendar = getSchemaAt(Integer.MAX_VALUE).calendar();
+        long firstTick = from == null
+                ? 0
+                : TickCalendar.parseTick(from, calendar, cause -> new InvalidInputException("--from: " + cause));
+        long lastTick = to == null
+                ? Long.MAX_VALUE
+                : TickCalendar.parseLastTick(to, calendar, cause -> new InvalidInputException("--to: " + cause));
+        if (firstTick < 0) {
+            throw new InvalidInputException("--from " + from + " is tick " + firstTick + ", before the run starts");
+        }
+        if (lastTick < firstTick) {
+            throw new InvalidInputException(
+                    "--to " + to + " is tick " + lastTick + ", before the first selected tick " + firstTick);
+        }
+        firstSelectedTick = Math.clamp(firstTick, 0, Integer.MAX_VALUE);
+        lastSelectedTick = Math.clamp(lastTick, 0, Integer.MAX_VALUE);
+        return this;
+    }
+
+    /** {@code listener} receives the last tick in {@code ticks.csv} so far, and the last that it will have. */
+    public RunResults setTickListener(TransferListener listener) {
+        tickListener = listener;
         return this;
     }
 
@@ -113,57 +150,80 @@ public final class RunResults {
             throws IOException {
         RunStatus status = client.getRun(runId);
         int lastTick = getCommittedTick(status);
+        if (lastTick < firstSelectedTick) {
+            throw new InvalidInputException("--from is tick " + firstSelectedTick + ", but run " + runId
+                    + " has committed only ticks 0.." + lastTick);
+        }
         if (status.firstSuspectTick() < 0) {
-            return writeFiles(outputDirectory, lastTick, listener, waitListener);
+            return followRun(outputDirectory, () -> new Target(lastTick, true), listener, waitListener);
         }
         int lastReproducedTick = Math.min(lastTick, status.firstSuspectTick() - 1);
-        if (lastReproducedTick >= 0) {
-            writeFiles(outputDirectory, lastReproducedTick, listener, waitListener);
+        String writtenTicks = "no results";
+        if (lastReproducedTick >= firstSelectedTick) {
+            Extent extent =
+                    followRun(outputDirectory, () -> new Target(lastReproducedTick, true), listener, waitListener);
+            writtenTicks = "only ticks " + extent.firstTick() + ".." + extent.lastTick();
         }
         throw new IOException("Tick " + status.firstSuspectTick() + " of run " + runId + " could not be reproduced, so "
-                + (lastReproducedTick < 0 ? "no results" : "only ticks 0.." + lastReproducedTick) + " were written to "
+                + writtenTicks + " were written to "
                 + outputDirectory + ". Check earlier ticks with 'tickgraph verify' before using them. "
                 + status.reason());
     }
 
-    private Extent writeFiles(
-            Path outputDirectory, int lastTick, TransferListener listener, Consumer<String> waitListener)
+    /**
+     * Like {@link #writeResults}, but advances to one target after another, and completes the files at the final one.
+     * The caller checks for suspect ticks.
+     */
+    public Extent followRun(
+            Path outputDirectory, IOSupplier<Target> targets, TransferListener listener, Consumer<String> waitListener)
             throws IOException {
-        ResultSchema schema = getSchemaAt(Integer.MAX_VALUE);
-        List<OutputFormat> formats =
-                selectedTable == null ? provenance.scenario().getOutputFormats() : List.of(OutputFormat.CSV);
-        Set<String> fileNames =
-                selectedTable == null ? OutputTables.listFileNames(schema, formats) : Set.of(selectedTable + ".csv");
-        boolean writesIds = schema.rowTables().stream()
-                .anyMatch(table -> selectedTable == null || table.name().equals(selectedTable));
+        List<ResultSchema> lineage = List.copyOf(schemasByFirstTick.values());
+        ResultSelection selection = createSelection(lastSelectedTick);
+        Set<String> fileNames = OutputTables.listFileNames(lineage, selection);
+        boolean writesIds =
+                lineage.getLast().rowTables().stream().anyMatch(table -> selection.containsTable(table.name()));
         try (var results = ResultDirectory.open(outputDirectory, provenance, fileNames);
-                var ticks = new TicksWriter(outputDirectory, schema);
-                var downloads = new DownloadDirectory(client, outputDirectory, listener);
-                var ids = new DownloadedIds();
-                var parts = new DownloadDirectory(client, results.getStagingDirectory(), listener);
-                var executor = Executors.newSingleThreadExecutor()) {
-            IdDictionary dictionary = writesIds ? ids.downloadDictionary(graph, downloads) : IdDictionary.EMPTY;
-            // The download overlaps with opening the database and reading the ticks.
-            Future<OutputStatus> outputs =
-                    fileNames.isEmpty() ? null : executor.submit(() -> downloadOutputs(parts, waitListener));
-            try (var tables = new OutputTables(results.getStagingDirectory(), schema, formats, dictionary)) {
-                schemasByFirstTick
-                        .headMap(schemasByFirstTick.lastKey())
-                        .values()
-                        .forEach(tables::addAncestor);
-                if (selectedTable != null) {
-                    tables.selectTable(selectedTable);
+                var ticks = new TicksWriter(outputDirectory, lineage.getLast(), firstSelectedTick);
+                var idFiles = new DownloadDirectory(client, results.getStagingDirectory(), listener);
+                var ids = new DownloadedIds()) {
+            Path directory = results.getStagingDirectory();
+            IdDictionary dictionary = writesIds ? ids.downloadDictionary(graph, idFiles) : IdDictionary.EMPTY;
+            try (var tables = new OutputTables(directory, lineage, selection, dictionary, graph.vertexCount())) {
+                var download = new OutputDownload(client, runId, tables, this::getSchemaAt, directory, listener);
+                OutputDownload.Precondition hasSpace = (parts, lastTick) -> new SizeEstimate(
+                                client, schemasByFirstTick, createSelection(lastTick), dictionary, graph.vertexCount())
+                        .checkSpace(
+                                parts, directory, Files.getFileStore(directory).getUsableSpace());
+                while (true) {
+                    Target target = targets.get();
+                    try {
+                        writeTicks(ticks, Math.min(target.lastTick(), lastSelectedTick));
+                        int lastOutputTick = fileNames.isEmpty()
+                                ? target.lastTick()
+                                : download.appendOutputs(target.lastTick(), hasSpace, waitListener);
+                        if (target.isFinal()) {
+                            results.commitResults(ticks, tables.commitFiles(lastOutputTick));
+                            return new Extent(
+                                    firstSelectedTick, ticks.getLastTick(), Math.min(lastOutputTick, lastSelectedTick));
+                        }
+                    } catch (ClusterUnavailableException exception) {
+                        if (target.isFinal()) {
+                            throw exception;
+                        }
+                    }
                 }
-                writeTicks(ticks, listCounterNames(schema), lastTick);
-                int lastOutputTick = outputs == null
-                        ? lastTick
-                        : readOutputParts(tables, BlobTransfers.awaitResult(outputs), parts, lastTick);
-                results.commitResults(ticks, tables.commitFiles(lastOutputTick));
-                return new Extent(lastTick, lastOutputTick);
-            } finally {
-                executor.shutdownNow();
             }
         }
+    }
+
+    private ResultSelection createSelection(int lastTick) {
+        List<OutputFormat> defaultFormats =
+                selectedTable == null ? provenance.scenario().getOutputFormats() : List.of(OutputFormat.CSV);
+        return new ResultSelection(
+                selectedTable,
+                selectedFormat == null ? defaultFormats : List.of(selectedFormat),
+                firstSelectedTick,
+                Math.min(lastTick, lastSelectedTick));
     }
 
     /**
@@ -232,50 +292,19 @@ public final class RunResults {
     }
 
     /** A counter that a fork adds is 0 in its parent's ticks. */
-    private void writeTicks(TicksWriter writer, List<String> counterNames, int lastTick) throws IOException {
-        int nextTick = 0;
-        while (nextTick <= lastTick) {
-            for (CommittedTick tick : readTickPage(nextTick, lastTick)) {
+    private void writeTicks(TicksWriter writer, int lastTick) throws IOException {
+        List<String> counterNames = listCounterNames(getSchemaAt(Integer.MAX_VALUE));
+        while (writer.getLastTick() < lastTick) {
+            for (CommittedTick tick : readTickPage(writer.getLastTick() + 1, lastTick)) {
                 writer.writeTick(
                         tick.tick(),
                         HexFormat.fromHexDigitsToLong(tick.digest()),
                         counterNames.stream()
                                 .mapToLong(name -> tick.counters().getOrDefault(name, 0L))
                                 .toArray());
-                nextTick++;
             }
-        }
-    }
-
-    /** Returns the last tick in the tables, which is at most {@code lastTick}. */
-    private int readOutputParts(OutputTables tables, OutputStatus outputs, DownloadDirectory downloads, int lastTick)
-            throws IOException {
-        int lastOutputTick = Math.min(lastTick, outputs.outputTick());
-        var reader = new OutputParts(tables);
-        for (Archive.OutputPart part : outputs.parts()) {
-            try (InputStream content = downloads.openBlob(part.blob())) {
-                reader.readPart(content, getSchemaAt(part.firstTick()), Math.min(lastOutputTick, part.lastTick()));
-            }
-        }
-        return lastOutputTick;
-    }
-
-    private OutputStatus downloadOutputs(DownloadDirectory downloads, Consumer<String> waitListener)
-            throws IOException {
-        var backoff = new Backoff(MAX_POLL_INTERVAL);
-        Set<String> reportedReasons = new HashSet<>();
-        while (true) {
-            OutputStatus outputs = client.getOutputs(runId);
-            if (outputs.ready()
-                    && downloads.tryDownload(outputs.parts().stream()
-                            .map(Archive.OutputPart::blob)
-                            .toList())) {
-                return outputs;
-            }
-            if (!outputs.reason().isEmpty() && reportedReasons.add(outputs.reason())) {
-                waitListener.accept(outputs.reason());
-            }
-            backoff.sleepBeforeRetry();
+            writer.flush();
+            tickListener.reportProgress(writer.getLastTick(), lastTick);
         }
     }
 

@@ -3,6 +3,7 @@ package io.tickgraph.cli.run;
 import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.client.RunResults;
 import io.tickgraph.cli.console.ProgressBar;
+import io.tickgraph.engine.scenario.OutputFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -22,24 +23,53 @@ public final class ResultsCommand extends ExistingRunCommand {
             description = "The directory for the result files.")
     private Path outputDirectory;
 
-    @Option(names = "--table", paramLabel = "NAME", description = "Of the output tables, write only NAME.csv.")
+    @Option(names = "--table", paramLabel = "NAME", description = "Of the output tables, download and write only NAME.")
     private @Nullable String tableName;
+
+    @Option(
+            names = "--format",
+            paramLabel = "csv|parquet",
+            description =
+                    "The format of the output tables. Default: the scenario's output_formats, or csv with --table.")
+    private @Nullable OutputFormat format;
+
+    @Option(names = "--from", paramLabel = "TICK_OR_DATE", description = "Omit the rows before this tick or date.")
+    private @Nullable String from;
+
+    @Option(names = "--to", paramLabel = "TICK_OR_DATE", description = "Omit the rows after this tick or date.")
+    private @Nullable String to;
 
     @Override
     int executeCommand(ClusterClient client) throws IOException {
-        writeResults(client, runId, outputDirectory, tableName);
+        writeResults(
+                new RunResults(client, runId)
+                        .selectTable(tableName)
+                        .selectFormat(format)
+                        .selectTicks(from, to),
+                outputDirectory);
         return ExitCode.OK;
     }
 
-    static void writeResults(ClusterClient client, long runId, Path outputDirectory, @Nullable String tableName)
-            throws IOException {
+    static void writeResults(RunResults results, Path outputDirectory) throws IOException {
         RunResults.Extent extent;
-        try (ProgressBar download = ProgressBar.createForBytes("download")) {
-            extent = new RunResults(client, runId)
-                    .selectTable(tableName)
+        try (ProgressBar ticks = ProgressBar.createForTicks("ticks.csv");
+                ProgressBar download = ProgressBar.createForBytes("download")) {
+            extent = results.setTickListener((tick, lastTick) -> showTick(ticks, tick, lastTick))
                     .writeResults(outputDirectory, download::setProgress, download::printMessage);
         }
-        System.err.println("Wrote ticks 0.." + extent.lastTick() + " to " + outputDirectory
+        reportExtent(extent, outputDirectory);
+    }
+
+    /** Ends the bar's line at the last tick, since the download's bar follows. */
+    private static void showTick(ProgressBar progressBar, long tick, long lastTick) {
+        progressBar.setProgress(tick, lastTick);
+        if (tick == lastTick) {
+            progressBar.close();
+        }
+    }
+
+    static void reportExtent(RunResults.Extent extent, Path outputDirectory) {
+        System.err.println("Wrote ticks " + extent.firstTick() + ".." + extent.lastTick() + " to " + outputDirectory
                 + (extent.lastOutputTick() < extent.lastTick()
                         ? "; the output tables end at tick " + extent.lastOutputTick()
                         : ""));

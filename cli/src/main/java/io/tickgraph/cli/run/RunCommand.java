@@ -6,6 +6,7 @@ import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.engine.results.OutputTables;
 import io.tickgraph.engine.results.Provenance;
 import io.tickgraph.engine.results.ResultDirectory;
+import io.tickgraph.engine.results.ResultSelection;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.graph.Graph;
@@ -16,6 +17,7 @@ import io.tickgraph.server.api.RunStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -85,7 +87,7 @@ public final class RunCommand implements Callable<Integer> {
             ResultDirectory.checkReplaceable(
                     getOutputDirectory(),
                     new Provenance(manifest, scenario),
-                    OutputTables.listFileNames(model, scenario.getOutputFormats()));
+                    OutputTables.listFileNames(List.of(model), ResultSelection.selectAll(scenario.getOutputFormats())));
         }
         if (model.requiredVertices().isEmpty()) {
             return true;
@@ -113,12 +115,15 @@ public final class RunCommand implements Callable<Integer> {
                 return ExitCode.OK;
             }
             System.err.println(RunWatcher.formatState(submitted) + "\nIt continues if this command is interrupted.");
-            RunStatus ended = RunWatcher.watchRun(client, submitted, (_, _) -> {});
-            int exitStatus = RunWatcher.reportOutcome(ended);
-            if (outputDirectory != null && ended.committedTick() >= 0) {
-                ResultsCommand.writeResults(client, ended.runId(), outputDirectory, null);
+            if (outputDirectory == null) {
+                return RunWatcher.reportOutcome(RunWatcher.watchRun(client, submitted, (_, _) -> {}));
             }
-            return exitStatus;
+            try (var results = new ResultsFollower(client, submitted, outputDirectory)) {
+                RunStatus ended = RunWatcher.watchRun(client, submitted, results);
+                int exitStatus = RunWatcher.reportOutcome(ended);
+                results.finishResults(ended);
+                return exitStatus;
+            }
         }
     }
 
@@ -136,18 +141,20 @@ public final class RunCommand implements Callable<Integer> {
             if (submitted.committedTick() >= 0) {
                 System.err.println("Resuming after tick " + submitted.committedTick());
             }
-            RunStatus ended =
-                    RunWatcher.watchRun(local.getClient(), submitted, (_, _) -> local.restartExitedProcesses());
-            int exitStatus = RunWatcher.reportOutcome(ended);
-            if (ended.state() == RunState.FAILED) {
-                // writeResults throws for suspect ticks, and a repeated command must not attach to the failed run.
+            try (var results = new ResultsFollower(local.getClient(), submitted, directory)) {
+                RunStatus ended = RunWatcher.watchRun(local.getClient(), submitted, (status, progressBar) -> {
+                    local.restartExitedProcesses();
+                    results.handleStatus(status, progressBar);
+                });
+                int exitStatus = RunWatcher.reportOutcome(ended);
+                if (ended.state() == RunState.FAILED) {
+                    // finishResults throws for suspect ticks, and a repeated command must not attach to the failed run.
+                    local.deleteOnClose();
+                }
+                results.finishResults(ended);
                 local.deleteOnClose();
+                return exitStatus;
             }
-            if (ended.committedTick() >= 0) {
-                ResultsCommand.writeResults(local.getClient(), ended.runId(), directory, null);
-            }
-            local.deleteOnClose();
-            return exitStatus;
         }
     }
 

@@ -6,9 +6,9 @@ import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.local.LocalRun;
-import io.tickgraph.engine.output.OutputDecoder;
 import io.tickgraph.engine.results.OutputTables;
 import io.tickgraph.engine.results.ResultDirectory;
+import io.tickgraph.engine.results.ResultSelection;
 import io.tickgraph.engine.results.TicksWriter;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
@@ -110,17 +110,18 @@ final class LocalBackend implements RunBackend, AutoCloseable {
                         ResultDirectory.open(task.directory(), task.createProvenance(graph.getManifest()), Set.of());
                 var ticks = new TicksWriter(task.directory(), model);
                 var tables = new OutputTables(
-                        results.getStagingDirectory(), model, scenario.getOutputFormats(), graph.getIdDictionary())) {
-            tables.addAncestor(initialModel);
+                        results.getStagingDirectory(),
+                        List.of(initialModel, model),
+                        ResultSelection.selectAll(scenario.getOutputFormats()),
+                        graph.getIdDictionary(),
+                        graph.getManifest().vertexCount())) {
             execution.executeTicks(graph, threadsPerRun, LocalRun.ShardOrder.ASCENDING, totals -> {
                 boolean isShared = totals.tick() <= execution.forkTick();
                 ticks.writeTick(
                         totals.tick(),
                         totals.digest(),
                         isShared ? alignCounters(totals.counters(), initialModel, model) : totals.counters());
-                for (byte[] output : totals.outputs()) {
-                    OutputDecoder.decodeOutput(execution.getModelAt(totals.tick()), totals.tick(), output, tables);
-                }
+                tables.appendEncodedTick(totals.tick(), execution.getModelAt(totals.tick()), totals.outputs());
                 if (isJar) {
                     hashes.addTick(totals);
                 }

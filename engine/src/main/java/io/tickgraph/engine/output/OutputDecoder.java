@@ -48,7 +48,9 @@ public final class OutputDecoder {
         long vertexId = 0;
         for (int remaining = input.readCount(); remaining > 0; remaining--) {
             vertexId += input.readSigned();
-            Arrays.setAll(values, _ -> encodeValue(input.readSigned()));
+            for (int column = 0; column < values.length; column++) {
+                values[column] = encodeValue(input.readSigned());
+            }
             sink.acceptRow(tick, table, vertexId, values);
         }
     }

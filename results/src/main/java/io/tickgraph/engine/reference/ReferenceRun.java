@@ -5,6 +5,7 @@ import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.results.OutputTables;
 import io.tickgraph.engine.results.Provenance;
 import io.tickgraph.engine.results.ResultDirectory;
+import io.tickgraph.engine.results.ResultSelection;
 import io.tickgraph.engine.results.StateFile;
 import io.tickgraph.engine.results.TicksWriter;
 import io.tickgraph.engine.scenario.ModelLoader;
@@ -13,6 +14,7 @@ import io.tickgraph.graph.Graph;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -41,20 +43,25 @@ public final class ReferenceRun {
         }
         ModelDefinition model = ModelLoader.loadModel(scenario, graph.getManifest(), scenario.getModelJar());
 
-        var fileNames = new HashSet<>(OutputTables.listFileNames(model, scenario.getOutputFormats()));
+        var selection = ResultSelection.selectAll(scenario.getOutputFormats());
+        var fileNames = new HashSet<>(OutputTables.listFileNames(List.of(model), selection));
         exportTicks.forEach(tick -> fileNames.add(getStateFileName(tick)));
         try (var engine = new ReferenceEngine(graph, model);
                 var results = ResultDirectory.open(
                         outputDirectory, new Provenance(graph.getManifest(), scenario), fileNames);
                 var ticks = new TicksWriter(outputDirectory, model);
                 var tables = new OutputTables(
-                        results.getStagingDirectory(), model, scenario.getOutputFormats(), graph.getIdDictionary())) {
+                        results.getStagingDirectory(),
+                        List.of(model),
+                        selection,
+                        graph.getIdDictionary(),
+                        graph.getManifest().vertexCount())) {
             TickSummary summary;
             do {
                 summary = engine.executeTick();
                 ticks.writeTick(summary.tick(), summary.digest(), summary.counters());
                 ticks.flush();
-                engine.writeOutput(tables);
+                tables.appendTick(summary.tick(), engine::writeOutput);
                 if (exportTicks.contains(summary.tick())) {
                     Path file = results.getStagingDirectory().resolve(getStateFileName(summary.tick()));
                     StateFile.writeViews(file, model.fields(), engine.listStateViews(), graph.getIdDictionary());

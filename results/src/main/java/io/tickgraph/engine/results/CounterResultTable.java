@@ -1,130 +1,141 @@
 package io.tickgraph.engine.results;
 
 import io.tickgraph.api.CounterTable;
-import io.tickgraph.engine.results.TableColumn.SqlType;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import org.duckdb.DuckDBAppender;
+import java.util.stream.IntStream;
 
 /**
  * Accumulates the deltas of a {@link CounterTable}. A group has a row in every tick from the first in which one of its
  * counters is not zero, so the table of an unfinished run is a prefix of the final one.
  */
 final class CounterResultTable implements ResultTable {
-    private final ScratchDatabase database;
     private final CounterTable table;
-    private final List<List<String>> encodedLabels;
-    private final String sqlName;
-    private final DuckDBAppender appender;
+    private final int lastSelectedTick;
+    private final int keyLength;
+    private final int counterCount;
+    private final int rowLength;
 
-    CounterResultTable(ScratchDatabase database, CounterTable table) throws SQLException {
-        this.database = database;
+    /** The columns of the counters that are not gauges. */
+    private final int[] summedColumns;
+
+    /** Each group's next row in the file, by the group's values. */
+    private final Map<long[], long[]> rowsByKey = new Object2ObjectOpenCustomHashMap<>(LongArrays.HASH_STRATEGY);
+
+    private final List<long[]> sortedRows = new ArrayList<>();
+    private int nextTick;
+    private int lastWrittenTick = -1;
+
+    /** Rows after {@code lastSelectedTick} may be omitted. */
+    CounterResultTable(CounterTable table, int lastSelectedTick) {
         this.table = table;
-        encodedLabels = table.groupBy().stream()
-                .map(attribute ->
-                        attribute.labels().stream().map(CsvWriter::encodeText).toList())
-                .toList();
-        sqlName = database.createTable(Collections.nCopies(
-                1 + table.groupBy().size() + table.counters().size(), SqlType.BIGINT));
-        appender = database.createAppender(sqlName);
-    }
-
-    void addDeltas(int tick, long[] groupValues, long[] deltas) throws SQLException {
-        appender.beginRow().append((long) tick);
-        for (long value : groupValues) {
-            appender.append(value);
-        }
-        for (long delta : deltas) {
-            appender.append(delta);
-        }
-        appender.endRow();
+        this.lastSelectedTick = lastSelectedTick;
+        keyLength = table.groupBy().size();
+        counterCount = table.counters().size();
+        rowLength = listColumns().size();
+        summedColumns = IntStream.range(0, counterCount)
+                .filter(index -> !table.counters().get(index).gauge())
+                .map(index -> 1 + keyLength + index)
+                .toArray();
     }
 
     @Override
-    public List<TableColumn> listColumns() {
-        var columns = new ArrayList<>(List.of(TableColumn.TICK));
-        table.groupBy().forEach(attribute -> columns.add(TableColumn.of(attribute.name(), attribute.type())));
-        table.counters().forEach(counter -> columns.add(TableColumn.ofLong(counter.name())));
+    public String getSourceName() {
+        return table.name();
+    }
+
+    @Override
+    public List<ColumnFormat> listColumns() {
+        var columns = new ArrayList<>(List.of(ColumnFormat.ofNumbers(TableColumn.TICK)));
+        table.groupBy()
+                .forEach(attribute -> columns.add(ColumnFormat.of(
+                        TableColumn.of(attribute.name(), attribute.type()), attribute.type(), attribute.labels())));
+        table.counters().forEach(counter -> columns.add(ColumnFormat.ofNumbers(TableColumn.ofLong(counter.name()))));
         if (table.period().tickCount() > 1) {
-            columns.add(TableColumn.ofLong("tick_count"));
+            columns.add(ColumnFormat.ofNumbers(TableColumn.ofLong("tick_count")));
         }
         return columns;
     }
 
     @Override
-    public void writeCsv(Path file, int lastTick, DateColumn dates) throws IOException, SQLException {
-        appender.flush();
-        var groups = new TreeMap<long[], long[]>(Arrays::compare);
-        try (var csv = new CsvWriter(file, TableColumn.listNames(dates.appendColumn(listColumns())));
-                Statement statement = database.createStatement();
-                ResultSet deltas = statement.executeQuery("SELECT * FROM " + sqlName + " ORDER BY c0")) {
-            boolean hasRow = deltas.next();
-            int lastWrittenTick = -1;
-            for (int tick = 0; tick <= lastTick; tick++) {
-                var newGroups = new TreeMap<long[], long[]>(Arrays::compare);
-                for (; hasRow && deltas.getLong(1) == tick; hasRow = deltas.next()) {
-                    applyDeltas(deltas, groups, newGroups);
-                }
-                // Whether deltas that cancel are reported at all depends on the sharding.
-                newGroups.values().removeIf(counters -> Arrays.stream(counters).allMatch(value -> value == 0));
-                groups.putAll(newGroups);
-                if (tick < lastTick && !table.period().endsIn(tick)) {
-                    continue;
-                }
-                for (var group : groups.entrySet()) {
-                    writeCounters(csv, tick, group.getKey(), group.getValue());
-                    if (table.period().tickCount() > 1) {
-                        csv.writeLong(tick - lastWrittenTick);
-                    }
-                    dates.writeDate(csv, tick);
-                    csv.endRow();
-                    resetCounters(group.getValue());
-                }
-                lastWrittenTick = tick;
+    public boolean dependsOnTicks(ResultSelection selection, int firstTick, int lastTick) {
+        return firstTick <= selection.lastTick();
+    }
+
+    @Override
+    public void appendTick(int tick, RowList deltas, RowSink sink) throws IOException {
+        writePeriodsBefore(tick, sink);
+        var newKeys = new ArrayList<long[]>();
+        long[] key = new long[keyLength];
+        for (int index = 0; index < deltas.getRowCount(); index++) {
+            for (int column = 0; column < keyLength; column++) {
+                key[column] = deltas.getValue(index, column);
+            }
+            long[] row = rowsByKey.get(key);
+            if (row == null) {
+                row = new long[rowLength];
+                System.arraycopy(key, 0, row, 1, keyLength);
+                newKeys.add(key.clone());
+                rowsByKey.put(newKeys.getLast(), row);
+            }
+            for (int column = keyLength; column < keyLength + counterCount; column++) {
+                row[1 + column] += deltas.getValue(index, column);
             }
         }
+        addGroups(newKeys);
     }
 
-    private void applyDeltas(ResultSet row, Map<long[], long[]> groups, Map<long[], long[]> newGroups)
-            throws SQLException {
-        int column = 2;
-        long[] groupValues = new long[table.groupBy().size()];
-        for (int index = 0; index < groupValues.length; index++) {
-            groupValues[index] = row.getLong(column++);
-        }
-        long[] counters = groups.get(groupValues);
-        if (counters == null) {
-            counters = newGroups.computeIfAbsent(
-                    groupValues, _ -> new long[table.counters().size()]);
-        }
-        for (int index = 0; index < counters.length; index++) {
-            counters[index] += row.getLong(column++);
+    @Override
+    public void finishTable(int lastTick, RowSink sink) throws IOException {
+        if (lastTick > lastSelectedTick) {
+            writePeriodsBefore(lastSelectedTick + 1, sink);
+        } else {
+            writePeriodsBefore(lastTick, sink);
+            writeRows(lastTick, sink);
         }
     }
 
-    private void writeCounters(CsvWriter csv, int tick, long[] groupValues, long[] counters) throws IOException {
-        csv.writeLong(tick);
-        for (int index = 0; index < groupValues.length; index++) {
-            List<String> labels = encodedLabels.get(index);
-            if (labels.isEmpty()) {
-                csv.writeLong(groupValues[index]);
+    private void addGroups(List<long[]> newKeys) {
+        int previousCount = sortedRows.size();
+        for (long[] key : newKeys) {
+            long[] row = rowsByKey.getOrDefault(key, LongArrays.EMPTY_ARRAY);
+            // Whether deltas that cancel are reported at all depends on the sharding.
+            if (Arrays.stream(row, 1 + keyLength, rowLength).allMatch(value -> value == 0)) {
+                rowsByKey.remove(key);
             } else {
-                csv.writeEncoded(labels.get(Math.toIntExact(groupValues[index])));
+                sortedRows.add(row);
             }
         }
-        Arrays.stream(counters).forEach(csv::writeLong);
+        if (sortedRows.size() > previousCount) {
+            sortedRows.sort((left, right) -> Arrays.compare(left, 1, 1 + keyLength, right, 1, 1 + keyLength));
+        }
     }
 
-    private void resetCounters(long[] counters) {
-        Arrays.setAll(counters, index -> table.counters().get(index).gauge() ? counters[index] : 0);
+    private void writePeriodsBefore(int endTick, RowSink sink) throws IOException {
+        for (; nextTick < endTick; nextTick++) {
+            if (table.period().endsIn(nextTick)) {
+                writeRows(nextTick, sink);
+            }
+        }
+    }
+
+    private void writeRows(int tick, RowSink sink) throws IOException {
+        boolean hasTickCount = table.period().tickCount() > 1;
+        for (long[] row : sortedRows) {
+            row[0] = tick;
+            if (hasTickCount) {
+                row[rowLength - 1] = (long) tick - lastWrittenTick;
+            }
+            sink.acceptRow(row);
+            for (int column : summedColumns) {
+                row[column] = 0;
+            }
+        }
+        lastWrittenTick = tick;
     }
 }

@@ -9,11 +9,12 @@ import org.jspecify.annotations.Nullable;
 record DateColumn(@Nullable TickCalendar calendar) {
     static final DateColumn NONE = new DateColumn(null);
 
+    private static final TableColumn COLUMN = new TableColumn("date", TableColumn.SqlType.VARCHAR);
+
     List<TableColumn> appendColumn(List<TableColumn> columns) {
         return calendar == null
                 ? columns
-                : Stream.concat(columns.stream(), Stream.of(new TableColumn("date", TableColumn.SqlType.VARCHAR)))
-                        .toList();
+                : Stream.concat(columns.stream(), Stream.of(COLUMN)).toList();
     }
 
     void writeDate(CsvWriter csv, int tick) {
@@ -22,11 +23,15 @@ record DateColumn(@Nullable TickCalendar calendar) {
         }
     }
 
-    /** Returns the end of a select list, in which {@code tickExpression} is the tick. */
-    String formatSql(String tickExpression) {
+    /** The value of the date column is the tick. */
+    List<ColumnFormat> appendFormat(List<ColumnFormat> columns) {
         return calendar == null
-                ? ""
-                : ", DATE '%s' + %s // %s AS date"
-                        .formatted(calendar.startDate(), tickExpression, calendar.ticksPerDay());
+                ? columns
+                : Stream.concat(
+                                columns.stream(),
+                                Stream.of(new ColumnFormat(
+                                        COLUMN,
+                                        tick -> calendar.getDate((int) tick).toString())))
+                        .toList();
     }
 }

@@ -30,6 +30,7 @@ final class EncodedFile implements AutoCloseable {
     private final OutputStream output;
     private final BlockEncoder encoder;
     private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
+    private volatile boolean hasFailed;
 
     // Used by one write at a time.
     private CompletableFuture<Void> lastSync = CompletableFuture.completedFuture(null);
@@ -53,7 +54,17 @@ final class EncodedFile implements AutoCloseable {
                 ResultTasks.startTask(() -> encoder.encodeBlock(values, valueCount)),
                 (_, write) -> Uncheck.run(() -> writeBlock(write)),
                 ResultTasks.IO_EXECUTOR);
+        var _ = lastWrite.exceptionally(_ -> {
+            hasFailed = true;
+            return null;
+        });
         return lastWrite;
+    }
+
+    void checkNotFailed() throws IOException {
+        if (hasFailed) {
+            ResultTasks.awaitResult(lastWrite);
+        }
     }
 
     /** Returns the file's SHA-256. */

@@ -82,11 +82,15 @@ public final class ManifestFile {
 
     /** Lists the file {@code name}, whose content is currently at {@code contentPath}. */
     public void addFile(String name, Path contentPath, List<TableColumn> columns) throws IOException {
+        addFile(name, new WrittenFile(columns, computeSha256(contentPath)));
+    }
+
+    public void addFile(String name, WrittenFile file) {
         entriesByFileName.put(
                 name,
                 MAPPER.createObjectNode()
-                        .put("sha256", computeSha256(contentPath))
-                        .set("columns", MAPPER.valueToTree(columns)));
+                        .put("sha256", file.sha256())
+                        .set("columns", MAPPER.valueToTree(file.columns())));
     }
 
     /** Returns whether {@code file} is listed and has the listed content. */
@@ -106,7 +110,10 @@ public final class ManifestFile {
     }
 
     /** {@code lastTick} is the last tick of the result files; it is below the scenario's for an unfinished run. */
-    void setFinalTick(int lastTick, long digest) {
+    void setTicks(int firstTick, int lastTick, long digest) {
+        if (firstTick > 0) {
+            root.put("first_tick", firstTick);
+        }
         root.put("final_tick", lastTick).put("final_digest", HexFormat.of().toHexDigits(digest));
     }
 
@@ -135,7 +142,9 @@ public final class ManifestFile {
     }
 
     boolean hasSameTicks(ManifestFile other) {
-        return hasSameInputs(other) && root.path("final_tick").equals(other.root.path("final_tick"));
+        return hasSameInputs(other)
+                && Stream.of("first_tick", "final_tick")
+                        .allMatch(key -> root.path(key).equals(other.root.path(key)));
     }
 
     private static void describeInputs(Provenance provenance, ObjectNode target) throws IOException {

@@ -4,195 +4,222 @@ import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ResultSchema;
 import io.tickgraph.api.RowTable;
-import io.tickgraph.engine.scenario.OutputFormat;
+import io.tickgraph.engine.output.OutputDecoder;
 import io.tickgraph.engine.scenario.OutputSink;
 import io.tickgraph.graph.IdDictionary;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import org.apache.commons.io.function.IOConsumer;
 
 /**
- * Writes a model's output tables. The files depend on neither the order in which output arrives nor its sharding.
- * Tables are matched by name, so that a fork's files can include the output of each ancestor that
- * {@link io.tickgraph.api.ModelDefinition#checkTablesOf} accepts. Not thread-safe.
+ * Writes a model's output tables as a stream. Several ticks are decoded and sorted in parallel, and then appended in
+ * order, so the files depend on neither the sharding nor the thread count. Tables are matched by name, so that a fork's
+ * files can include the output of each ancestor that {@link io.tickgraph.api.ModelDefinition#checkTablesOf} accepts.
+ * Not thread-safe.
  */
-public final class OutputTables implements OutputSink, AutoCloseable {
-    private final Path outputDirectory;
-    private final List<OutputFormat> formats;
-    private Predicate<String> isSelected = _ -> true;
-    private final Map<String, RowResultTable> rowTables = new HashMap<>();
-    private final Map<String, CounterResultTable> counterTables = new HashMap<>();
-    private @Nullable ScratchDatabase database;
-    private DateColumn dates = DateColumn.NONE;
-    private boolean hasCompleteTransitions = true;
+public final class OutputTables implements AutoCloseable {
+    /** Decoded rows are up to 8 times larger, and sorting copies them. */
+    private static final long MAX_PENDING_BYTES = Runtime.getRuntime().maxMemory() / 128;
 
-    public OutputTables(Path outputDirectory, ResultSchema schema, List<OutputFormat> formats, IdDictionary ids)
-            throws IOException {
-        this(outputDirectory, schema.rowTables(), schema.counterTables(), formats, ids);
-        dates = new DateColumn(schema.calendar());
-    }
+    private final ResultSelection selection;
+    private final IdDictionary ids;
+    private final List<OpenTable> tables = new ArrayList<>();
+    private final Deque<PendingTick> pendingTicks = new ArrayDeque<>();
+    private long pendingBytes;
+    private int lastAppendedTick = -1;
 
-    OutputTables(
+    private record PendingTick(int tick, long encodedBytes, CompletableFuture<Map<String, RowList>> rowsByName) {}
+
+    /** @param lineage the schemas of a fork's ancestors, then the run's own */
+    public OutputTables(
             Path outputDirectory,
-            List<RowTable> rowDeclarations,
-            List<CounterTable> counterDeclarations,
-            List<OutputFormat> formats,
-            IdDictionary ids)
+            List<? extends ResultSchema> lineage,
+            ResultSelection selection,
+            IdDictionary ids,
+            long vertexCount)
             throws IOException {
-        this.outputDirectory = outputDirectory;
-        this.formats = formats;
+        this.selection = selection;
+        this.ids = ids;
+        ResultSchema schema = lineage.getLast();
+        var tablesByName = new HashMap<String, ResultTable>();
+        schema.rowTables().forEach(table -> tablesByName.put(table.name(), new RowResultTable(table, ids)));
+        schema.counterTables()
+                .forEach(table -> tablesByName.put(table.name(), new CounterResultTable(table, selection.lastTick())));
+        findTransitions(lineage)
+                .ifPresent(table ->
+                        tablesByName.putIfAbsent(ReproductionTable.NAME, new ReproductionTable(table, vertexCount)));
         try {
-            for (RowTable table : rowDeclarations) {
-                rowTables.put(table.name(), new RowResultTable(getDatabase(), table, ids));
+            for (var entry : tablesByName.entrySet()) {
+                if (selection.containsTable(entry.getKey())) {
+                    List<Path> files = selection.listFileNames(entry.getKey()).stream()
+                            .map(outputDirectory::resolve)
+                            .toList();
+                    tables.add(new OpenTable(entry.getValue(), files, new DateColumn(schema.calendar())));
+                }
             }
-            for (CounterTable table : counterDeclarations) {
-                counterTables.put(table.name(), new CounterResultTable(getDatabase(), table));
-            }
-        } catch (SQLException exception) {
+        } catch (IOException | RuntimeException exception) {
             close();
-            throw ScratchDatabase.convertException(exception);
+            throw exception;
         }
     }
 
-    /** Restricts the output to the table {@code name}. Call it after {@link #addAncestor} and before the first row. */
-    public void selectTable(String name) {
-        var names = new TreeSet<>(rowTables.keySet());
-        names.addAll(counterTables.keySet());
-        if (findReproductionSource() != null) {
-            names.add(ReproductionTable.NAME);
-        }
-        if (!names.contains(name)) {
-            throw new InvalidInputException("The run has no table '" + name + "'; its output tables are "
+    /** Returns the names of the files of {@code selection}; throws if it names a table that the run lacks. */
+    public static Set<String> listFileNames(List<? extends ResultSchema> lineage, ResultSelection selection) {
+        var names = new TreeSet<String>();
+        lineage.getLast().rowTables().stream().map(RowTable::name).forEach(names::add);
+        lineage.getLast().counterTables().stream().map(CounterTable::name).forEach(names::add);
+        findTransitions(lineage).ifPresent(_ -> names.add(ReproductionTable.NAME));
+        if (selection.tableName() != null && !names.contains(selection.tableName())) {
+            throw new InvalidInputException("The run has no table '" + selection.tableName()
+                    + "'; its output tables are "
                     + names.stream().map(other -> "'" + other + "'").toList());
         }
-        isSelected = name::equals;
-        counterTables.keySet().removeIf(isSelected.negate());
-        if (!name.equals(ReproductionTable.NAME)) {
-            rowTables.keySet().removeIf(isSelected.negate());
-        }
+        return names.stream()
+                .filter(selection::containsTable)
+                .flatMap(name -> selection.listFileNames(name).stream())
+                .collect(Collectors.toSet());
     }
 
-    /** Declares an ancestor of a fork. Rt is written only if every ancestor recorded the transition list. */
-    public void addAncestor(ResultSchema ancestor) {
-        hasCompleteTransitions &=
-                ancestor.rowTables().stream().anyMatch(table -> table.name().equals(ReproductionTable.SOURCE_NAME));
-    }
-
-    @Override
-    public void acceptRow(int tick, RowTable table, long vertexId, long[] values) {
-        RowResultTable target = rowTables.get(table.name());
-        if (target == null) {
-            return;
-        }
-
-        try {
-            target.addRow(tick, vertexId, values);
-        } catch (SQLException exception) {
-            throw new UncheckedIOException(ScratchDatabase.convertException(exception));
-        }
-    }
-
-    @Override
-    public void acceptCounterDeltas(int tick, CounterTable table, long[] groupValues, long[] deltas) {
-        CounterResultTable target = counterTables.get(table.name());
-        if (target == null) {
-            return;
-        }
-
-        try {
-            target.addDeltas(tick, groupValues, deltas);
-        } catch (SQLException exception) {
-            throw new UncheckedIOException(ScratchDatabase.convertException(exception));
-        }
-    }
-
-    /** Returns the names of all files that the tables of {@code schema} can have. */
-    public static Set<String> listFileNames(ResultSchema schema, List<OutputFormat> formats) {
-        var tableNames = new TreeSet<String>();
-        schema.rowTables().forEach(table -> tableNames.add(table.name()));
-        schema.counterTables().forEach(table -> tableNames.add(table.name()));
-        if (tableNames.contains(ReproductionTable.SOURCE_NAME)) {
-            tableNames.add(ReproductionTable.NAME);
-        }
-        return tableNames.stream()
-                .flatMap(name -> formats.stream().map(format -> name + "." + format.getExtension()))
+    /** Returns the names of the model's tables whose output in {@code firstTick..lastTick} the files depend on. */
+    public Set<String> listRequiredTables(int firstTick, int lastTick) {
+        return tables.stream()
+                .filter(open -> open.table.dependsOnTicks(selection, firstTick, lastTick))
+                .map(open -> open.table.getSourceName())
                 .collect(Collectors.toSet());
     }
 
     /**
-     * Writes the files for the ticks {@code 0..lastTick}, whose output must be complete, and returns their columns by
-     * file name. Call it once.
+     * Appends the whole output of {@code tick}, which {@code source} passes to a sink before this method returns. Ticks
+     * must ascend. Those without output may be skipped.
      */
-    public Map<String, List<TableColumn>> commitFiles(int lastTick) throws IOException {
-        var tables = new TreeMap<String, ResultTable>(counterTables);
-        tables.putAll(rowTables);
-        RowResultTable transitions = findReproductionSource();
-        if (transitions != null) {
-            tables.put(ReproductionTable.NAME, new ReproductionTable(getDatabase(), transitions));
-        }
-        tables.keySet().removeIf(isSelected.negate());
-        var columnsByFileName = new HashMap<String, List<TableColumn>>();
-        try {
-            for (var entry : tables.entrySet()) {
-                writeTable(entry.getKey(), entry.getValue(), lastTick);
-                formats.forEach(format -> columnsByFileName.put(
-                        entry.getKey() + "." + format.getExtension(),
-                        dates.appendColumn(entry.getValue().listColumns())));
-            }
-            return columnsByFileName;
-        } catch (SQLException exception) {
-            throw ScratchDatabase.convertException(exception);
-        }
+    public void appendTick(int tick, Consumer<OutputSink> source) throws IOException {
+        var rows = new TickRows(listRequiredTables(tick, tick));
+        source.accept(rows);
+        // The size is unknown, so the tick is sorted only while the caller computes the next one.
+        addPendingTick(new PendingTick(tick, MAX_PENDING_BYTES, ResultTasks.startTask(() -> rows.sortRows(ids))));
     }
 
+    /** Like {@link #appendTick}, for the encoded {@code outputs} of the shards that a model with {@code schema} executed. */
+    public void appendEncodedTick(int tick, ResultSchema schema, List<byte[]> outputs) throws IOException {
+        long encodedBytes = outputs.stream().mapToLong(output -> output.length).sum();
+        var rows = new TickRows(listRequiredTables(tick, tick));
+        if (encodedBytes == 0) {
+            return;
+        }
+        addPendingTick(new PendingTick(tick, encodedBytes, ResultTasks.startTask(() -> {
+            try {
+                outputs.forEach(output -> OutputDecoder.decodeOutput(schema, tick, output, rows));
+            } catch (IllegalArgumentException exception) {
+                throw new IOException(
+                        "The output of tick=" + tick + " is malformed: " + exception.getMessage(), exception);
+            }
+            return rows.sortRows(ids);
+        })));
+    }
+
+    /** Completes the files of a run whose output ends in {@code lastTick}, and returns them by name. Call it once. */
+    public Map<String, WrittenFile> commitFiles(int lastTick) throws IOException {
+        if (lastTick < lastAppendedTick) {
+            throw new IllegalArgumentException(
+                    "lastTick=" + lastTick + " precedes the appended tick=" + lastAppendedTick);
+        }
+        while (!pendingTicks.isEmpty()) {
+            writeOldestTick();
+        }
+        for (OpenTable open : tables) {
+            open.table.finishTable(lastTick, open);
+            open.writer.endRows();
+        }
+        var files = new HashMap<String, WrittenFile>();
+        for (OpenTable open : tables) {
+            files.putAll(open.writer.commitFiles());
+        }
+        return files;
+    }
+
+    /** Afterwards no task reads the id dictionary. */
     @Override
     public void close() throws IOException {
-        if (database != null) {
-            database.close();
+        pendingTicks.forEach(pending -> ResultTasks.awaitEnd(pending.rowsByName()));
+        IOConsumer.forAll(open -> open.writer.close(), tables);
+    }
+
+    /** Rt can be derived only if every ancestor recorded the transition list. */
+    private static Optional<RowTable> findTransitions(List<? extends ResultSchema> lineage) {
+        List<RowTable> transitions = lineage.stream()
+                .flatMap(schema -> schema.rowTables().stream())
+                .filter(table -> table.name().equals(ReproductionTable.SOURCE_NAME))
+                .toList();
+        return transitions.size() == lineage.size() && transitions.getLast().cases() != null
+                ? Optional.of(transitions.getLast())
+                : Optional.empty();
+    }
+
+    private void addPendingTick(PendingTick added) throws IOException {
+        pendingTicks.add(added);
+        pendingBytes += added.encodedBytes();
+        if (added.tick() <= lastAppendedTick) {
+            throw new IllegalArgumentException("tick=" + added.tick() + " follows tick=" + lastAppendedTick);
+        }
+        lastAppendedTick = added.tick();
+        while (!pendingTicks.isEmpty()
+                && (pendingBytes > MAX_PENDING_BYTES
+                        || pendingTicks.size() > ResultTasks.THREAD_COUNT
+                        || pendingTicks.element().rowsByName().isDone())) {
+            writeOldestTick();
         }
     }
 
-    /** Returns null unless Rt can be derived. */
-    private @Nullable RowResultTable findReproductionSource() {
-        RowResultTable transitions = rowTables.get(ReproductionTable.SOURCE_NAME);
-        boolean isUsable = transitions != null
-                && hasCompleteTransitions
-                && transitions.getDeclaration().cases() != null;
-        boolean isNameTaken =
-                rowTables.containsKey(ReproductionTable.NAME) || counterTables.containsKey(ReproductionTable.NAME);
-        return isUsable && !isNameTaken ? transitions : null;
-    }
-
-    private void writeTable(String name, ResultTable table, int lastTick) throws IOException, SQLException {
-        try (var csvFile = new PendingFile(outputDirectory.resolve(name + ".csv"))) {
-            table.writeCsv(csvFile.getPartialPath(), lastTick, dates);
-            if (formats.contains(OutputFormat.PARQUET)) {
-                Path parquetFile = outputDirectory.resolve(name + ".parquet");
-                getDatabase()
-                        .convertToParquet(
-                                csvFile.getPartialPath(), dates.appendColumn(table.listColumns()), parquetFile);
+    private void writeOldestTick() throws IOException {
+        Map<String, RowList> rowsByName =
+                ResultTasks.awaitResult(pendingTicks.element().rowsByName());
+        PendingTick oldest = pendingTicks.remove();
+        pendingBytes -= oldest.encodedBytes();
+        for (OpenTable open : tables) {
+            RowList rows = rowsByName.get(open.table.getSourceName());
+            if (rows != null && open.table.dependsOnTicks(selection, oldest.tick(), oldest.tick())) {
+                open.table.appendTick(oldest.tick(), rows, open);
             }
-            if (formats.contains(OutputFormat.CSV)) {
-                csvFile.commitFile();
-            }
         }
     }
 
-    /** Opens the database on first use, so that a model without tables does not load DuckDB's native library. */
-    private ScratchDatabase getDatabase() throws IOException {
-        if (database == null) {
-            database = new ScratchDatabase(outputDirectory);
+    /** Writes the selected rows of a table, with their dates. */
+    private final class OpenTable implements ResultTable.RowSink {
+        private final ResultTable table;
+        private final TableWriter writer;
+        private final long[] datedRow;
+
+        OpenTable(ResultTable table, List<Path> files, DateColumn dates) throws IOException {
+            this.table = table;
+            List<ColumnFormat> columns = dates.appendFormat(table.listColumns());
+            writer = new TableWriter(files, columns);
+            datedRow = new long[columns.size()];
         }
-        return database;
+
+        @Override
+        public void acceptRow(long[] values) throws IOException {
+            if (!selection.containsTick((int) values[0])) {
+                return;
+            }
+            if (values.length == datedRow.length) {
+                writer.appendRow(values);
+            } else {
+                System.arraycopy(values, 0, datedRow, 0, values.length);
+                datedRow[values.length] = values[0];
+                writer.appendRow(datedRow);
+            }
+        }
     }
 }

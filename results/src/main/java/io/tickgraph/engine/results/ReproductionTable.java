@@ -1,91 +1,134 @@
 package io.tickgraph.engine.results;
 
 import io.tickgraph.api.CaseDefinition;
+import io.tickgraph.api.Column;
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.RowTable;
 import io.tickgraph.engine.results.TableColumn.SqlType;
-import io.tickgraph.graph.table.FormulaEscape;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.duckdb.DuckDBAppender;
+import org.jspecify.annotations.Nullable;
 
-/** The case reproduction number: for each tick, the mean number of people infected by those infected in that tick. */
-record ReproductionTable(ScratchDatabase database, RowResultTable transitions) implements ResultTable {
+/**
+ * The case reproduction number: for each tick, the mean number of people infected by those infected in that tick. A
+ * {@link CaseDefinition} selects the cases, and each infection counts for the infector's latest case in an earlier tick.
+ */
+final class ReproductionTable implements ResultTable {
     static final String NAME = "rt";
     static final String SOURCE_NAME = "transitions";
 
-    /** Selects the cases by a {@link CaseDefinition}, and attributes each infection to the infector's latest earlier case. */
-    private static final String QUERY = """
-            WITH changes AS MATERIALIZED (
-                SELECT c0 AS tick, c1 AS pid, c2 AS state, coalesce(c3, -1) AS infector,
-                    lag(c2) OVER (PARTITION BY c1 ORDER BY c0, c4) AS previous_state
-                FROM transitions),
-            infections AS (SELECT * FROM changes WHERE infector >= 0),
-            cases AS (
-                SELECT tick, pid FROM changes
-                LEFT JOIN progressions ON previous_state = from_state AND state = to_state
-                WHERE infector >= 0 OR (state IN (FROM infected_states) AND to_state IS NULL)),
-            events AS (
-                SELECT tick, false AS is_secondary FROM cases
-                UNION ALL SELECT cases.tick, true FROM infections
-                ASOF JOIN cases ON infections.infector = cases.pid AND infections.tick > cases.tick)
-            SELECT tick, count(*) FILTER (NOT is_secondary), count(*) FILTER (is_secondary)
-            FROM events GROUP BY tick ORDER BY tick
-            """;
+    private static final int ID_COLUMN = 0;
+    private static final int STATE_COLUMN = 1;
+    private static final int INFECTOR_COLUMN = 2;
 
-    @Override
-    public List<TableColumn> listColumns() {
-        return List.of(
-                TableColumn.TICK,
-                TableColumn.ofLong("cases"),
-                TableColumn.ofLong("secondary_cases"),
-                new TableColumn("rt", SqlType.DOUBLE));
-    }
+    private final PersonCases people;
 
-    @Override
-    public void writeCsv(Path file, int lastTick, DateColumn dates) throws IOException, SQLException {
-        database.executeSql("CREATE VIEW transitions AS FROM " + transitions.flushRows() + " WHERE c0 <= " + lastTick);
-        declareCases(Objects.requireNonNull(transitions.getDeclaration().cases()));
-        try (var csv = new CsvWriter(file, TableColumn.listNames(dates.appendColumn(listColumns())));
-                Statement statement = database.createStatement();
-                ResultSet rows = statement.executeQuery(QUERY)) {
-            while (rows.next()) {
-                long caseCount = rows.getLong(2);
-                long secondaryCaseCount = rows.getLong(3);
-                csv.writeLong(rows.getInt(1));
-                csv.writeLong(caseCount);
-                csv.writeLong(secondaryCaseCount);
-                csv.writeEncoded(Double.toString((double) secondaryCaseCount / caseCount));
-                dates.writeDate(csv, rows.getInt(1));
-                csv.endRow();
+    /** By state, its number among the states from which a progression starts, from 1 on; 0 for other states. */
+    private final char[] sourceNumbers;
+
+    /** By infected state, the source numbers of its progressions; null for other states. */
+    private final @Nullable BitSet[] progressionSources;
+
+    // One element per tick that has cases. A person's case is stored as an index into them.
+    private final LongArrayList ticks = new LongArrayList();
+    private final LongArrayList caseCounts = new LongArrayList();
+    private final LongArrayList secondaryCaseCounts = new LongArrayList();
+
+    ReproductionTable(RowTable transitions, long personCount) {
+        CaseDefinition cases = Objects.requireNonNull(transitions.cases());
+        List<String> states = transitions.columns().getFirst().labels();
+        List<String> sources = cases.progressions().stream()
+                .map(CaseDefinition.Progression::from)
+                .distinct()
+                .toList();
+        if (sources.size() > Character.MAX_VALUE) {
+            throw new InvalidInputException("Progressions may start from 65535 states, found " + sources.size());
+        }
+        people = new PersonCases(personCount);
+        sourceNumbers = new char[states.size()];
+        progressionSources = new BitSet[states.size()];
+        for (int state = 0; state < states.size(); state++) {
+            String label = states.get(state);
+            sourceNumbers[state] = (char) (sources.indexOf(label) + 1);
+            if (cases.infectedStates().contains(label)) {
+                var numbers = new BitSet();
+                cases.progressions().stream()
+                        .filter(progression -> progression.to().equals(label))
+                        .forEach(progression -> numbers.set(sources.indexOf(progression.from()) + 1));
+                progressionSources[state] = numbers;
             }
         }
     }
 
-    private void declareCases(CaseDefinition cases) throws SQLException {
-        createView("infected_states(state)", 1, cases.infectedStates().stream().map(List::of));
-        createView(
-                "progressions(from_state, to_state)",
-                2,
-                cases.progressions().stream().map(change -> List.of(change.from(), change.to())));
+    @Override
+    public String getSourceName() {
+        return SOURCE_NAME;
     }
 
-    private void createView(String signature, int columnCount, Stream<List<String>> rows) throws SQLException {
-        String sqlName = database.createTable(Collections.nCopies(columnCount, SqlType.VARCHAR));
-        DuckDBAppender appender = database.createAppender(sqlName);
-        for (List<String> states : rows.distinct().toList()) {
-            appender.beginRow();
-            for (String state : states) {
-                appender.append(FormulaEscape.escapeText(state));
+    @Override
+    public List<ColumnFormat> listColumns() {
+        return Stream.of(
+                        TableColumn.TICK,
+                        TableColumn.ofLong("cases"),
+                        TableColumn.ofLong("secondary_cases"),
+                        new TableColumn("rt", SqlType.DOUBLE))
+                .map(ColumnFormat::ofNumbers)
+                .toList();
+    }
+
+    /** Earlier ticks tell cases from progressions, and later ones have the secondary cases. */
+    @Override
+    public boolean dependsOnTicks(ResultSelection selection, int firstTick, int lastTick) {
+        return true;
+    }
+
+    @Override
+    public void appendTick(int tick, RowList rows, RowSink sink) {
+        countSecondaryCases(rows);
+        long caseCount = 0;
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            long person = people.addPerson(rows.getValue(row, ID_COLUMN));
+            long state = rows.getValue(row, STATE_COLUMN);
+            char previous = people.replaceState(person, state == Column.NULL ? '\0' : sourceNumbers[(int) state]);
+            BitSet sources = state == Column.NULL ? null : progressionSources[(int) state];
+            if (rows.getValue(row, INFECTOR_COLUMN) >= 0 || (sources != null && !sources.get(previous))) {
+                people.setCaseIndex(person, ticks.size());
+                caseCount++;
             }
-            appender.endRow();
         }
-        appender.flush();
-        database.executeSql("CREATE VIEW " + signature + " AS FROM " + sqlName);
+        if (caseCount > 0) {
+            ticks.add(tick);
+            caseCounts.add(caseCount);
+            secondaryCaseCounts.add(0);
+        }
+    }
+
+    @Override
+    public void finishTable(int lastTick, RowSink sink) throws IOException {
+        for (int index = 0; index < ticks.size(); index++) {
+            long caseCount = caseCounts.getLong(index);
+            long secondaryCount = secondaryCaseCounts.getLong(index);
+            sink.acceptRow(new long[] {
+                ticks.getLong(index),
+                caseCount,
+                secondaryCount,
+                Double.doubleToLongBits((double) secondaryCount / caseCount)
+            });
+        }
+    }
+
+    private void countSecondaryCases(RowList rows) {
+        long[] counts = secondaryCaseCounts.elements();
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            long infectorId = rows.getValue(row, INFECTOR_COLUMN);
+            int caseIndex = infectorId < 0 ? PersonCases.NO_CASE : people.findCaseIndex(infectorId);
+            if (caseIndex != PersonCases.NO_CASE) {
+                counts[caseIndex]++;
+            }
+        }
     }
 }

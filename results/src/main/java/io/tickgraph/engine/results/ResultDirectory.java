@@ -94,14 +94,12 @@ public final class ResultDirectory implements AutoCloseable {
     }
 
     /** Replaces the previous results with {@code ticks} and the staged files, and writes the manifest last. */
-    public void commitResults(TicksWriter ticks, Map<String, List<TableColumn>> columnsByTableFile) throws IOException {
+    public void commitResults(TicksWriter ticks, Map<String, WrittenFile> tableFiles) throws IOException {
         Path stagedTicks = stagingDirectory.resolve(TicksWriter.FILE_NAME);
         ticks.commitFile(stagedTicks);
-        manifest.setFinalTick(ticks.getLastTick(), ticks.getLastDigest());
+        manifest.setTicks(ticks.getFirstTick(), ticks.getLastTick(), ticks.getLastDigest());
         manifest.addFile(TicksWriter.FILE_NAME, stagedTicks, ticks.getColumns());
-        for (var table : columnsByTableFile.entrySet()) {
-            manifest.addFile(table.getKey(), stagingDirectory.resolve(table.getKey()), table.getValue());
-        }
+        tableFiles.forEach(manifest::addFile);
         keepTablesOfSameRun();
         manifest.writeFile(stagingDirectory.resolve(ManifestFile.FILE_NAME));
         publishStagedFiles(manifest);

@@ -1,15 +1,28 @@
 package io.tickgraph.engine.results;
 
 import java.io.IOException;
-import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.List;
 
-/** An output table whose rows are in a {@link ScratchDatabase}. */
+/** Derives the rows of a result file from one output table of the model, tick by tick. */
 interface ResultTable {
-    /** Returns the columns before the date. */
-    List<TableColumn> listColumns();
+    /** Receives rows in the file's order. */
+    interface RowSink {
+        /** {@code values} has one element per column, the tick first. It is not retained. */
+        void acceptRow(long[] values) throws IOException;
+    }
 
-    /** Writes the rows of the ticks {@code 0..lastTick} in canonical order. */
-    void writeCsv(Path file, int lastTick, DateColumn dates) throws IOException, SQLException;
+    /** Returns the name of the model's table that {@link #appendTick} receives. */
+    String getSourceName();
+
+    /** Returns the columns before the date. */
+    List<ColumnFormat> listColumns();
+
+    /** Returns whether the rows of {@code selection} can depend on the output of {@code firstTick..lastTick}. */
+    boolean dependsOnTicks(ResultSelection selection, int firstTick, int lastTick);
+
+    /** Ticks ascend. Those without output may be skipped. */
+    void appendTick(int tick, RowList rows, RowSink sink) throws IOException;
+
+    /** Passes the remaining rows of a run that ends in {@code lastTick} to {@code sink}. */
+    void finishTable(int lastTick, RowSink sink) throws IOException;
 }

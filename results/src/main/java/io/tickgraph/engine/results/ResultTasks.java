@@ -33,8 +33,7 @@ public final class ResultTasks {
         try {
             return task.get();
         } catch (InterruptedException exception) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("Interrupted while waiting for a task");
+            throw convertInterrupt(exception);
         } catch (ExecutionException exception) {
             switch (exception.getCause()) {
                 case UncheckedIOException cause -> throw cause.getCause();
@@ -44,6 +43,13 @@ public final class ResultTasks {
                 case null, default -> throw new IOException(exception);
             }
         }
+    }
+
+    static InterruptedIOException convertInterrupt(InterruptedException cause) {
+        Thread.currentThread().interrupt();
+        var exception = new InterruptedIOException("Interrupted while waiting for a task");
+        exception.initCause(cause);
+        return exception;
     }
 
     /** Waits until {@code task} has ended, even after an interrupt, and ignores its failure. */

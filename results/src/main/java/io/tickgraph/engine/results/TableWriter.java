@@ -3,16 +3,14 @@ package io.tickgraph.engine.results;
 import io.tickgraph.engine.scenario.OutputFormat;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.apache.commons.io.function.IOConsumer;
 
 /**
@@ -25,14 +23,14 @@ public final class TableWriter implements AutoCloseable {
     /** A pending block with its encodings takes about a tenth of this. */
     private static final long HEAP_BYTES_PER_BLOCK = 384L << 20;
 
-    private static final int MAX_PENDING_BLOCK_COUNT =
-            Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BLOCK, 1, ResultTasks.THREAD_COUNT + 1);
+    /** Limits the pending blocks of all writers. */
+    private static final Semaphore BLOCK_PERMITS = new Semaphore(
+            Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BLOCK, 1, ResultTasks.THREAD_COUNT + 2));
 
     private final List<TableColumn> columns;
     private final int rowLength;
     private final int blockLength;
     private final Map<Path, EncodedFile> files = new LinkedHashMap<>();
-    private final Deque<CompletableFuture<Void>> pendingBlocks = new ArrayDeque<>();
     private long[] block;
     private int valueCount;
 
@@ -67,9 +65,7 @@ public final class TableWriter implements AutoCloseable {
 
     /** Completes the files, and returns them by file name. Call it once. */
     public Map<String, WrittenFile> commitFiles() throws IOException {
-        if (valueCount > 0) {
-            submitBlock();
-        }
+        endRows();
         var writtenFiles = new HashMap<String, WrittenFile>();
         for (var file : files.entrySet()) {
             writtenFiles.put(
@@ -79,6 +75,13 @@ public final class TableWriter implements AutoCloseable {
         return writtenFiles;
     }
 
+    /** Starts to encode the last rows without waiting for them. No row may follow. */
+    void endRows() throws IOException {
+        if (valueCount > 0) {
+            submitBlock();
+        }
+    }
+
     /** Deletes the files that were not committed. */
     @Override
     public void close() throws IOException {
@@ -86,12 +89,18 @@ public final class TableWriter implements AutoCloseable {
     }
 
     private void submitBlock() throws IOException {
-        while (pendingBlocks.size() >= MAX_PENDING_BLOCK_COUNT) {
-            ResultTasks.awaitResult(pendingBlocks.remove());
+        for (EncodedFile file : files.values()) {
+            file.checkNotFailed();
         }
-        var writes = new ArrayList<CompletableFuture<Void>>();
-        files.values().forEach(file -> writes.add(file.appendBlock(block, valueCount)));
-        pendingBlocks.add(CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new)));
+        try {
+            BLOCK_PERMITS.acquire();
+        } catch (InterruptedException exception) {
+            throw ResultTasks.convertInterrupt(exception);
+        }
+        var _ = CompletableFuture.allOf(files.values().stream()
+                        .map(file -> file.appendBlock(block, valueCount))
+                        .toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> BLOCK_PERMITS.release());
         valueCount = 0;
     }
 }

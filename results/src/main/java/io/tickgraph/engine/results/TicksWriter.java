@@ -17,21 +17,30 @@ public final class TicksWriter implements AutoCloseable {
     private final CsvWriter csv;
     private final int counterCount;
     private final DateColumn dates;
+    private final int firstTick;
     private int nextTick;
     private long lastDigest;
 
     public TicksWriter(Path outputDirectory, List<String> counterNames) throws IOException {
-        this(outputDirectory, counterNames, DateColumn.NONE);
+        this(outputDirectory, counterNames, DateColumn.NONE, 0);
     }
 
     public TicksWriter(Path outputDirectory, ResultSchema schema) throws IOException {
+        this(outputDirectory, schema, 0);
+    }
+
+    public TicksWriter(Path outputDirectory, ResultSchema schema, int firstTick) throws IOException {
         this(
                 outputDirectory,
                 schema.counters().stream().map(Counter::name).toList(),
-                new DateColumn(schema.calendar()));
+                new DateColumn(schema.calendar()),
+                firstTick);
     }
 
-    private TicksWriter(Path outputDirectory, List<String> counterNames, DateColumn dates) throws IOException {
+    private TicksWriter(Path outputDirectory, List<String> counterNames, DateColumn dates, int firstTick)
+            throws IOException {
+        this.firstTick = firstTick;
+        nextTick = firstTick;
         this.dates = dates;
         file = new PendingFile(outputDirectory.resolve(FILE_NAME));
         columns = dates.appendColumn(Stream.concat(
@@ -42,7 +51,7 @@ public final class TicksWriter implements AutoCloseable {
         counterCount = counterNames.size();
     }
 
-    /** Appends a row. Ticks are consecutive, starting at 0. */
+    /** Appends a row. Ticks are consecutive. */
     public void writeTick(int tick, long digest, long[] counters) throws IOException {
         if (tick != nextTick || counters.length != counterCount) {
             throw new IllegalArgumentException("Expected tick=" + nextTick + " with " + counterCount
@@ -68,7 +77,11 @@ public final class TicksWriter implements AutoCloseable {
         return columns;
     }
 
-    int getLastTick() {
+    int getFirstTick() {
+        return firstTick;
+    }
+
+    public int getLastTick() {
         return nextTick - 1;
     }
 

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -138,12 +139,12 @@ class ResultDirectoryTest {
             for (int tick = 0; tick <= lastTick; tick++) {
                 ticks.writeTick(tick, 0, new long[0]);
             }
-            var columnsByFileName = new HashMap<String, List<TableColumn>>();
+            var files = new HashMap<String, WrittenFile>();
             for (String name : tableFileNames) {
                 Files.createFile(results.getStagingDirectory().resolve(name));
-                columnsByFileName.put(name, List.of(TableColumn.TICK));
+                files.put(name, new WrittenFile(List.of(TableColumn.TICK), DigestUtils.sha256Hex("")));
             }
-            results.commitResults(ticks, columnsByFileName);
+            results.commitResults(ticks, files);
         }
     }
 

@@ -14,20 +14,28 @@ import io.tickgraph.api.RowTable;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.api.VertexAttribute;
 import io.tickgraph.engine.scenario.OutputFormat;
+import io.tickgraph.engine.scenario.OutputSink;
 import io.tickgraph.engine.scenario.StateView;
+import io.tickgraph.engine.scenario.StoredSchema;
 import io.tickgraph.graph.IdDictionary;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResultFilesTest {
-    private static final List<OutputFormat> ALL_FORMATS = List.of(OutputFormat.values());
+    private static final ResultSelection ALL = ResultSelection.selectAll(List.of(OutputFormat.values()));
     private static final List<String> STATES = List.of("S", "E", "I", "R", "V");
     private static final RowTable TRANSITIONS = new RowTable(
             0,
@@ -54,6 +62,39 @@ class ResultFilesTest {
         @Override
         public long getFieldBits(int index, int fieldIndex) {
             return rows[index][1 + fieldIndex];
+        }
+    }
+
+    /** Accepts output in any order of ticks. */
+    private static final class RecordedOutput {
+        private final NavigableMap<Integer, List<Consumer<OutputSink>>> callsByTick = new TreeMap<>();
+
+        void addRow(int tick, RowTable table, long vertexId, long... values) {
+            getCalls(tick).add(sink -> sink.acceptRow(tick, table, vertexId, values));
+        }
+
+        void addDeltas(int tick, CounterTable table, long group, long... deltas) {
+            getCalls(tick).add(sink -> sink.acceptCounterDeltas(tick, table, new long[] {group}, deltas));
+        }
+
+        void writeTables(
+                Path directory,
+                List<RowTable> rowTables,
+                List<CounterTable> counterTables,
+                ResultSelection selection,
+                int lastTick)
+                throws IOException {
+            var schema = new StoredSchema(List.of(), List.of(), rowTables, counterTables, null);
+            try (var tables = new OutputTables(directory, List.of(schema), selection, IdDictionary.EMPTY, 10_000)) {
+                for (int tick : callsByTick.headMap(lastTick, true).keySet()) {
+                    tables.appendTick(tick, sink -> getCalls(tick).forEach(call -> call.accept(sink)));
+                }
+                tables.commitFiles(lastTick);
+            }
+        }
+
+        private List<Consumer<OutputSink>> getCalls(int tick) {
+            return callsByTick.computeIfAbsent(tick, _ -> new ArrayList<>());
         }
     }
 
@@ -104,19 +145,13 @@ class ResultFilesTest {
     void rowFilesDoNotDependOnArrivalOrder() throws IOException {
         int rowCount = 300_007;
         for (long stride : new long[] {1, 7919}) {
-            try (var tables = new OutputTables(
-                    directory.resolve("stride" + stride),
-                    List.of(TRANSITIONS),
-                    List.of(),
-                    ALL_FORMATS,
-                    IdDictionary.EMPTY)) {
-                for (int position = 0; position < rowCount; position++) {
-                    int row = (int) (position * stride % rowCount);
-                    long infectorId = Math.floorMod(Hashing.mix64(row), 10_000);
-                    tables.acceptRow(row / 10_000, TRANSITIONS, row % 10_000, new long[] {row % 5, infectorId});
-                }
-                tables.commitFiles(29);
+            var output = new RecordedOutput();
+            for (int position = 0; position < rowCount; position++) {
+                int row = (int) (position * stride % rowCount);
+                long infectorId = Math.floorMod(Hashing.mix64(row), 10_000);
+                output.addRow(row / 10_000, TRANSITIONS, row % 10_000, row % 5, infectorId);
             }
+            output.writeTables(directory.resolve("stride" + stride), List.of(TRANSITIONS), List.of(), ALL, 29);
         }
         for (String name : List.of("transitions.csv", "transitions.parquet", "rt.csv", "rt.parquet")) {
             assertEquals(
@@ -133,13 +168,12 @@ class ResultFilesTest {
     void labelsStayTextInCsvAndAreExactInParquet() throws IOException, SQLException {
         var labels = List.of("", "a,\"b\"", "=1+1", "'=1", "-1", "x\r\ny", "é'); --");
         var table = new RowTable(0, "rows", "c0", List.of(Column.ofCategory("la\"bel'", labels), Column.ofReal("x")));
-        Path output = directory.resolve("it's [a]; c0=1%");
-        try (var tables = new OutputTables(output, List.of(table), List.of(), ALL_FORMATS, IdDictionary.EMPTY)) {
-            for (long value : new long[] {6, 5, 4, 3, 2, 1, 0, Column.NULL}) {
-                tables.acceptRow(0, table, 9, new long[] {value, Double.doubleToLongBits(-0.0)});
-            }
-            tables.commitFiles(0);
+        Path output = directory.resolve("it's \\[a]; c0=1%");
+        var rows = new RecordedOutput();
+        for (long value : new long[] {6, 5, 4, 3, 2, 1, 0, Column.NULL}) {
+            rows.addRow(0, table, 9, value, Double.doubleToLongBits(-0.0));
         }
+        rows.writeTables(output, List.of(table), List.of(), ALL, 0);
         var csvFields = List.of("é'); --", "\"x\r\ny\"", "-1", "''=1", "'=1+1", "\"a,\"\"b\"\"\"", "\"\"", "");
         assertEquals(
                 "tick,c0,\"la\"\"bel'\",x\n0,9," + String.join(",-0.0\n0,9,", csvFields) + ",-0.0\n",
@@ -156,15 +190,13 @@ class ResultFilesTest {
         var region = new VertexAttribute(0, "region", ValueType.CATEGORY, List.of("east", "north", "west"));
         var table = new CounterTable(
                 0, "counts", List.of(region), List.of(new Counter(0, "I", true), new Counter(1, "new_I", false)));
-        try (var tables =
-                new OutputTables(directory, List.of(), List.of(table), List.of(OutputFormat.CSV), IdDictionary.EMPTY)) {
-            long[][] updates = {{2, 0, 1, 1}, {0, 2, 2, 2}, {0, 2, 3, 3}, {1, 1, 4, 0}, {1, 1, -4, 0}, {3, 2, 9, 9}};
-            for (long[] update : updates) {
-                tables.acceptCounterDeltas(
-                        (int) update[0], table, new long[] {update[1]}, new long[] {update[2], update[3]});
-            }
-            tables.commitFiles(2);
+        var output = new RecordedOutput();
+        long[][] updates = {{2, 0, 1, 1}, {0, 2, 2, 2}, {0, 2, 3, 3}, {1, 1, 4, 0}, {1, 1, -4, 0}, {3, 2, 9, 9}};
+        for (long[] update : updates) {
+            output.addDeltas((int) update[0], table, update[1], update[2], update[3]);
         }
+        output.writeTables(
+                directory, List.of(), List.of(table), ResultSelection.selectAll(List.of(OutputFormat.CSV)), 2);
         assertEquals(
                 List.of("tick,region,I,new_I", "0,west,5,5", "1,west,5,0", "2,east,1,1", "2,west,5,0"),
                 Files.readAllLines(directory.resolve("counts.csv")));
@@ -172,18 +204,54 @@ class ResultFilesTest {
     }
 
     @Test
-    void rtCountsSeedsAndReinfectionsButNotVaccination() throws IOException {
+    void rangeHasExactlyTheRowsOfTheWholeTables() throws IOException {
+        var region = new VertexAttribute(0, "region", ValueType.INTEGER, List.of());
+        var counters = List.of(new Counter(0, "I", true), new Counter(1, "new_I", false));
+        var counterTables = List.of(
+                new CounterTable(0, "daily", List.of(region), counters),
+                new CounterTable(1, "weekly", List.of(region), counters, List.of(), new CounterTable.Period(7, 2)));
+        var random = new Random(1);
+        var output = new RecordedOutput();
+        for (int index = 0; index < 400; index++) {
+            int tick = 2 * random.nextInt(15);
+            output.addRow(tick, TRANSITIONS, random.nextInt(50), random.nextInt(5), random.nextInt(-50, 50));
+            output.addDeltas(tick, counterTables.get(index % 2), random.nextInt(20), random.nextInt(-3, 4), 1);
+        }
+        output.writeTables(directory, List.of(TRANSITIONS), counterTables, ALL, 31);
+
+        for (int[] range : new int[][] {{0, 0}, {5, 17}, {8, 8}, {9, 30}, {30, 31}, {20, 99}}) {
+            Path selected = directory.resolve(Arrays.toString(range));
+            var selection = new ResultSelection(null, List.of(OutputFormat.CSV), range[0], range[1]);
+            output.writeTables(selected, List.of(TRANSITIONS), counterTables, selection, 31);
+            for (String name : List.of("transitions.csv", "rt.csv", "daily.csv", "weekly.csv")) {
+                assertEquals(
+                        Files.readAllLines(directory.resolve(name)).stream()
+                                .filter(line -> line.startsWith("tick,")
+                                        || selection.containsTick(Integer.parseInt(line.split(",", -1)[0])))
+                                .toList(),
+                        Files.readAllLines(selected.resolve(name)),
+                        selected + " " + name);
+            }
+        }
+    }
+
+    /** The ids are indexes, partly indexes, or all in the hash table. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 5_000, 1L << 58})
+    void rtCountsSeedsAndReinfectionsButNotVaccination(long idFactor) throws IOException {
         String history = "0 1 I -1,0 9 V -1,1 2 E 1,2 2 I -1,2 3 E 1,3 1 R -1,4 1 S -1,4 3 R -1,5 1 E 2,5 3 S -1,"
                 + "6 1 I -1,7 3 I -1,7 4 E 1,8 5 E 3,8 1 R -1,9 1 I -1,9 9 E -1";
-        try (var tables =
-                new OutputTables(directory, List.of(TRANSITIONS), List.of(), ALL_FORMATS, IdDictionary.EMPTY)) {
-            for (String row : history.split(",", -1)) {
-                String[] fields = row.split(" ", -1);
-                long[] values = {STATES.indexOf(fields[2]), Long.parseLong(fields[3])};
-                tables.acceptRow(Integer.parseInt(fields[0]), TRANSITIONS, Long.parseLong(fields[1]), values);
-            }
-            tables.commitFiles(9);
+        var output = new RecordedOutput();
+        for (String row : history.split(",", -1)) {
+            String[] fields = row.split(" ", -1);
+            output.addRow(
+                    Integer.parseInt(fields[0]),
+                    TRANSITIONS,
+                    idFactor * Long.parseLong(fields[1]),
+                    STATES.indexOf(fields[2]),
+                    idFactor * Long.parseLong(fields[3]));
         }
+        output.writeTables(directory, List.of(TRANSITIONS), List.of(), ALL, 9);
         assertEquals(
                 List.of(
                         "tick,cases,secondary_cases,rt",
@@ -199,10 +267,7 @@ class ResultFilesTest {
 
     @Test
     void tableWithoutRowsHasAHeader() throws IOException, SQLException {
-        try (var tables =
-                new OutputTables(directory, List.of(TRANSITIONS), List.of(), ALL_FORMATS, IdDictionary.EMPTY)) {
-            tables.commitFiles(3);
-        }
+        new RecordedOutput().writeTables(directory, List.of(TRANSITIONS), List.of(), ALL, 3);
         assertEquals("tick,pid,exit_state,contact_pid\n", Files.readString(directory.resolve("transitions.csv")));
         assertEquals(List.of(), readParquet(directory.resolve("rt.parquet")));
     }
@@ -214,18 +279,6 @@ class ResultFilesTest {
     }
 
     private static List<String> readParquet(Path file) throws SQLException {
-        var lines = new ArrayList<String>();
-        try (var connection = DriverManager.getConnection("jdbc:duckdb:");
-                var statement = connection.createStatement();
-                var rows = statement.executeQuery("FROM " + ScratchDatabase.quoteLiteral(file))) {
-            while (rows.next()) {
-                var values = new ArrayList<String>();
-                for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
-                    values.add(String.valueOf(rows.getObject(column)));
-                }
-                lines.add(String.join(",", values));
-            }
-        }
-        return lines;
+        return TableWriterTest.queryFile("FROM %s", file);
     }
 }

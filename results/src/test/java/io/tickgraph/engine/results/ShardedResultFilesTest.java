@@ -16,7 +16,6 @@ import io.tickgraph.graph.IdDictionary;
 import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.graph.generate.Profile;
-import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -24,6 +23,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -66,17 +66,25 @@ class ShardedResultFilesTest {
 
         Collections.shuffle(parts, new Random(1));
         StateFile.mergeCaptures(actual.resolve("state-40.csv"), model, captureFiles.reversed(), IdDictionary.EMPTY);
-        try (var tables = new OutputTables(actual, model, SCENARIO.getOutputFormats(), IdDictionary.EMPTY)) {
-            var reader = new OutputParts(tables);
-            for (byte[] part : parts) {
-                reader.readPart(new ByteArrayInputStream(part), model, LAST_TICK);
+        var files = new ArrayList<OutputParts.Part>();
+        for (byte[] part : parts) {
+            files.add(writePart(part));
+        }
+        var selection = ResultSelection.selectAll(SCENARIO.getOutputFormats());
+        try (var tables = new OutputTables(actual, List.of(model), selection, IdDictionary.EMPTY, 10_000);
+                var content = new OutputParts(files)) {
+            for (int tick : content.listTicks()) {
+                tables.appendEncodedTick(tick, model, content.readOutputs(tick));
             }
-            var repeated = new ByteArrayInputStream(parts.getFirst());
-            assertThrows(IOException.class, () -> reader.readPart(repeated, model, LAST_TICK));
-            var truncated = new ByteArrayInputStream(parts.getFirst(), 0, 13);
-            assertThrows(EOFException.class, () -> reader.readPart(truncated, model, LAST_TICK));
             tables.commitFiles(LAST_TICK);
         }
+        try (var repeated = new OutputParts(List.of(files.getFirst(), files.getFirst()))) {
+            assertThrows(
+                    IOException.class,
+                    () -> repeated.readOutputs(repeated.listTicks().first()));
+        }
+        var truncated = List.of(writePart(Arrays.copyOf(parts.getFirst(), parts.getFirst().length - 1)));
+        assertThrows(EOFException.class, () -> new OutputParts(truncated));
 
         assertTrue(Files.readAllLines(actual.resolve("transitions.csv")).size() > 10_000);
         assertTrue(Files.readAllLines(actual.resolve("rt.csv")).get(1).startsWith("3,10,"));
@@ -84,6 +92,10 @@ class ShardedResultFilesTest {
                 "state-40.csv", "transitions.csv", "transitions.parquet", "counts.csv", "counts.parquet", "rt.csv")) {
             assertEquals(-1, Files.mismatch(expected.resolve(name), actual.resolve(name)), name);
         }
+    }
+
+    private OutputParts.Part writePart(byte[] content) throws IOException {
+        return new OutputParts.Part(Files.write(Files.createTempFile(directory, "part", ""), content), "", LAST_TICK);
     }
 
     private void runShards(GraphManifest manifest) throws IOException {

@@ -2,6 +2,7 @@ package io.tickgraph.server.api;
 
 import io.tickgraph.storage.BlobRef;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,5 +19,10 @@ public record RunInputs(String graphId, List<Segment> segments, long parentRunId
      * @param resultSchema as in {@link io.tickgraph.protocol.state.RunSpec}
      */
     public record Segment(
-            int firstTick, String scenarioJson, @Nullable BlobRef modelJar, long runId, byte[] resultSchema) {}
+            int firstTick, String scenarioJson, @Nullable BlobRef modelJar, long runId, byte[] resultSchema) {
+        public Segment {
+            // A coordinator of release 0.2.0 does not send it.
+            resultSchema = Objects.requireNonNullElse(resultSchema, new byte[0]);
+        }
+    }
 }

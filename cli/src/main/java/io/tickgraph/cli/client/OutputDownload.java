@@ -1,0 +1,160 @@
+package io.tickgraph.cli.client;
+
+import io.tickgraph.api.ResultSchema;
+import io.tickgraph.engine.results.OutputParts;
+import io.tickgraph.engine.results.OutputTables;
+import io.tickgraph.engine.results.ResultTasks;
+import io.tickgraph.protocol.state.Archive;
+import io.tickgraph.server.api.OutputStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/** Streams a run's output parts into its tables. Later batches are downloaded while one is being appended. */
+final class OutputDownload {
+    private static final int PREFETCHED_BATCH_COUNT = 2;
+    private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(200);
+
+    private final ClusterClient client;
+    private final long runId;
+    private final OutputTables tables;
+    private final IntFunction<ResultSchema> schemasByTick;
+    private final Path temporaryDirectory;
+    private final TransferListener listener;
+    private int nextTick;
+
+    /** Each byte counts once when it has been downloaded, and once when it has been appended. */
+    private long progressBytes;
+
+    private long totalBytes;
+
+    /** Checked before the first ticks are appended. */
+    interface Precondition {
+        void checkParts(List<Archive.OutputPart> requiredParts, int lastTick) throws IOException;
+    }
+
+    OutputDownload(
+            ClusterClient client,
+            long runId,
+            OutputTables tables,
+            IntFunction<ResultSchema> schemasByTick,
+            Path temporaryDirectory,
+            TransferListener listener) {
+        this.client = client;
+        this.runId = runId;
+        this.tables = tables;
+        this.schemasByTick = schemasByTick;
+        this.temporaryDirectory = temporaryDirectory;
+        this.listener = listener;
+    }
+
+    /**
+     * Appends the remaining ticks up to {@code lastTick} whose output the cluster has stored, and returns the last.
+     * Waits for the recomputation of lost parts. It may be called again after a {@link ClusterUnavailableException}.
+     */
+    int appendOutputs(int lastTick, Precondition precondition, Consumer<String> waitListener) throws IOException {
+        var backoff = new Backoff(MAX_POLL_INTERVAL);
+        Set<String> reportedReasons = new HashSet<>();
+        while (true) {
+            OutputStatus outputs = client.getOutputs(runId);
+            String reason = outputs.reason();
+            if (outputs.ready()) {
+                int lastOutputTick = Math.min(lastTick, outputs.outputTick());
+                List<Archive.OutputPart> parts = selectParts(outputs.parts(), lastOutputTick);
+                try {
+                    if (nextTick == 0) {
+                        precondition.checkParts(parts, lastOutputTick);
+                    }
+                    appendParts(parts, lastOutputTick);
+                    return lastOutputTick;
+                } catch (MissingBlobException exception) {
+                    reason = String.valueOf(exception.getMessage());
+                }
+            }
+            if (!reason.isEmpty() && reportedReasons.add(reason)) {
+                waitListener.accept(reason);
+            }
+            backoff.sleepBeforeRetry();
+        }
+    }
+
+    private List<Archive.OutputPart> selectParts(List<Archive.OutputPart> parts, int lastTick) {
+        return parts.stream()
+                .filter(part -> part.lastTick() >= nextTick && part.firstTick() <= lastTick)
+                .filter(part -> {
+                    Set<String> names = tables.listRequiredTables(part.firstTick(), part.lastTick());
+                    return !names.isEmpty();
+                })
+                .toList();
+    }
+
+    private void appendParts(List<Archive.OutputPart> requiredParts, int lastTick) throws IOException {
+        List<List<Archive.OutputPart>> batches = PartBatch.groupParts(requiredParts);
+        setRemainingBytes(PartBatch.sumBytes(requiredParts));
+        Deque<Future<PartBatch>> downloads = new ArrayDeque<>();
+        ExecutorService executor = Executors.newCachedThreadPool();
+        try {
+            for (int index = 0; index < batches.size(); index++) {
+                while (downloads.size() <= PREFETCHED_BATCH_COUNT && index + downloads.size() < batches.size()) {
+                    List<Archive.OutputPart> next = batches.get(index + downloads.size());
+                    downloads.add(executor.submit(() -> downloadBatch(next)));
+                }
+                try (PartBatch batch = ResultTasks.awaitResult(downloads.element())) {
+                    var _ = downloads.remove();
+                    appendBatch(batch.getContent(), PartBatch.sumBytes(batches.get(index)), lastTick);
+                }
+            }
+            nextTick = Math.max(nextTick, lastTick + 1);
+        } finally {
+            executor.shutdownNow();
+            executor.close();
+            for (Future<PartBatch> download : downloads) {
+                if (download.state() == Future.State.SUCCESS) {
+                    download.resultNow().close();
+                }
+            }
+        }
+    }
+
+    private PartBatch downloadBatch(List<Archive.OutputPart> parts) throws IOException {
+        var reportedBytes = new AtomicLong();
+        return new PartBatch(
+                client, parts, temporaryDirectory, (bytes, _) -> addProgress(bytes - reportedBytes.getAndSet(bytes)));
+    }
+
+    private void appendBatch(OutputParts content, long batchBytes, int lastTick) throws IOException {
+        NavigableSet<Integer> ticks = content.listTicks().tailSet(nextTick, true);
+        long tickBytes = batchBytes / Math.max(1, ticks.size());
+        long remainingBytes = batchBytes;
+        for (int tick : ticks) {
+            if (tick <= lastTick) {
+                tables.appendEncodedTick(tick, schemasByTick.apply(tick), content.readOutputs(tick));
+                nextTick = tick + 1;
+                remainingBytes -= tickBytes;
+                addProgress(tickBytes);
+            }
+        }
+        addProgress(remainingBytes);
+    }
+
+    private synchronized void setRemainingBytes(long remainingBytes) {
+        totalBytes = progressBytes / 2 + remainingBytes;
+    }
+
+    private synchronized void addProgress(long byteCount) {
+        progressBytes += byteCount;
+        listener.reportProgress(progressBytes / 2, totalBytes);
+    }
+}

@@ -1,0 +1,65 @@
+package io.tickgraph.cli.client;
+
+import io.tickgraph.engine.results.OutputParts;
+import io.tickgraph.protocol.state.Archive;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Output parts that are downloaded together, and that hold all the required output of their ticks. */
+final class PartBatch implements AutoCloseable {
+    private static final long MIN_BATCH_BYTES = 8L << 20;
+
+    private final DownloadDirectory directory;
+    private final OutputParts content;
+
+    /** Throws {@link MissingBlobException} if a part has no live holder. */
+    PartBatch(ClusterClient client, List<Archive.OutputPart> parts, Path parentDirectory, TransferListener listener)
+            throws IOException {
+        directory = new DownloadDirectory(client, parentDirectory, listener);
+        try {
+            directory.downloadBlobs(parts.stream().map(Archive.OutputPart::blob).toList());
+            content = new OutputParts(parts.stream()
+                    .map(part -> new OutputParts.Part(directory.getPath(part.blob()), "", part.lastTick()))
+                    .toList());
+        } catch (IOException | RuntimeException exception) {
+            directory.close();
+            throw exception;
+        }
+    }
+
+    /** Splits {@code parts} into batches of ascending, disjoint tick ranges. */
+    static List<List<Archive.OutputPart>> groupParts(List<Archive.OutputPart> parts) {
+        var batches = new ArrayList<List<Archive.OutputPart>>();
+        long batchBytes = MIN_BATCH_BYTES;
+        int lastTick = -1;
+        for (Archive.OutputPart part : parts.stream()
+                .sorted(Comparator.comparingInt(Archive.OutputPart::firstTick))
+                .toList()) {
+            if (batchBytes >= MIN_BATCH_BYTES && part.firstTick() > lastTick) {
+                batches.add(new ArrayList<>());
+                batchBytes = 0;
+            }
+            batches.getLast().add(part);
+            batchBytes += part.blob().sizeBytes();
+            lastTick = Math.max(lastTick, part.lastTick());
+        }
+        return batches;
+    }
+
+    static long sumBytes(List<Archive.OutputPart> parts) {
+        return parts.stream().mapToLong(part -> part.blob().sizeBytes()).sum();
+    }
+
+    OutputParts getContent() {
+        return content;
+    }
+
+    @Override
+    public void close() throws IOException {
+        content.close();
+        directory.close();
+    }
+}

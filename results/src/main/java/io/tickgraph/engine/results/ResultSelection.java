@@ -1,0 +1,30 @@
+package io.tickgraph.engine.results;
+
+import io.tickgraph.engine.scenario.OutputFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files to write. Each has those rows of the whole table whose tick is in {@code firstTick..lastTick}.
+ *
+ * @param tableName null for all output tables
+ */
+public record ResultSelection(@Nullable String tableName, List<OutputFormat> formats, int firstTick, int lastTick) {
+    public static ResultSelection selectAll(List<OutputFormat> formats) {
+        return new ResultSelection(null, formats, 0, Integer.MAX_VALUE);
+    }
+
+    public boolean containsTable(String name) {
+        return tableName == null || tableName.equals(name);
+    }
+
+    public List<String> listFileNames(String name) {
+        return formats.stream()
+                .map(format -> name + "." + format.getExtension())
+                .toList();
+    }
+
+    boolean containsTick(int tick) {
+        return tick >= firstTick && tick <= lastTick;
+    }
+}
