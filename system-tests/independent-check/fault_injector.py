@@ -9,24 +9,16 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
-from pathlib import Path
 
-from local_cluster import LocalCluster, wait_until
+from data_files import corrupt_files, flip_bit, is_corrupt, list_blobs
+from local_cluster import LocalCluster, is_process_running, wait_until
+from workload_clients import RETAINED_RUN_NAME
 
 PROCESS_FAULTS = ["pause", "kill", "empty_disk", "old_disk", "corrupt_files"]
 VOTING_MESSAGE = re.compile("Joined the voters|starting the stored Raft member")
 WORKER_MESSAGE = re.compile("Started worker")
 JOIN_MESSAGE = re.compile("Joined the voters")
-
-
-def corrupt_files(directory: Path) -> None:
-    """Flips one bit in each of up to three files, which are selected in proportion to their size."""
-    paths = [path for path in directory.rglob("*") if path.is_file()]
-    for path in random.choices(paths, [path.stat().st_size for path in paths], k=3):
-        content = bytearray(path.read_bytes())
-        used_byte_count = max(1, len(content.rstrip(b"\0")))
-        content[random.randrange(used_byte_count)] ^= 1 << random.randrange(8)
-        path.write_bytes(content)
+STAGGER_SECONDS = 50  # Longer than the 45 s after which a blob without a live holder counts as lost.
 
 
 class FaultInjector:
@@ -40,6 +32,8 @@ class FaultInjector:
             self._remove_capacity,
             self._destroy_worker_disks,
             self._pause_coordinators,
+            self._corrupt_histories,
+            self._stagger_restart,
         ]
         deadline = time.monotonic() + duration_seconds
         round_count = 0
@@ -86,6 +80,7 @@ class FaultInjector:
                 time.sleep(self.random.uniform(0, 0.7))
                 self._flip_bit()
             self._kill_model_process()
+            futures.append(executor.submit(self._pause_model_process, random.choice(workers[2:])))
             while wait(futures, timeout=2).not_done:
                 self._flip_bit()
                 self._inject_process_fault([random.choice(workers[2:])], "pause", random.choice([0.05, 0.2, 0.8, 2]))
@@ -110,6 +105,41 @@ class FaultInjector:
         time.sleep(3)
         self.cluster.history.append_record("no_capacity", start_time=start_time)
         self._restart_processes(names)
+
+    def _corrupt_histories(self) -> None:
+        """Restarts each process in turn with a flipped bit in its copy of every blob that all coordinators hold."""
+        directories = map(self.cluster.get_data_directory, self.cluster.coordinators)
+        blob_names = set.intersection(*(set(list_blobs(directory)) for directory in directories))
+        for name in self.cluster.coordinators + self.cluster.workers:
+            self._corrupt_blobs(name, blob_names)
+
+    def _corrupt_blobs(self, name: str, blob_names: set[str]) -> None:
+        self._kill_processes([name])
+        paths = [path for path in list_blobs(self.cluster.get_data_directory(name)).values() if path.name in blob_names]
+        for path in paths:
+            flip_bit(path)
+        self.cluster.history.append_record("fault", kind="corrupt_histories", targets=[name], blob_count=len(paths))
+        self._restart_processes([name])
+        wait_until(f"{name} to replace or delete its corrupt blobs", lambda: not any(map(is_corrupt, paths)))
+
+    def _stagger_restart(self) -> None:
+        """Kills all processes, and restarts all workers but one late. A stored snapshot must outlast that."""
+        run = next(run for run in self.cluster.get_json("/runs") if run["name"] == RETAINED_RUN_NAME)
+        url, path = self.random.choice(self.cluster.urls), f"/runs/{run['run_id']}/snapshots/{run['final_tick']}"
+        blobs = wait_until(f"the snapshot {path}", lambda: self.cluster.post_json(path)["shards"])
+        early_worker, *late_workers = self.random.sample(self.cluster.workers, len(self.cluster.workers))
+        names = self.cluster.coordinators + self.cluster.workers
+        self._kill_processes(names)
+        self.cluster.history.append_record("fault", kind="staggered_restart", targets=names)
+        self._restart_processes([*self.cluster.coordinators, early_worker])
+        time.sleep(STAGGER_SECONDS)
+        self._restart_processes(late_workers)
+        wait_until(
+            f"the holders of {path}",
+            lambda: not self.cluster.post_json("/blobs/missing", url, {"blobs": blobs})["blobs"],
+        )
+        status = self.cluster.post_json(path, url)
+        self.cluster.history.append_assertion("a staggered restart keeps snapshots", status["shards"] == blobs, path)
 
     def _inject_process_fault(self, names: list[str], kind: str, seconds: float) -> None:
         data_directory, backup_directory = self.cluster.directory / "data", self.cluster.directory / "backup"
@@ -164,9 +194,24 @@ class FaultInjector:
                 self.cluster.history.append_record("fault", kind="bit_flip", targets=[], path=path)
 
     def _kill_model_process(self) -> None:
-        name = self.random.choice(self.cluster.workers)
-        command = ["pgrep", "--parent", str(self.cluster.get_pid(name)), "--full", "JarProcessMain"]
-        for pid in subprocess.run(command, capture_output=True, text=True).stdout.split()[:1]:
+        self._signal_model_process(self.random.choice(self.cluster.workers), signal.SIGKILL, "kill_model_process")
+
+    def _pause_model_process(self, worker: str) -> None:
+        """The process is never continued, so the worker must end it."""
+        if pid := self._signal_model_process(worker, signal.SIGSTOP, "pause_model_process"):
+            try:
+                wait_until(f"{worker} to end its paused process {pid}", lambda: not is_process_running(pid))
+            except TimeoutError:
+                os.kill(pid, signal.SIGKILL)
+                raise
+
+    def _signal_model_process(self, worker: str, signal_number: int, kind: str) -> int | None:
+        """Returns the pid of the process that received the signal, if the worker has one."""
+        command = ["pgrep", "--parent", str(self.cluster.get_pid(worker)), "--full", "JarProcessMain"]
+        if pids := subprocess.run(command, capture_output=True, text=True).stdout.split():
+            pid = int(random.choice(pids))
             with suppress(ProcessLookupError):
-                os.kill(int(pid), signal.SIGKILL)
-                self.cluster.history.append_record("fault", kind="kill_model_process", targets=[name])
+                os.kill(pid, signal_number)
+                self.cluster.history.append_record("fault", kind=kind, targets=[worker])
+                return pid
+        return None

@@ -11,7 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from local_cluster import Record, run_command
-from workload_clients import TERMINAL_STATES, Workload
+from workload_clients import IRREPRODUCIBLE_RUN_NAME, IRREPRODUCIBLE_TICK, TERMINAL_STATES, Workload
+
+TWICE_EXECUTED_RUN_NAMES = ("jar", "verified", IRREPRODUCIBLE_RUN_NAME)
 
 
 class HistoryChecker:
@@ -32,6 +34,7 @@ class HistoryChecker:
         self.deletion_end_times: dict[int, float] = {}
         self.final_statuses: dict[int, tuple[float, str, int]] = {}
         self.run_ids: dict[str, int] = {}
+        self.irreproducible_run_ids: set[int] = set()
 
     def check_history(self, reference_launchers: list[Path]) -> Record:
         for request in self.records["request"]:
@@ -49,6 +52,8 @@ class HistoryChecker:
                 if index == 0 or result["workload"]["is_supported_by_release"]
             ]
             self._check_results(results, launcher, self.directory / f"reference-{index}")
+        for assertion in self.records["assertion"]:
+            self._check_condition(assertion["rule"], assertion["holds"], assertion["evidence"])
         for error in self.records["error"]:
             self._check_condition("no timeout, failed command or process exit", False, error["message"])
         return {
@@ -91,6 +96,8 @@ class HistoryChecker:
                 self._check_status(request, run)
         elif match := re.fullmatch(r"/runs/(\d+)/ticks\?from=(\d+)&to=(\d+)", request["path"]):
             self._check_ticks(request, *map(int, match.groups()))
+        elif match := re.fullmatch(r"/runs/(\d+)/snapshots/(\d+)", request["path"]):
+            self._check_served_tick(*map(int, match.groups()))
         elif request["path"].endswith("/events"):
             self.event_counts.update(event["type"] for event in request["body"])
         elif "committed_tick" in request["body"]:
@@ -101,9 +108,17 @@ class HistoryChecker:
         evidence = (request["time"], request["url"], run_id, state, tick, run["reason"])
         minimum_tick = self._get_committed_tick(run_id, request["start_time"])
         self._check_condition("P4: the committed tick never decreases", tick >= minimum_tick, evidence)
-        self._check_condition(
-            "no run fails or is suspect", state != "FAILED" and run["first_suspect_tick"] < 0, evidence
-        )
+        self._check_condition("no tick is suspect", run["first_suspect_tick"] < 0, evidence)
+        if run["name"] == IRREPRODUCIBLE_RUN_NAME:
+            self.irreproducible_run_ids.add(run_id)
+            self._check_served_tick(run_id, tick)
+            if state in TERMINAL_STATES:
+                names_tick = state == "FAILED" and f"tick {IRREPRODUCIBLE_TICK}" in run["reason"]
+                self._check_condition("an irreproducible jar fails, and names the tick", names_tick, evidence)
+        else:
+            self._check_condition("no other run fails", state != "FAILED", evidence)
+        verified_tick = tick if run["name"] in TWICE_EXECUTED_RUN_NAMES else -1
+        self._check_condition("verified_tick follows `verify`", run["verified_tick"] == verified_tick, evidence)
         first_run_id = self.run_ids.setdefault(run["request_id"], run_id)
         self._check_condition("one run per request id", first_run_id == run_id, evidence)
         if state == "PAUSED":
@@ -124,6 +139,10 @@ class HistoryChecker:
         self.creation_times.setdefault(run_id, request["time"])
         self._record_commit(run_id, request["time"], tick)
 
+    def _check_served_tick(self, run_id: int, tick: int) -> None:
+        if run_id in self.irreproducible_run_ids:
+            self._check_condition("no irreproducible tick is served", tick < IRREPRODUCIBLE_TICK, (run_id, tick))
+
     def _check_ticks(self, request: Record, run_id: int, first_tick: int, last_tick: int) -> None:
         rows = request["body"]
         minimum_tick = min(last_tick, self._get_committed_tick(run_id, request["start_time"]))
@@ -137,6 +156,7 @@ class HistoryChecker:
                 is_equal = row["signals_applied"] == rows[index - 1]["signals_sent"]
                 self._check_condition("P2: signals sent in T are applied in T+1", is_equal, (run_id, row))
         if rows:
+            self._check_served_tick(run_id, rows[-1]["tick"])
             self._record_commit(run_id, request["time"], rows[-1]["tick"])
 
     def _check_results(self, results: list[Record], launcher: Path, reference_directory: Path) -> None:
@@ -153,6 +173,8 @@ class HistoryChecker:
             expected_directory = reference_directory / result["workload"]["name"]
             actual_directory = self.directory / "results" / str(result["run_id"])
             tables = [path for path in expected_directory.glob("*.csv") if not path.name.startswith("state-")]
+            if result["run_id"] in self.irreproducible_run_ids:
+                tables = []  # Only its ticks were read.
             for name in {path.name for path in [*tables, *actual_directory.glob("*.csv")]}:
                 actual, expected = actual_directory / name, expected_directory / name
                 is_equal = actual.exists() and expected.exists() and filecmp.cmp(actual, expected, shallow=False)

@@ -42,6 +42,14 @@ def run_command(launcher: Path, *arguments: object) -> str:
     return result.stdout.strip()
 
 
+def is_process_running(pid: int) -> bool:
+    """A JVM that has exited, but has not been reaped, has one task."""
+    try:
+        return len(list(Path(f"/proc/{pid}/task").iterdir())) > 1
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
 class History:
     """An append-only JSON Lines file. `time` is on the monotonic clock."""
 
@@ -54,6 +62,10 @@ class History:
             self._file.write(json.dumps({"type": record_type, "time": time.monotonic(), **fields}) + "\n")
             if record_type != "request":
                 print(time.strftime("%H:%M:%S"), record_type, fields, flush=True)
+
+    def append_assertion(self, rule: str, holds: bool, evidence: object) -> None:
+        """Records the outcome of a rule that can be evaluated only while the cluster is running."""
+        self.append_record("assertion", rule=rule, holds=holds, evidence=evidence)
 
 
 class LocalCluster:
@@ -76,10 +88,10 @@ class LocalCluster:
         return next(int(process["pid"]) for process in self._read_description()["processes"] if process["name"] == name)
 
     def is_running(self, name: str) -> bool:
-        try:
-            return len(list(Path(f"/proc/{self.get_pid(name)}/task").iterdir())) > 1
-        except (FileNotFoundError, ProcessLookupError):
-            return False
+        return is_process_running(self.get_pid(name))
+
+    def get_data_directory(self, name: str) -> Path:
+        return self.directory / "data" / name
 
     def read_log(self, name: str) -> str:
         return (self.directory / "logs" / f"{name}.log").read_text(errors="replace")
@@ -98,12 +110,12 @@ class LocalCluster:
             self.launcher, *arguments, "--cluster", cluster_file, "--retry-timeout", RECOVERY_TIMEOUT_SECONDS
         )
 
-    def send_request(self, method: str, path: str, url: str | None = None) -> tuple[int, Any]:
+    def send_request(self, method: str, path: str, url: str | None = None, content: object = None) -> tuple[int, Any]:
         """Sends one request without a retry. Status 0 means that no response arrived."""
         url = url or random.choice(self.urls)
         request = urllib.request.Request(
             url + ("" if path.startswith("/health") else "/api/v1") + path,
-            data=b"" if method == "POST" else None,
+            data=None if method != "POST" else b"" if content is None else json.dumps(content).encode(),
             method=method,
             headers={"Authorization": f"Bearer {self._token}"},
         )
@@ -121,11 +133,17 @@ class LocalCluster:
         return status, body
 
     def get_json(self, path: str) -> Any:
+        return self._repeat_request("GET", path, None, None)
+
+    def post_json(self, path: str, url: str | None = None, content: object = None) -> Any:
+        return self._repeat_request("POST", path, url, content)
+
+    def _repeat_request(self, method: str, path: str, url: str | None, content: object) -> Any:
         def try_request() -> list[Any]:
-            status, body = self.send_request("GET", path)
+            status, body = self.send_request(method, path, url, content)
             return [body] if status == 200 else []
 
-        return wait_until(f"GET {path}", try_request)[0]
+        return wait_until(f"{method} {path}", try_request)[0]
 
     def change_run(self, method: str, path: str) -> None:
         """Repeats a change with a new `sequence` until it is confirmed."""

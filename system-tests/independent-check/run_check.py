@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import subprocess
 import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -12,7 +13,7 @@ from pathlib import Path
 from fault_injector import FaultInjector
 from history_checker import HistoryChecker
 from local_cluster import History, LocalCluster, run_command, wait_until
-from workload_clients import Workload, WorkloadClients
+from workload_clients import IRREPRODUCIBLE_RUN_NAME, IRREPRODUCIBLE_TICK, RETAINED_RUN_NAME, Workload, WorkloadClients
 
 ROOT_DIRECTORY = Path(__file__).resolve().parents[2]
 EXAMPLES_DIRECTORY = ROOT_DIRECTORY / "examples"
@@ -30,6 +31,21 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration", type=float, default=600, help="seconds of fault injection")
     parser.add_argument("--seed", type=int, default=1, help="selects the graphs, scenario seeds and process faults")
     return parser.parse_args()
+
+
+def write_irreproducible_scenario(arguments: argparse.Namespace) -> Path:
+    """Compiles StaticCounterModel with the launcher's JDK and API."""
+    script = """
+        source "$1/bin/find-jdk.sh"
+        "$JAVA_HOME/bin/javac" -proc:none -cp "$1/cli/target/lib/*:$1/lib/*" -d classes "$2"
+        "$JAVA_HOME/bin/jar" --create --file static-counter.jar -C classes .
+    """
+    source_file = Path(__file__).resolve().with_name("StaticCounterModel.java")
+    command = ["bash", "-ec", script, "bash", str(arguments.launcher.resolve().parents[1]), str(source_file)]
+    subprocess.run(command, cwd=arguments.directory, check=True)
+    scenario_file: Path = arguments.directory / "static-counter.toml"
+    scenario_file.write_text('[model]\njar = "static-counter.jar"\nclass = "StaticCounterModel"\n')
+    return scenario_file
 
 
 def create_client_tasks(arguments: argparse.Namespace, clients: WorkloadClients) -> list[Callable[[], None]]:
@@ -53,7 +69,13 @@ def create_client_tasks(arguments: argparse.Namespace, clients: WorkloadClients)
     verified = create_workload("verified", audit_file, weighted_graph, 300, "verify=all", "model.history_words=3")
     heavy = create_workload("heavy", audit_file, graph, 100, "model.history_words=300")
     covid = create_workload("covid", EXAMPLES_DIRECTORY / "covid.toml", weighted_graph, 400)
+    retained = create_workload(RETAINED_RUN_NAME, EXAMPLES_DIRECTORY / "endemic.toml", weighted_graph, 500)
+    tick_override = f"model.irreproducible_tick={IRREPRODUCIBLE_TICK}"
+    scenario_file = write_irreproducible_scenario(arguments)
+    irreproducible = create_workload(IRREPRODUCIBLE_RUN_NAME, scenario_file, graph, 300, tick_override)
     return [
+        partial(clients.retain_run, retained),
+        partial(clients.repeat_irreproducible_runs, irreproducible),
         partial(clients.repeat_runs, replace(covid, is_supported_by_release=False), "normal", 10),
         partial(clients.execute_long_run, audit),
         partial(clients.execute_long_run, endemic),

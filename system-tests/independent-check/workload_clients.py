@@ -10,6 +10,9 @@ from pathlib import Path
 from local_cluster import COMMAND_TIMEOUT_SECONDS, LocalCluster, Record, wait_until
 
 TERMINAL_STATES = ("COMPLETED", "FAILED", "CANCELLED")
+RETAINED_RUN_NAME = "retained"
+IRREPRODUCIBLE_RUN_NAME = "irreproducible"
+IRREPRODUCIBLE_TICK = 150
 
 
 @dataclass(frozen=True)
@@ -54,7 +57,28 @@ class WorkloadClients:
         self.faults_ended.wait()
         self._wait_for_tick(run_id, self._get_status(run_id)["committed_tick"] + 10)
         self.cluster.change_run("POST", f"/runs/{run_id}/cancel")
-        self._download_results(run_id, replace(workload, tick_count=self._get_status(run_id)["committed_tick"]), [])
+        last_tick = self._get_status(run_id)["committed_tick"]
+        self._check_backup(run_id, last_tick - 1)
+        self._download_results(run_id, replace(workload, tick_count=last_tick), [last_tick - 1])
+
+    def retain_run(self, workload: Workload) -> None:
+        """Completes a run early, and reads its results only after all faults."""
+        run_id = self._submit_run(workload, "high")
+        self.faults_ended.wait()
+        self._finish_run(run_id, workload)
+
+    def repeat_irreproducible_runs(self, workload: Workload) -> None:
+        """Each run must fail, and serve only ticks that equal the reference."""
+        while not self.faults_ended.wait(20):
+            run_id = self._submit_run(workload, "normal")
+            self._wait_for_tick(run_id, workload.tick_count + 1)
+            self.cluster.get_json(f"/runs/{run_id}/ticks?from=0&to={workload.tick_count}")
+            self.cluster.send_request("POST", f"/runs/{run_id}/snapshots/{IRREPRODUCIBLE_TICK}")
+            reproducible_part = replace(workload, tick_count=IRREPRODUCIBLE_TICK - 1)
+            self.cluster.history.append_record(
+                "results", run_id=run_id, workload=asdict(reproducible_part), export_ticks=[]
+            )
+            self.cluster.change_run("DELETE", f"/runs/{run_id}")
 
     def repeat_runs(self, workload: Workload, priority: str = "normal", interval_seconds: float = 1) -> None:
         while not self.faults_ended.wait(interval_seconds):
@@ -96,6 +120,17 @@ class WorkloadClients:
         time.sleep(2)
         self.cluster.history.append_record("user_pause", run_id=run_id, start_time=start_time)
         self.cluster.change_run("POST", f"/runs/{run_id}/resume")
+
+    def _check_backup(self, run_id: int, tick: int) -> None:
+        """The recomputation of a late `tick` of a long run must start from a backup, and not from tick 0."""
+
+        def find_recomputed_tick() -> list[int]:
+            recomputed_tick = self.cluster.post_json(f"/runs/{run_id}/snapshots/{tick}")["recomputed_tick"]
+            return [recomputed_tick] if recomputed_tick >= 0 else []
+
+        first_tick = wait_until(f"the recomputation of run {run_id}", find_recomputed_tick)[0]
+        rule = "a recomputation starts from a backup"
+        self.cluster.history.append_assertion(rule, first_tick > tick // 2, (run_id, first_tick, tick))
 
     def _finish_run(self, run_id: int, workload: Workload) -> None:
         self._wait_for_tick(run_id, workload.tick_count + 1)
