@@ -25,6 +25,7 @@ can hold for that. Snapshots would not have helped, since only workers stored th
 | Every 5 s of execution, plus 4 s per MiB | The plan was 10 s, but a run made 500 ticks per second at times, and restarted workers at first only 45. A state of 200 MiB has its first backup after 13 minutes |
 | Execution time comes from the committed timings | The check starts a new epoch every few seconds, which would reset a timer |
 | The barrier waits for the capture, not for the copies, and has a timeout | A backup must never stop a run |
+| Eviction may drop those of a cancelled run | It has no final snapshot that would replace them. At first they stayed, and a waiting run could not get their disk |
 | A new one only once coordinators have the last | Two are kept. Otherwise a slow coordinator would be left with neither |
 
 ## Results

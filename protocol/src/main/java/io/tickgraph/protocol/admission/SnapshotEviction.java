@@ -4,13 +4,15 @@ import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.storage.BlobRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Under disk pressure, drops the final snapshots of finished runs that are cheap to recompute, the oldest first. */
+/** Under disk pressure, drops the final snapshots and backups of ended runs that are cheap to recompute, oldest first. */
 record SnapshotEviction(ClusterState state, ClusterCapacity capacity, RunTimers timers) {
     /** Smaller snapshots are dropped only for a run that is already stalled. */
     private static final long MIN_SNAPSHOT_BYTES = 16L << 20;
@@ -33,7 +35,7 @@ record SnapshotEviction(ClusterState state, ClusterCapacity capacity, RunTimers 
         long freeBytes =
                 capacity.machines.stream().mapToLong(Machine::freeDiskBytes).sum();
         List<Candidate> candidates = state.runs().stream()
-                .flatMap(run -> findCandidate(run, stalledRuns.isEmpty() ? MIN_SNAPSHOT_BYTES : 0).stream())
+                .flatMap(run -> streamCandidates(run, stalledRuns.isEmpty() ? MIN_SNAPSHOT_BYTES : 0))
                 .toList();
         long evictableBytes =
                 candidates.stream().mapToLong(Candidate::freedBytes).sum();
@@ -74,17 +76,24 @@ record SnapshotEviction(ClusterState state, ClusterCapacity capacity, RunTimers 
                         .sum();
     }
 
-    private Optional<Candidate> findCandidate(RunRecord run, long minSizeBytes) {
-        Archive.Snapshot snapshot =
-                run.archive().findSnapshot(run.getSpec().finalTick()).orElse(null);
-        if (snapshot == null || timers.retainsSnapshots(run)) {
-            return Optional.empty();
-        }
-        long sizeBytes =
-                snapshot.shards().stream().mapToLong(BlobRef::sizeBytes).sum();
-        return sizeBytes >= minSizeBytes && state.isSettled(run) && Preemption.isCheapToRecompute(run)
-                ? Optional.of(new Candidate(
-                        new Command.DropSnapshot(run.id(), snapshot.getTick()), sizeBytes * capacity.getCopyCount(run)))
-                : Optional.empty();
+    private Stream<Candidate> streamCandidates(RunRecord run, long minSizeBytes) {
+        RunSpec spec = run.getSpec();
+        List<Candidate> candidates = run.archive().snapshots().stream()
+                .filter(snapshot -> snapshot.getTick() == spec.finalTick()
+                        || (snapshot.isBackup() && snapshot.getTick() != spec.getForkTick()))
+                .filter(snapshot -> sumSizeBytes(snapshot) >= minSizeBytes)
+                .map(snapshot -> new Candidate(
+                        new Command.DropSnapshot(run.id(), snapshot.getTick()),
+                        sumSizeBytes(snapshot) * capacity.getCopyCount(run)))
+                .toList();
+        boolean isEvictable = !candidates.isEmpty()
+                && !timers.retainsSnapshots(run)
+                && state.isSettled(run)
+                && Preemption.isCheapToRecompute(run);
+        return isEvictable ? candidates.stream() : Stream.empty();
+    }
+
+    private static long sumSizeBytes(Archive.Snapshot snapshot) {
+        return snapshot.shards().stream().mapToLong(BlobRef::sizeBytes).sum();
     }
 }

@@ -311,6 +311,31 @@ class AdmissionTest {
     }
 
     @Test
+    void dropsBackupOfACancelledRunForAWaitingRun() {
+        long cancelledId = submitRun("", Priority.NORMAL, 1, 1);
+        scheduleRuns();
+        for (int firstTick : new int[] {0, 4}) {
+            var commit = (RunChange.Commit) StateFixture.createCommit(firstTick, firstTick + 3);
+            var blobs = List.of(new BlobRef(String.valueOf(firstTick).repeat(64), 450 * MIB));
+            var backup = new Archive.Snapshot(commit.frontier(), blobs, true);
+            fixture.updateRun(cancelledId, commit, new RunChange.AddSnapshot(backup));
+        }
+        otherDiskBytes += 900 * MIB;
+        submitRun(1);
+        scheduleRuns();
+        submitRun("", Priority.NORMAL, 1, 200);
+        resolveOvercommitAfter(20);
+        assertEquals(2, countSnapshots(), "A live run keeps its backups");
+
+        fixture.applyCommand(new Command.CancelRun(cancelledId));
+        fixture.updateRun(cancelledId, new RunChange.Retire());
+        resolveOvercommitAfter(20);
+        assertEquals(1, countSnapshots(), "The older backup frees enough");
+        assertEquals(
+                7, fixture.getRun(cancelledId).archive().snapshots().getFirst().getTick());
+    }
+
+    @Test
     void keepsSnapshotsThatThisReleaseMayNotReproduce() {
         finishRun(300, new RunChange.ReportFault(5, "A replay differs"));
         scenarioVersion = ScenarioHistory.CURRENT_VERSION - 1;
