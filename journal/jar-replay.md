@@ -50,6 +50,10 @@ The first version failed the run at every unconfirmed fault. One of 700 simulate
 the barrier as inexact delivery before the primary had verified its state. Only a replay's mismatch is between two verified
 executions, so only it is final. A primary's model exception keeps its second attempt, since a corrupt neighbour can cause it.
 
+The executor that [verifies a blocked primary](blocked-tasks.md) is an exception, which was found only after both had been merged. It replays
+records that the primary has not verified, so one bit flip before a long tick failed a reproducible jar. A difference is now final only for a
+record in the log. `BlockedTickTest` reproduced the failure.
+
 ## Cost
 
 `EdgeDrawModel` on 3 million people in 16 shards (583 MB of executors), alternating, with seeds 1 to 3. The digests of each pair
@@ -71,4 +75,8 @@ The mean commit lag of the first pair of replayed runs was 0.4 s with second exe
 
 - The terms of setup rounds are computed once. A sample's predicate and a selection's classifier are called again in the ticks,
   which are replayed, but a difference that shows only in a term is missed.
-- Static state on a worker with one shard and no standby is the same in both JVMs. Only the sampled audits can find it.
+- Static state is the same in two JVMs that each hold only that shard: on a worker with one shard and no standby, or with a standby on an
+  otherwise idle machine. Only the sampled audits can find it.
+
+Neither was closed in the review that followed. A second term needs the second executor at the barrier's tick before every setup round, which a
+rebuilt primary does not have. Static state in a single shard shows only under another order of its vertices, which the engine does not offer.

@@ -2,15 +2,16 @@ package io.tickgraph.simulation;
 
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.protocol.state.RunState;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Models that do not return from one tick. */
 class BlockedTickTest {
@@ -58,10 +59,23 @@ class BlockedTickTest {
         }
     }
 
-    /** The cluster's checker compares every committed tick with the reference. */
-    @Test
-    void commitsNoMiscountedTickThatBlockedExecutorCannotVerify() {
-        try (var run = new ScriptedRun(1, DENSE_VARIANT, 1)) {
+    /**
+     * The cluster's checker compares every committed tick with the reference. After some ticks the executor's turn to verify
+     * its state precedes the blocked task, so several are tried.
+     */
+    @ParameterizedTest(name = "replaysAll={0}")
+    @ValueSource(booleans = {false, true})
+    void commitsNoMiscountedTickThatBlockedExecutorCannotVerify(boolean replaysAll) {
+        Workload workload = Workload.getVariant(DENSE_VARIANT, replaysAll);
+        long secondExecutionCount = LongStream.rangeClosed(1, 8)
+                .filter(seed -> miscountBeforeBlockedTick(seed, workload))
+                .count();
+        assertTrue(secondExecutionCount > 0, "No seed needed a second execution to find the wrong count");
+    }
+
+    /** Returns whether only a second execution could find the wrong count. The run must complete either way. */
+    private static boolean miscountBeforeBlockedTick(long seed, Workload workload) {
+        try (var run = new ScriptedRun(seed, workload, 1, SimulatedCluster.AMPLE_MEMORY_BYTES)) {
             TrackingEngine engine = run.cluster.engine;
             run.runUntilTick(10);
             engine.miscountingShard = 0;
@@ -69,15 +83,15 @@ class BlockedTickTest {
             int wrongTick = engine.miscountedTick;
             blockTick(run, wrongTick + 1, true);
 
-            run.runUntil(
-                    "the mismatch of the second execution",
-                    () -> run.world.pathCounts.containsKey("event: CORRUPTION"));
+            run.runUntil("a corruption event", () -> run.world.pathCounts.containsKey("event: CORRUPTION"));
             run.runFor(30 * SECOND_NANOS);
-            assertFalse(engine.hasDetectedMiscount);
-            assertTrue(run.getRun(1).getCommittedTick() < wrongTick);
+            boolean isUnverified = !engine.hasDetectedMiscount;
+            assertTrue(!isUnverified || run.getRun(1).getCommittedTick() < wrongTick);
 
             unblockTasks(run);
             run.finishRuns();
+            assertEquals(RunState.COMPLETED, run.getRun(1).lifecycle().getState());
+            return isUnverified;
         }
     }
 

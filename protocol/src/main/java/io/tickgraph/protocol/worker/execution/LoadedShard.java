@@ -173,8 +173,12 @@ public final class LoadedShard implements AutoCloseable {
         busyNanosSinceCheckpoint += lastTickNanos;
     }
 
+    List<LogRecord> getUnverifiedRecords() {
+        return List.copyOf(unverifiedRecords);
+    }
+
     List<LogRecord> takeVerifiedRecords() {
-        List<LogRecord> records = List.copyOf(unverifiedRecords);
+        List<LogRecord> records = getUnverifiedRecords();
         unverifiedRecords.clear();
         verifiedPosition = position;
         return records;

@@ -6,7 +6,6 @@ import io.tickgraph.protocol.worker.heap.SignalHeap;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -29,9 +28,6 @@ final class PrimaryTasks {
     private final RunDescription run;
     private final SignalHeap heap;
     private final ShardLoader loader;
-
-    /** The records of the executor that are not in the log. */
-    private final List<LogRecord> unloggedRecords = new ArrayList<>();
 
     /** The executor verifies its state when it is idle, and at the latest after this tick. */
     private int verificationDeadlineTick = NO_DEADLINE;
@@ -111,10 +107,6 @@ final class PrimaryTasks {
                         verificationDeadlineTick = ready.tick();
                     }
                     if (slot.findLoaded() != null) {
-                        if (!loaded.hasUnverifiedRecords()) {
-                            unloggedRecords.clear();
-                        }
-                        unloggedRecords.add(executed.record());
                         loaded.addTick(executed, false);
                         faults.recordExecutedTick(ready.tick());
                         ticks.handleOutbox(shard, ready.tick());
@@ -147,7 +139,6 @@ final class PrimaryTasks {
                 Executors.callable(loaded.executor::verifyState),
                 _ -> {
                     verificationDeadlineTick = NO_DEADLINE;
-                    unloggedRecords.clear();
                     loaded.takeVerifiedRecords().forEach(this::appendRecord);
                     verifications.handleVerified(shard);
                 },
@@ -164,7 +155,7 @@ final class PrimaryTasks {
             return false;
         }
         LogPosition logged = store.getReplica(shard).getLastPosition();
-        List<LogRecord> records = unloggedRecords.stream()
+        List<LogRecord> records = loaded.getUnverifiedRecords().stream()
                 .dropWhile(record -> !record.decodeHeader().previous().equals(logged))
                 .toList();
         return !records.isEmpty()

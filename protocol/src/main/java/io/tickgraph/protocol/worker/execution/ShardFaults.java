@@ -79,14 +79,17 @@ final class ShardFaults {
 
     /**
      * Allows one more replay from the files, because the error may be this executor's and not the record's. A run that
-     * replays all ticks gets none, because an irreproducible jar could pass it by chance.
+     * replays all ticks gets none for a logged record, because an irreproducible jar could pass it by chance. A record
+     * that is not in the log yet is unverified, and may differ because of a bit flip in the blocked primary.
      */
     void handleMismatch(int tick, String cause) {
-        if (replaysAll || (mismatch != null && mismatch.tick() == tick)) {
+        boolean isIrreproducible =
+                replaysAll && tick <= store.getReplica(shard).getLastPosition().tick();
+        if (isIrreproducible || (mismatch != null && mismatch.tick() == tick)) {
             setFault(
                     tick,
                     cause + "; the model is not deterministic, or a worker's memory is faulty",
-                    replaysAll ? Report.Fault.Kind.IRREPRODUCIBLE : Report.Fault.Kind.UNCONFIRMED);
+                    isIrreproducible ? Report.Fault.Kind.IRREPRODUCIBLE : Report.Fault.Kind.UNCONFIRMED);
         } else {
             coordinator.reportCorruption(shard, tick, cause + "; it is replayed again");
         }
