@@ -95,7 +95,9 @@ final class PlacementPublisher {
         long nowNanos = environment.getNanos();
         int confirmedVersion = worker.getPlacementVersion();
         Delivery delivery = deliveries.getOrDefault(worker.getIdentity(), new Delivery(0, 0, nowNanos));
-        boolean hasProgressed = confirmedVersion != delivery.confirmedVersion() || confirmedVersion == order.version();
+        // The timeout of a change starts when it is sent, not at the previous plan.
+        int awaitedVersion = isAvailable ? delivery.sentVersion() : order.version();
+        boolean hasProgressed = confirmedVersion != delivery.confirmedVersion() || confirmedVersion == awaitedVersion;
         long progressNanos = hasProgressed ? nowNanos : delivery.progressNanos();
         boolean isOverdue = worker.getStatusNanos() - progressNanos
                 >= environment.getSettings().run().resendIntervalNanos();
