@@ -7,7 +7,6 @@ import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.transfer.TransferScheduler;
-import io.tickgraph.protocol.worker.common.DeferredSends;
 import io.tickgraph.protocol.worker.common.LocalPlacement;
 import io.tickgraph.protocol.worker.common.PeerMonitor;
 import io.tickgraph.protocol.worker.common.RunDescription;
@@ -55,7 +54,6 @@ final class WorkerRun implements ReplicaStore.Listener {
     private final SignalHeap heap;
     private final ShardLoader loader;
     private final PeerMonitor peers;
-    private final DeferredSends deferredSends;
     private final TickExchange exchange;
     private final TickTasks tickTasks;
     private final LogSender logSender;
@@ -99,7 +97,6 @@ final class WorkerRun implements ReplicaStore.Listener {
         ShardLoader replayLoader = createLoader.apply(MemoryBudget.Use.LOCAL_REPLAY);
         tickTasks = new TickTasks(scope);
         peers = new PeerMonitor(scope);
-        deferredSends = new DeferredSends(scope);
         exchange = new TickExchange(
                 scope,
                 run,
@@ -110,14 +107,14 @@ final class WorkerRun implements ReplicaStore.Listener {
                 this::findLoaded,
                 this::advanceRunner,
                 this::startBackgroundWork);
-        logSender = new LogSender(scope, run, session, store, transfers, deferredSends);
+        logSender = new LogSender(scope, run, session, store, transfers);
         logFollower = new LogFollower(scope, run, session, store, peers);
         verifications = new VerificationQueue(
                 scope,
                 shard -> getRunner(shard).requestVerification(),
                 logSender::hasSubscribedSuccessor,
                 logSender::sendPendingRecords);
-        checkpointServer = new CheckpointServer(scope, run, store, transfers, deferredSends);
+        checkpointServer = new CheckpointServer(scope, run, store, transfers);
         checkpointDownloader = new CheckpointDownloader(scope, run, session, store, transfers, this::getExecutorTick);
         checkpointWriter = new CheckpointWriter(
                 scope, run, session, store, transfers, this::getRunner, checkpointServer::isBeingDownloaded);
@@ -328,7 +325,7 @@ final class WorkerRun implements ReplicaStore.Listener {
     }
 
     private void startBackgroundWork() {
-        deferredSends.flushSends();
+        logSender.sendDeferredRecords();
         verifications.handleTickEnd();
     }
 

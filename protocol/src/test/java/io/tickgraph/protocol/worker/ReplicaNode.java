@@ -11,7 +11,6 @@ import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.Progress;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.transfer.TransferScheduler;
-import io.tickgraph.protocol.worker.common.DeferredSends;
 import io.tickgraph.protocol.worker.common.OpenResources;
 import io.tickgraph.protocol.worker.common.PeerMonitor;
 import io.tickgraph.protocol.worker.common.RunDescription;
@@ -74,10 +73,9 @@ final class ReplicaNode implements ReplicaStore.Listener, AutoCloseable {
         var transfers = new TransferScheduler(1L << 30, environment::getNanos);
         store = new ReplicaStore(environment, session, new ReplicaRecovery(run, directory).readDirectory(), this);
         replica = store.getReplica(SHARD);
-        var deferredSends = new DeferredSends(environment);
-        sender = new LogSender(environment, run, session, store, transfers, deferredSends);
+        sender = new LogSender(environment, run, session, store, transfers);
         follower = new LogFollower(environment, run, session, store, new PeerMonitor(environment));
-        server = new CheckpointServer(environment, run, store, transfers, deferredSends);
+        server = new CheckpointServer(environment, run, store, transfers);
         downloader = new CheckpointDownloader(environment, run, session, store, transfers, _ -> -1);
     }
 

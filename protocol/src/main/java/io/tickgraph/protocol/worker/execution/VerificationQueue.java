@@ -7,8 +7,8 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
 /**
- * Has each primary verify its state once per interval, which releases its log records. The primaries take turns, so that
- * every tick carries an equal share of that work and traffic. See journal/background-traffic.md.
+ * Has each primary verify its state once per interval, which releases its log records. All do so in the same tick, so that
+ * their records for one follower form one message. See journal/background-traffic.md.
  */
 public final class VerificationQueue {
     private final Environment environment;
@@ -21,7 +21,7 @@ public final class VerificationQueue {
     private final LinkedHashSet<Integer> waitingShards = new LinkedHashSet<>();
 
     private final BitSet urgentShards = new BitSet();
-    private double dueCount;
+    private long lastRoundNanos;
     private long lastTickNanos;
     private boolean isTimerSet;
 
@@ -36,19 +36,19 @@ public final class VerificationQueue {
         this.sendRecords = sendRecords;
         intervalNanos = environment.getSettings().worker().verificationIntervalNanos();
         lastTickNanos = environment.getNanos();
+        lastRoundNanos = lastTickNanos;
     }
 
-    /** Requests this tick's share of the verifications. */
+    /** Starts a round if this tick's end is the nearest to the end of the interval. */
     public void handleTickEnd() {
         long elapsedNanos = environment.getNanos() - lastTickNanos;
         lastTickNanos += elapsedNanos;
-        dueCount += waitingShards.size() * Math.min(1, (double) elapsedNanos / intervalNanos);
-        for (; dueCount >= 1 && !waitingShards.isEmpty(); dueCount--) {
-            requestVerification.accept(waitingShards.removeFirst());
+        if (lastTickNanos - lastRoundNanos >= intervalNanos - elapsedNanos / 2) {
+            startRound();
         }
     }
 
-    /** Returns whether {@code shard}, which has executed a tick, should verify it without waiting for its turn. */
+    /** Returns whether {@code shard}, which has executed a tick, should verify it without waiting for a round. */
     boolean addShard(int shard, boolean isUrgent) {
         if (isUrgent || hasWaitingFollower.test(shard)) {
             urgentShards.set(shard);
@@ -67,14 +67,21 @@ public final class VerificationQueue {
         }
     }
 
-    /** The timer serves the shards whose turn does not come, because ticks have stopped. */
+    private void startRound() {
+        lastRoundNanos = environment.getNanos();
+        while (!waitingShards.isEmpty()) {
+            requestVerification.accept(waitingShards.removeFirst());
+        }
+    }
+
+    /** The timer starts a round when ticks have stopped. */
     private void setTimer() {
         if (!isTimerSet && !waitingShards.isEmpty()) {
             isTimerSet = true;
             environment.schedule(intervalNanos / 2, () -> {
                 isTimerSet = false;
-                while (!waitingShards.isEmpty() && environment.getNanos() - lastTickNanos >= intervalNanos / 2) {
-                    requestVerification.accept(waitingShards.removeFirst());
+                if (environment.getNanos() - lastTickNanos >= intervalNanos / 2) {
+                    startRound();
                 }
                 setTimer();
             });

@@ -3,7 +3,6 @@ package io.tickgraph.protocol.worker.replication;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.PeerMessage;
 import io.tickgraph.protocol.transfer.TransferScheduler;
-import io.tickgraph.protocol.worker.common.DeferredSends;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.replica.Replica;
 import io.tickgraph.protocol.worker.replica.ReplicaRecovery;
@@ -24,27 +23,18 @@ public final class CheckpointServer {
 
     private static final int LEASE_INTERVALS = 30;
 
-    /** A log that is longer just after a checkpoint needs the followers to truncate theirs at full speed. */
-    private static final double MAX_DEFERRING_LOG_FRACTION = 0.5;
-
     private final Environment environment;
     private final RunDescription run;
     private final ReplicaStore store;
-    private final DeferredSends deferredSends;
     private final Map<Integer, Map<String, Long>> leaseExpiryNanos = new HashMap<>();
     private final Map<Integer, Map<String, LogPosition>> completedDownloads = new HashMap<>();
     private final BitSet verifyingShards = new BitSet();
 
     public CheckpointServer(
-            Environment environment,
-            RunDescription run,
-            ReplicaStore store,
-            TransferScheduler transfers,
-            DeferredSends deferredSends) {
+            Environment environment, RunDescription run, ReplicaStore store, TransferScheduler transfers) {
         this.environment = environment;
         this.run = run;
         this.store = store;
-        this.deferredSends = deferredSends;
         long delayNanos = 0;
         for (int shard = 0; shard < run.spec().getShardCount(); shard++) {
             Replica replica = store.getReplica(shard);
@@ -103,16 +93,9 @@ public final class CheckpointServer {
                     checkpoint.readBytes(request.offset(), data);
                     return data;
                 },
-                data -> {
-                    var chunk =
-                            new PeerMessage.Chunk(run.generation(), shard, request.position(), request.offset(), data);
-                    if (replica.getLayout().sizeBytes() <= DeferredSends.MAX_DEFERRED_BYTES
-                            && store.computeLogFraction(shard) < MAX_DEFERRING_LOG_FRACTION) {
-                        deferredSends.deferChunk(data.length, () -> environment.send(address, chunk));
-                    } else {
-                        environment.send(address, chunk);
-                    }
-                },
+                data -> environment.send(
+                        address,
+                        new PeerMessage.Chunk(run.generation(), shard, request.position(), request.offset(), data)),
                 () -> {});
     }
 

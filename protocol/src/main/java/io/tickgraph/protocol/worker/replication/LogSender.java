@@ -9,7 +9,6 @@ import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.transfer.TransferPriority;
 import io.tickgraph.protocol.transfer.TransferScheduler;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
-import io.tickgraph.protocol.worker.common.DeferredSends;
 import io.tickgraph.protocol.worker.common.LocalPlacement;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.replica.PinnedRecords;
@@ -42,12 +41,12 @@ public final class LogSender {
     private final CoordinatorView coordinator;
     private final ReplicaStore store;
     private final TransferScheduler transfers;
-    private final DeferredSends deferredSends;
     private final WorkerTiming timing;
     private final Map<String, LinkedHashMap<Integer, Subscription>> subscriptionsByAddress = new TreeMap<>();
     private OptionalLong sendDeadlineNanos = OptionalLong.empty();
 
-    private boolean hasDeferredSend;
+    /** Present while appended records wait for the end of a tick. */
+    private OptionalLong deferralStartNanos = OptionalLong.empty();
 
     /** The records that are being read from disk, which no send queue counts yet. */
     private long readingBytes;
@@ -75,14 +74,12 @@ public final class LogSender {
             RunDescription run,
             CoordinatorView coordinator,
             ReplicaStore store,
-            TransferScheduler transfers,
-            DeferredSends deferredSends) {
+            TransferScheduler transfers) {
         this.environment = environment;
         this.run = run;
         this.coordinator = coordinator;
         this.store = store;
         this.transfers = transfers;
-        this.deferredSends = deferredSends;
         timing = environment.getSettings().worker();
     }
 
@@ -129,13 +126,24 @@ public final class LogSender {
         }
     }
 
+    /** Defers the record until this worker has passed on the frames of a tick; see journal/background-traffic.md. */
     public void handleAppend(int shard) {
-        if (!hasDeferredSend && coordinator.getPlacement().isSource(shard)) {
-            hasDeferredSend = true;
-            deferredSends.deferRecords(() -> {
-                hasDeferredSend = false;
-                sendPendingRecords();
+        if (deferralStartNanos.isEmpty() && coordinator.getPlacement().isSource(shard)) {
+            var startNanos = OptionalLong.of(environment.getNanos());
+            deferralStartNanos = startNanos;
+            environment.schedule(timing.maxDeferralNanos(), () -> {
+                if (deferralStartNanos.equals(startNanos)) {
+                    sendDeferredRecords();
+                }
             });
+        }
+    }
+
+    /** Called behind the frames of a tick, whose packets the records then share. */
+    public void sendDeferredRecords() {
+        if (deferralStartNanos.isPresent()) {
+            deferralStartNanos = OptionalLong.empty();
+            sendPendingRecords();
         }
     }
 

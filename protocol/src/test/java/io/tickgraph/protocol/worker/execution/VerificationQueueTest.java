@@ -16,12 +16,12 @@ class VerificationQueueTest {
             new VerificationQueue(environment, requestedShards::add, _ -> false, () -> {});
 
     @Test
-    void verifiesOneOfTenShardsInEachTenthOfInterval() {
+    void verifiesAllShardsTogetherOncePerInterval() {
         for (int tick = 0; tick < 30; tick++) {
-            IntStream.range(0, 10).forEach(shard -> assertFalse(queue.addShard(shard, false)));
+            IntStream.range(0, 3).forEach(shard -> assertFalse(queue.addShard(shard, false)));
             environment.runFor(10);
             queue.handleTickEnd();
-            assertEquals(List.of(tick % 10), requestedShards);
+            assertEquals(tick % 10 == 9 ? List.of(0, 1, 2) : List.of(), requestedShards);
             requestedShards.clear();
         }
     }
