@@ -1,17 +1,18 @@
 package io.tickgraph.cli.sweep;
 
-import io.tickgraph.engine.results.CsvWriter;
 import io.tickgraph.engine.results.ManifestFile;
 import io.tickgraph.engine.results.PendingFile;
 import io.tickgraph.engine.results.TableColumn;
 import io.tickgraph.engine.results.TicksWriter;
-import java.io.BufferedReader;
+import io.tickgraph.engine.results.WrittenFile;
+import io.tickgraph.graph.ShardTasks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -19,6 +20,7 @@ import java.util.TreeMap;
 /** Writes {@code sweep-NAME.csv} for each output table: the rows of all runs, after the columns that identify the run. */
 final class MergedTables {
     private static final String FILE_PREFIX = "sweep-";
+    private static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors();
 
     private record Part(String keyFields, Path file, List<TableColumn> columns) {}
 
@@ -30,15 +32,10 @@ final class MergedTables {
     }
 
     void addRun(String keyFields, Path runDirectory) throws IOException {
-        ManifestFile manifest = ManifestFile.readFile(runDirectory.resolve(ManifestFile.FILE_NAME))
-                .orElseThrow();
+        ManifestFile manifest = readManifest(runDirectory);
         for (String name : manifest.getFileNames()) {
             if (name.endsWith(".csv") && !name.equals(TicksWriter.FILE_NAME)) {
                 Path file = runDirectory.resolve(name);
-                if (!manifest.isIntact(file)) {
-                    throw new IOException(
-                            file + " is missing or altered. Delete its directory and repeat the command.");
-                }
                 partsByFileName
                         .computeIfAbsent(FILE_PREFIX + name, _ -> new ArrayList<>())
                         .add(new Part(keyFields, file, manifest.getColumns(name)));
@@ -48,6 +45,7 @@ final class MergedTables {
 
     /** Lists the files in {@code manifest}, and deletes those that only the manifest at {@code manifestPath} has. */
     void writeTables(Path manifestPath, ManifestFile manifest) throws IOException {
+        checkParts();
         Optional<ManifestFile> previous = ManifestFile.readFile(manifestPath);
         for (String name : previous.map(ManifestFile::getFileNames).orElse(Set.of())) {
             Path file = manifestPath.resolveSibling(name);
@@ -57,65 +55,52 @@ final class MergedTables {
                 Files.delete(file);
             }
         }
-        for (var table : partsByFileName.entrySet()) {
-            try (var file = new PendingFile(manifestPath.resolveSibling(table.getKey()))) {
-                manifest.addFile(
-                        table.getKey(), file.getPartialPath(), writeTable(file.getPartialPath(), table.getValue()));
-                file.commitFile();
-            }
+        List<String> names = List.copyOf(partsByFileName.keySet());
+        List<WrittenFile> files = ShardTasks.mapShards(names.size(), THREAD_COUNT, index -> {
+            String name = names.get(index);
+            return writeTable(manifestPath.resolveSibling(name), Objects.requireNonNull(partsByFileName.get(name)));
+        });
+        for (int index = 0; index < names.size(); index++) {
+            manifest.addFile(names.get(index), files.get(index));
         }
     }
 
-    /** Returns the columns. One that a run lacks is empty in its rows. */
-    private List<TableColumn> writeTable(Path file, List<Part> parts) throws IOException {
+    private void checkParts() throws IOException {
+        List<Part> parts =
+                partsByFileName.values().stream().flatMap(List::stream).toList();
+        ShardTasks.mapShards(parts.size(), THREAD_COUNT, index -> {
+            Path file = parts.get(index).file;
+            if (!readManifest(file.resolveSibling("")).isIntact(file)) {
+                throw new IOException(file + " is missing or altered. Delete its directory and repeat the command.");
+            }
+            return file;
+        });
+    }
+
+    private static ManifestFile readManifest(Path runDirectory) throws IOException {
+        return ManifestFile.readFile(runDirectory.resolve(ManifestFile.FILE_NAME))
+                .orElseThrow();
+    }
+
+    /** A column that a run lacks is empty in its rows. */
+    private WrittenFile writeTable(Path path, List<Part> parts) throws IOException {
         List<TableColumn> valueColumns =
                 parts.stream().flatMap(part -> part.columns.stream()).distinct().toList();
         var columns = new ArrayList<>(keyColumns);
         valueColumns.forEach(column -> columns.add(
                 parts.stream().allMatch(part -> part.columns.contains(column)) ? column : column.toNullable()));
-        try (var csv = new CsvWriter(file, TableColumn.listNames(columns))) {
+        try (var file = new PendingFile(path);
+                var csv = new MergedCsvWriter(file.getPartialPath(), TableColumn.listNames(columns))) {
             for (Part part : parts) {
-                copyRows(
-                        part,
-                        valueColumns.stream().mapToInt(part.columns::indexOf).toArray(),
-                        csv);
+                csv.appendFile(
+                        part.file,
+                        part.columns.size(),
+                        part.keyFields,
+                        valueColumns.stream().mapToInt(part.columns::indexOf).toArray());
             }
+            var writtenFile = new WrittenFile(columns, csv.finishFile());
+            file.commitFile();
+            return writtenFile;
         }
-        return columns;
-    }
-
-    private static void copyRows(Part part, int[] fieldIndexes, CsvWriter csv) throws IOException {
-        try (BufferedReader reader = Files.newBufferedReader(part.file)) {
-            readEncodedFields(reader);
-            for (List<String> fields = readEncodedFields(reader);
-                    !fields.isEmpty();
-                    fields = readEncodedFields(reader)) {
-                csv.writeEncoded(part.keyFields);
-                for (int index : fieldIndexes) {
-                    csv.writeEncoded(index < 0 ? "" : fields.get(index));
-                }
-                csv.endRow();
-            }
-        }
-    }
-
-    /** Returns the next row, or no field at the end. Quotes are kept, since they tell an empty label from no value. */
-    private static List<String> readEncodedFields(BufferedReader reader) throws IOException {
-        var fields = new ArrayList<String>();
-        var field = new StringBuilder();
-        boolean isQuoted = false;
-        for (int character = reader.read(); character >= 0; character = reader.read()) {
-            isQuoted ^= character == '"';
-            if (isQuoted || (character != ',' && character != '\n')) {
-                field.append((char) character);
-                continue;
-            }
-            fields.add(field.toString());
-            field.setLength(0);
-            if (character == '\n') {
-                break;
-            }
-        }
-        return fields;
     }
 }
