@@ -54,8 +54,7 @@ public final class GraphExportCommand implements Callable<Integer> {
             checkInput(!Files.exists(file), "%s already exists. Delete it, or choose another --output.", file);
         }
         try (Graph graph = Graph.open(graphDirectory)) {
-            GraphExporter.writeEdges(graph, edgeFile);
-            GraphExporter.writePeople(graph, peopleFile);
+            GraphExporter.writeTables(graph, edgeFile, peopleFile);
             command.commandLine()
                     .getErr()
                     .println("Wrote " + edgeFile + " and " + peopleFile

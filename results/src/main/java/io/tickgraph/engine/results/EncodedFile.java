@@ -63,13 +63,17 @@ final class EncodedFile implements AutoCloseable {
 
     void checkNotFailed() throws IOException {
         if (hasFailed) {
-            ResultTasks.awaitResult(lastWrite);
+            awaitBlocks();
         }
+    }
+
+    void awaitBlocks() throws IOException {
+        ResultTasks.awaitResult(lastWrite);
     }
 
     /** Returns the file's SHA-256. */
     String commitFile() throws IOException {
-        ResultTasks.awaitResult(lastWrite);
+        awaitBlocks();
         encoder.writeFooter();
         output.flush();
         ResultTasks.awaitResult(lastSync);

@@ -12,37 +12,34 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
-/** Writes the edges and the people of a graph as tables, one shard after another. See {@link TableFile} for formats. */
+/** Writes the edges and the people of a graph as tables, one shard after another. See {@link TableWriter} for formats. */
 public final class GraphExporter {
-    private final Graph graph;
-    private final IdDictionary ids;
-    private final List<Attribute> attributes;
-    private final List<List<String>> encodedLabels;
+    private GraphExporter() {}
 
-    private GraphExporter(Graph graph, List<Attribute> attributes) {
-        this.graph = graph;
-        this.attributes = attributes;
-        ids = graph.getIdDictionary();
-        encodedLabels = attributes.stream()
-                .map(attribute -> attribute.categories().stream()
-                        .map(CsvWriter::encodeText)
-                        .toList())
-                .toList();
-    }
-
-    /** Writes one row per edge; an undirected edge is written in one direction. */
-    public static void writeEdges(Graph graph, Path file) throws IOException {
-        var exporter = new GraphExporter(graph, graph.getManifest().schema().edgeAttributes());
-        TableFile.writeTable(file, exporter.listColumns("source", "target"), exporter::writeEdgeRows);
-    }
-
-    /** Writes one row per vertex. The id column is named {@code id}, plus underscores if an attribute has that name. */
-    public static void writePeople(Graph graph, Path file) throws IOException {
+    /**
+     * Writes one row per edge, an undirected one in one direction, and one row per vertex. The vertices' id column is
+     * named {@code id}, plus underscores if an attribute has that name.
+     */
+    public static void writeTables(Graph graph, Path edgeFile, Path peopleFile) throws IOException {
         GraphSchema schema = graph.getManifest().schema();
-        var exporter = new GraphExporter(graph, schema.vertexAttributes());
-        TableFile.writeTable(file, exporter.listColumns(deriveIdColumnName(schema)), exporter::writePersonRows);
+        IdDictionary ids = graph.getIdDictionary();
+        try (var edges = new TableWriter(
+                        List.of(edgeFile), listFormats(ids, schema.edgeAttributes(), "source", "target"));
+                var people = new TableWriter(
+                        List.of(peopleFile), listFormats(ids, schema.vertexAttributes(), deriveIdColumnName(schema)))) {
+            for (GraphShard shard : graph.getShards()) {
+                appendEdges(edges, shard, schema);
+                appendPeople(people, shard, schema);
+            }
+            // The encoders read the id files, so the check must follow them.
+            edges.awaitRows();
+            people.awaitRows();
+            graph.checkUnchanged();
+            edges.commitFiles();
+            people.commitFiles();
+        }
     }
 
     public static String deriveIdColumnName(GraphSchema schema) {
@@ -53,65 +50,59 @@ public final class GraphExporter {
         return name;
     }
 
-    private List<TableColumn> listColumns(String... idColumnNames) {
-        List<TableColumn> columns = new ArrayList<>();
+    private static List<ColumnFormat> listFormats(
+            IdDictionary ids, List<Attribute> attributes, String... idColumnNames) {
+        List<ColumnFormat> formats = new ArrayList<>();
         for (String name : idColumnNames) {
-            columns.add(TableColumn.ofVertexId(name, ids));
+            formats.add(new ColumnFormat(TableColumn.ofVertexId(name, ids), ids::formatId));
         }
         for (Attribute attribute : attributes) {
-            columns.add(new TableColumn(
-                    attribute.name(),
+            String name = attribute.name();
+            formats.add(
                     switch (attribute.type()) {
-                        case INTEGER -> SqlType.BIGINT;
-                        case FLOAT -> SqlType.DOUBLE;
-                        case CATEGORICAL -> SqlType.VARCHAR;
-                    }));
+                        case INTEGER -> ColumnFormat.ofNumbers(TableColumn.ofLong(name));
+                        case FLOAT -> ColumnFormat.ofNumbers(new TableColumn(name, SqlType.DOUBLE));
+                        case CATEGORICAL ->
+                            ColumnFormat.ofLabels(new TableColumn(name, SqlType.VARCHAR), attribute.categories());
+                    });
         }
-        return columns;
+        return formats;
     }
 
-    private void writeEdgeRows(CsvWriter csv) throws IOException {
-        boolean directed = graph.getManifest().schema().directed();
-        for (GraphShard shard : graph.getShards()) {
-            var edges = new OutEdgeCursor(shard);
-            for (int vertex = 0; vertex < shard.getVertexCount(); vertex++) {
-                long sourceId = shard.getVertexId(vertex);
-                String encodedSource = encodeId(sourceId);
-                for (edges.resetToVertex(vertex); edges.advanceEdge(); ) {
-                    if (directed || sourceId <= edges.getTargetId()) {
-                        csv.writeEncoded(encodedSource);
-                        csv.writeEncoded(encodeId(edges.getTargetId()));
-                        finishRow(csv, shard::getEdgeAttribute, edges.getEdge());
-                    }
+    private static void appendEdges(TableWriter table, GraphShard shard, GraphSchema schema) throws IOException {
+        Column[] attributes = IntStream.range(0, schema.edgeAttributes().size())
+                .mapToObj(shard::getEdgeAttribute)
+                .toArray(Column[]::new);
+        long[] row = new long[2 + attributes.length];
+        var edges = new OutEdgeCursor(shard);
+        for (int vertex = 0; vertex < shard.getVertexCount(); vertex++) {
+            row[0] = shard.getVertexId(vertex);
+            for (edges.resetToVertex(vertex); edges.advanceEdge(); ) {
+                row[1] = edges.getTargetId();
+                if (schema.directed() || row[0] <= row[1]) {
+                    appendRow(table, row, attributes, edges.getEdge());
                 }
             }
         }
-        graph.checkUnchanged();
     }
 
-    private void writePersonRows(CsvWriter csv) throws IOException {
-        for (GraphShard shard : graph.getShards()) {
-            for (int vertex = 0; vertex < shard.getVertexCount(); vertex++) {
-                csv.writeEncoded(encodeId(shard.getVertexId(vertex)));
-                finishRow(csv, shard::getVertexAttribute, vertex);
-            }
+    private static void appendPeople(TableWriter table, GraphShard shard, GraphSchema schema) throws IOException {
+        Column[] attributes = IntStream.range(0, schema.vertexAttributes().size())
+                .mapToObj(shard::getVertexAttribute)
+                .toArray(Column[]::new);
+        long[] row = new long[1 + attributes.length];
+        for (int vertex = 0; vertex < shard.getVertexCount(); vertex++) {
+            row[0] = shard.getVertexId(vertex);
+            appendRow(table, row, attributes, vertex);
         }
-        graph.checkUnchanged();
     }
 
-    private String encodeId(long id) {
-        return ids.hasTextIds() ? CsvWriter.encodeText(ids.formatId(id)) : Long.toString(id);
-    }
-
-    private void finishRow(CsvWriter csv, IntFunction<Column> columns, int element) throws IOException {
-        for (int index = 0; index < attributes.size(); index++) {
-            long value = columns.apply(index).getLong(element);
-            switch (attributes.get(index).type()) {
-                case INTEGER -> csv.writeLong(value);
-                case FLOAT -> csv.writeEncoded(Double.toString(Double.longBitsToDouble(value)));
-                case CATEGORICAL -> csv.writeEncoded(encodedLabels.get(index).get((int) value));
-            }
+    /** Completes {@code row}, which starts with its ids, with the attributes of {@code element}. */
+    private static void appendRow(TableWriter table, long[] row, Column[] attributes, int element) throws IOException {
+        int idCount = row.length - attributes.length;
+        for (int index = 0; index < attributes.length; index++) {
+            row[idCount + index] = attributes[index].getLong(element);
         }
-        csv.endRow();
+        table.appendRow(row);
     }
 }

@@ -11,22 +11,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import org.duckdb.DuckDBAppender;
+import org.apache.commons.io.function.IOConsumer;
 
 /** Writes the id and the state fields of every vertex, ascending by id. Text ids are ordered by their bytes. */
 public final class StateFile {
-    /** Receives a vertex's number and its CSV fields, each preceded by a comma. */
-    private interface RowConsumer {
-        void acceptRow(long vertexId, CharSequence encodedFields) throws IOException, SQLException;
-    }
-
     private StateFile() {}
 
     /** Merges {@code views} into {@code file}: as Parquet if its extension is {@code .parquet}, otherwise as CSV. */
@@ -55,104 +45,54 @@ public final class StateFile {
 
     private static List<TableColumn> writeMerged(
             Path file, List<Field> fields, List<StateCursor> cursors, IdDictionary ids) throws IOException {
-        var columns = new ArrayList<>(List.of(TableColumn.ofVertexId("id", ids)));
-        fields.forEach(field -> columns.add(
-                field.holdsVertexId() && ids.hasTextIds()
-                        ? TableColumn.ofVertexId(field.name(), ids).toNullable()
-                        : new TableColumn(field.name(), getSqlType(field))));
-        TableFile.writeTable(file, columns, csv -> {
+        var formats = new ArrayList<>(List.of(new ColumnFormat(TableColumn.ofVertexId("id", ids), ids::formatId)));
+        fields.forEach(field -> formats.add(createFormat(field, ids)));
+        try (var table = new TableWriter(List.of(file), formats)) {
+            var cursor = new MergedCursor(cursors);
             if (ids.hasTextIds()) {
-                try (var database = new ScratchDatabase(file.resolveSibling(""))) {
-                    writeSortedByText(csv, database, fields, cursors, ids);
+                try (var sorter = new TextSorter(file.resolveSibling(""), formats.size())) {
+                    readRows(cursor, fields, row -> sorter.addRow(ids.formatId(row[0]), row));
+                    sorter.readSortedRows(table::appendRow);
                 }
             } else {
-                mergeRows(fields, cursors, ids, (id, encodedFields) -> {
-                    csv.writeEncoded(Long.toString(id) + encodedFields);
-                    csv.endRow();
-                });
+                readRows(cursor, fields, table::appendRow);
             }
-        });
-        return columns;
+            table.commitFiles();
+        }
+        return formats.stream().map(ColumnFormat::column).toList();
     }
 
-    private static void writeSortedByText(
-            CsvWriter csv, ScratchDatabase database, List<Field> fields, List<StateCursor> cursors, IdDictionary ids)
-            throws IOException, SQLException {
-        String table = database.createTable(List.of(SqlType.VARCHAR, SqlType.VARCHAR));
-        try (DuckDBAppender appender = database.createAppender(table)) {
-            mergeRows(
-                    fields,
-                    cursors,
-                    ids,
-                    (id, encodedFields) -> appender.beginRow()
-                            .append(ids.formatId(id))
-                            .append(encodedFields.toString())
-                            .endRow());
-        }
-        try (Statement statement = database.createStatement();
-                ResultSet rows = statement.executeQuery("FROM " + table + " ORDER BY c0")) {
-            while (rows.next()) {
-                csv.writeEncoded(CsvWriter.encodeText(rows.getString(1)) + rows.getString(2));
-                csv.endRow();
+    /** Passes each vertex's number and fields to {@code consumer}, in an array that the next row overwrites. */
+    private static void readRows(StateCursor cursor, List<Field> fields, IOConsumer<long[]> consumer)
+            throws IOException {
+        int[] signShifts = fields.stream().mapToInt(StateFile::getSignShift).toArray();
+        long[] row = new long[1 + signShifts.length];
+        for (row[0] = cursor.readNextId(); row[0] != StateCursor.END; row[0] = cursor.readNextId()) {
+            for (int index = 0; index < signShifts.length; index++) {
+                row[1 + index] = (cursor.getFieldBits(index) << signShifts[index]) >> signShifts[index];
             }
+            consumer.accept(row);
         }
     }
 
-    /** Passes the vertices to {@code consumer} in ascending order of their numbers. */
-    private static void mergeRows(List<Field> fields, List<StateCursor> cursors, IdDictionary ids, RowConsumer consumer)
-            throws IOException, SQLException {
-        record Position(StateCursor cursor, long vertexId) {}
-        List<List<String>> encodedLabels = fields.stream()
-                .map(field -> field.labels().stream().map(CsvWriter::encodeText).toList())
-                .toList();
-        var queue = new PriorityQueue<>(Comparator.comparingLong(Position::vertexId));
-        for (StateCursor cursor : cursors) {
-            queue.add(new Position(cursor, cursor.readNextId()));
-        }
-        long previousId = -1;
-        var row = new StringBuilder();
-        while (!queue.isEmpty()) {
-            Position position = queue.remove();
-            StateCursor cursor = position.cursor();
-            long limitId = queue.isEmpty() ? Long.MAX_VALUE : queue.element().vertexId();
-            for (long id = position.vertexId(); id != StateCursor.END; id = cursor.readNextId()) {
-                if (id > limitId) {
-                    queue.add(new Position(cursor, id));
-                    break;
-                }
-                if (id <= previousId) {
-                    throw new IOException("Cannot export the state: vertex id " + id + " is repeated or out of order");
-                }
-                previousId = id;
-                row.setLength(0);
-                for (Field field : fields) {
-                    long bits = cursor.getFieldBits(field.index());
-                    row.append(',');
-                    if (field.holdsVertexId() && ids.hasTextIds()) {
-                        String text = ids.findText(bits);
-                        row.append(text == null ? "" : CsvWriter.encodeText(text));
-                    } else {
-                        appendField(row, field, encodedLabels.get(field.index()), bits);
-                    }
-                }
-                consumer.acceptRow(id, row);
-            }
-        }
+    /** Returns the number of high bits that sign extension fills. */
+    private static int getSignShift(Field field) {
+        return switch (field.type()) {
+            case INT8 -> Long.SIZE - Byte.SIZE;
+            case INT16 -> Long.SIZE - Short.SIZE;
+            case INT32 -> Long.SIZE - Integer.SIZE;
+            case UINT8, UINT16, UINT32, INT64, UINT64, DOUBLE -> 0;
+        };
     }
 
-    private static void appendField(StringBuilder row, Field field, List<String> encodedLabels, long bits) {
-        if (!encodedLabels.isEmpty()) {
-            row.append(encodedLabels.get((int) bits));
-            return;
+    private static ColumnFormat createFormat(Field field, IdDictionary ids) {
+        if (field.holdsVertexId() && ids.hasTextIds()) {
+            return new ColumnFormat(TableColumn.ofVertexId(field.name(), ids).toNullable(), ids::findText);
         }
-        switch (field.type()) {
-            case INT8 -> row.append((byte) bits);
-            case INT16 -> row.append((short) bits);
-            case INT32 -> row.append((int) bits);
-            case UINT8, UINT16, UINT32, INT64 -> row.append(bits);
-            case UINT64 -> row.append(Long.toUnsignedString(bits));
-            case DOUBLE -> row.append(Double.longBitsToDouble(bits));
-        }
+        var column = new TableColumn(field.name(), getSqlType(field));
+        return field.labels().isEmpty()
+                ? ColumnFormat.ofNumbers(column)
+                : ColumnFormat.ofLabels(column, field.labels());
     }
 
     private static SqlType getSqlType(Field field) {

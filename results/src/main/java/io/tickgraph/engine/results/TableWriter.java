@@ -82,6 +82,12 @@ public final class TableWriter implements AutoCloseable {
         }
     }
 
+    /** Waits until all rows have been encoded and written, without committing them. No row may follow. */
+    void awaitRows() throws IOException {
+        endRows();
+        IOConsumer.forEach(files.values(), EncodedFile::awaitBlocks);
+    }
+
     /** Deletes the files that were not committed. */
     @Override
     public void close() throws IOException {
