@@ -19,6 +19,7 @@ import pytest
 from cluster_fixtures import ENDEMIC_SCENARIO, TIMEOUT_SECONDS, LocalCluster, run_tickgraph
 from tickgraph import Cluster, ClusterUnavailableError, InvalidInputError, Run, RunFailedError, run_sweep
 from tickgraph._calendar import TickArgument
+from tickgraph._selection import FileFormat
 from tickgraph._tables import read_result_file
 
 
@@ -135,6 +136,25 @@ def test_dates_replace_ticks(cluster: Cluster, graph_directory: Path, tmp_path: 
         run.fork_at_tick(date(2024, 2, 27))
     with pytest.raises(InvalidInputError, match=r"2024-02-29 requires model\.start_date"):
         cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, {"ticks": 0}).fork_at_tick(date(2024, 2, 29))
+
+
+@pytest.mark.parametrize("file_format", ["csv", "parquet"])
+def test_range_selects_rows(cluster: Cluster, graph_directory: Path, tmp_path: Path, file_format: FileFormat) -> None:
+    outputs = {"transitions": True, "counts": [{"counters": ["I", "new_I"]}]}
+    overrides = {"model.start_date": date(2024, 2, 20), "model.ticks_per_day": 2, "model.outputs": outputs}
+    run = cluster.submit_run(ENDEMIC_SCENARIO, graph_directory, {**overrides, "ticks": 30})
+    run.wait_for_completion(timeout_seconds=TIMEOUT_SECONDS)
+    run.download_results(tmp_path, first_tick=date(2024, 2, 28), last_tick=19, file_format=file_format)
+
+    assert read_result_file(tmp_path / "manifest.json", "ticks.csv")["tick"].tolist() == [16, 17, 18, 19]
+    for name in ["transitions", "counts", "rt"]:
+        expected = run.read_table(name, file_format="csv").query("16 <= tick <= 19").reset_index(drop=True)
+        actual = run.read_table(name, first_tick=16, last_tick=date(2024, 2, 29), file_format=file_format)
+        assert len(expected) >= 4
+        pd.testing.assert_frame_equal(actual, expected, check_exact=True)
+        pd.testing.assert_frame_equal(read_result_file(tmp_path / "manifest.json", f"{name}.{file_format}"), expected)
+    with pytest.raises(InvalidInputError, match="before the first selected tick 5"):
+        run.read_table("rt", first_tick=5, last_tick=4)
 
 
 def test_lost_response_starts_no_second_run(cluster: Cluster, graph_directory: Path, lossy_proxy: LossyProxy) -> None:

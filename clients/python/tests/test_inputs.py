@@ -2,14 +2,17 @@
 
 import datetime
 import math
+import sys
 from pathlib import Path
 
 import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from tickgraph import Cluster, InvalidInputError
 from tickgraph._overrides import format_overrides
-from tickgraph._tables import read_csv_table
+from tickgraph._tables import Column, read_csv_table, read_table_file, select_format
 
 
 @pytest.mark.parametrize(
@@ -47,6 +50,35 @@ def test_timestamp_that_is_no_date_is_refused(value: object) -> None:
         format_overrides({"ticks": value})
 
 
+@pytest.mark.parametrize("row_count", [0, 1, 3])
+def test_parquet_table_equals_csv_table(tmp_path: Path, row_count: int) -> None:
+    lines = ["a,b,c,d,e,f", ',1,0,NaN,,""', f"{2**63 - 1},-1,{2**64 - 1},0.1,'=x,'=x", '0,0,0,,"",01']
+    (tmp_path / "table.csv").write_text("\n".join([*lines[: row_count + 1], ""]))
+    arrays = {
+        "a": ("BIGINT", pa.array([None, 2**63 - 1, 0], pa.int64())),
+        "b": ("INTEGER", pa.array([1, -1, 0], pa.int32())),
+        "c": ("UBIGINT", pa.array([0, 2**64 - 1, 0], pa.uint64())),
+        "d": ("DOUBLE", pa.array([math.nan, 0.1, None])),
+        "e": ("VARCHAR", pa.array([None, "=x", ""])),
+        "f": ("VARCHAR", pa.array(["", "=x", "01"])),
+    }
+    pq.write_table(pa.table({name: arrays[name][1] for name in arrays})[:row_count], tmp_path / "table.parquet")
+    columns: list[Column] = [{"name": name, "type": arrays[name][0], "nullable": name in "ade"} for name in arrays]
+
+    table = read_table_file(tmp_path / "table.parquet", columns)
+
+    pd.testing.assert_frame_equal(table, read_table_file(tmp_path / "table.csv", columns), check_exact=True)
+    table.iloc[:1, :4] = 7  # Fails for a read-only view of an Arrow buffer.
+
+
+def test_csv_is_the_default_without_pyarrow(monkeypatch: pytest.MonkeyPatch) -> None:
+    assert select_format(None) == "parquet"
+    monkeypatch.setitem(sys.modules, "pyarrow", None)
+    assert select_format(None) == "csv"
+    with pytest.raises(InvalidInputError, match="requires the package pyarrow"):
+        select_format("parquet")
+
+
 def test_table_keeps_numbers_exact(tmp_path: Path) -> None:
     path = tmp_path / "table.csv"
     path.write_text(f"a,b,c,d\n{2**63 - 1},{-(2**63)},{2**64 - 1},NaN\n,0,0,-Infinity\n")
@@ -65,7 +97,7 @@ def test_table_keeps_numbers_exact(tmp_path: Path) -> None:
     [
         ([], []),
         (["100", "1E2", "250.1", "250.10", "01001"], ["100", "1E2", "250.1", "250.10", "01001"]),
-        (["NA", "NaN", "true"], ["NA", "NaN", "true"]),
+        (["NA", "NaN", "true", '""'], ["NA", "NaN", "true", ""]),
         (["'+65y", "''=1", "'s-Hertogenbosch", "'-1"], ["+65y", "'=1", "'s-Hertogenbosch", "'-1"]),
     ],
 )

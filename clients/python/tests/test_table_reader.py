@@ -41,6 +41,15 @@ def read_pids(pid_file: Path) -> list[int]:
     return [int(line) for line in pid_file.read_text().split()]
 
 
+def test_waiting_starts_no_process(cluster: Cluster, run_ids: list[int], pid_file: Path) -> None:
+    run = cluster.get_run(run_ids[0]).wait_for_completion(timeout_seconds=TIMEOUT_SECONDS)
+    run.read_ticks()
+
+    assert not cluster._session.table_reader._processes_by_parent_pid
+    run.read_table("rt")
+    assert len(read_pids(pid_file)) == 1
+
+
 def test_threads_and_errors_share_one_process(local_cluster: LocalCluster, run_ids: list[int], pid_file: Path) -> None:
     runs = list(map(Cluster(local_cluster.directory).get_run, run_ids))
     with pytest.raises(InvalidInputError, match="no table 'é\nrt'"):
@@ -79,7 +88,7 @@ def test_aborted_call_does_not_affect_the_next(
 
 
 def test_end_of_stdin_aborts_a_blocked_request(local_cluster: LocalCluster, run_ids: list[int], tmp_path: Path) -> None:
-    request = {"run_id": run_ids[0], "table_name": "rt", "output_directory": str(tmp_path)}
+    request = {"run_id": run_ids[0], "table": "rt", "format": "csv", "output_directory": str(tmp_path)}
     options = Cluster(local_cluster.directory, retry_timeout_seconds=2 * TIMEOUT_SECONDS).command_options
     process_names = [process["name"] for process in local_cluster.read_file()["processes"]]
 

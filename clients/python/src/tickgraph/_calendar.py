@@ -24,13 +24,13 @@ class Calendar:
         dates = np.datetime64(self.start_date, "D") + ticks.to_numpy(dtype="int64") // self.ticks_per_day
         return pd.Series(dates.astype(str), index=ticks.index, dtype="str")
 
-    def find_ticks(self, date: DateArgument) -> range:
-        """Returns the ticks of a date, which are negative before start_date."""
+    def find_last_tick(self, date: DateArgument) -> int:
+        """Returns the last tick of a date, which is negative before start_date."""
         parsed_date = parse_date(date)
         if self.start_date is None:
             raise InvalidInputError(f"The date {parsed_date} requires model.start_date")
         day_index = (parsed_date - parse_date(self.start_date)).days
-        return range(day_index * self.ticks_per_day, (day_index + 1) * self.ticks_per_day)
+        return (day_index + 1) * self.ticks_per_day - 1
 
 
 def parse_date(date: DateArgument) -> datetime.date:

@@ -13,8 +13,8 @@ from pathlib import Path
 import pandas as pd
 
 from tickgraph._launcher import create_command_error, create_environment, find_launcher
+from tickgraph._selection import Selection
 from tickgraph._tables import read_result_file
-from tickgraph.errors import TickgraphError
 
 COMMAND_NAME = "serve-tables"
 
@@ -42,8 +42,8 @@ class TableProcess:
     def is_running(self) -> bool:
         return self._finalizer.alive and self._process.poll() is None
 
-    def write_table(self, run_id: int, table_name: str, output_directory: str) -> None:
-        request = {"run_id": run_id, "table_name": table_name, "output_directory": output_directory}
+    def write_table(self, run_id: int, selection: Selection, output_directory: str) -> None:
+        request = {"run_id": run_id, **selection.to_json(), "output_directory": output_directory}
         try:
             response = json.loads(self._exchange_line(json.dumps(request).encode()))
         except BaseException:
@@ -78,17 +78,11 @@ class TableReader:
         self._locks_by_parent_pid: dict[int, threading.Lock] = {}
         self._processes_by_parent_pid: dict[int, TableProcess] = {}
 
-    def prestart_process(self) -> None:
-        """Overlaps the first JVM startup with other work. A failure recurs in read_table, which reports it."""
-        if os.getpid() not in self._locks_by_parent_pid:
-            with self._get_lock(), suppress(TickgraphError, OSError):
-                self._get_process()
-
-    def read_table(self, run_id: int, table_name: str) -> pd.DataFrame:
+    def read_table(self, run_id: int, selection: Selection) -> pd.DataFrame:
         with tempfile.TemporaryDirectory(prefix="tickgraph-") as directory:
             with self._get_lock():
-                self._get_process().write_table(run_id, table_name, directory)
-            return read_result_file(Path(directory, "manifest.json"), f"{table_name}.csv")
+                self._get_process().write_table(run_id, selection, directory)
+            return read_result_file(Path(directory, "manifest.json"), f"{selection.table_name}.{selection.file_format}")
 
     def _get_lock(self) -> threading.Lock:
         return self._locks_by_parent_pid.setdefault(os.getpid(), threading.Lock())

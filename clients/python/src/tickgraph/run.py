@@ -8,7 +8,6 @@ import operator
 import tempfile
 import time
 import uuid
-from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, Literal
 
@@ -19,8 +18,9 @@ from tickgraph._calendar import Calendar, DateArgument, TickArgument, format_tic
 from tickgraph._labels import Labels, Priority
 from tickgraph._launcher import PathArgument, resolve_path, run_command
 from tickgraph._overrides import Overrides, format_overrides
+from tickgraph._selection import FileFormat, Selection
 from tickgraph._session import Session
-from tickgraph._tables import read_csv_table
+from tickgraph._tables import read_table_file, select_format
 from tickgraph.errors import ClusterUnavailableError, RunFailedError
 
 POLL_INTERVAL_SECONDS = 0.2
@@ -81,7 +81,6 @@ class Run:
 
     def wait_for_completion(self, *, timeout_seconds: float = math.inf, shows_progress: bool = True) -> "Run":
         """Returns this run once it is COMPLETED, outlasting any outage. Raises RunFailedError or TimeoutError."""
-        self._session.table_reader.prestart_process()
         deadline = time.monotonic() + timeout_seconds
         with tqdm(desc=f"run {self.run_id}", unit="tick", disable=not shows_progress) as progress_bar:
             while True:
@@ -121,7 +120,7 @@ class Run:
         return Run.submit_request(
             self._session,
             f"{self._path}/fork",
-            {"tick": self._find_ticks(tick)[-1], **Labels(name, owner, priority).to_json()},
+            {"tick": self._find_last_tick(tick), **Labels(name, owner, priority).to_json()},
             overrides,
             request_id,
         )
@@ -164,31 +163,58 @@ class Run:
             columns=["time", "type", "shard", "from_tick", "to_tick", "worker", "detail"],
         )
 
-    def download_results(self, output_directory: PathArgument) -> None:
-        """Writes ticks.csv, manifest.json and the model's output tables."""
-        self._run_command("results", f"--output={resolve_path(output_directory)}")
+    def download_results(
+        self,
+        output_directory: PathArgument,
+        *,
+        table_name: str | None = None,
+        first_tick: TickArgument | None = None,
+        last_tick: TickArgument | None = None,
+        file_format: FileFormat | None = None,
+        shows_progress: bool = True,
+    ) -> None:
+        """Writes ticks.csv, manifest.json and the model's output tables, as 'tickgraph results' does."""
+        self._run_command(
+            "results",
+            f"--output={resolve_path(output_directory)}",
+            *Selection(table_name, file_format, first_tick, last_tick).format_options(),
+            shows_progress=shows_progress,
+        )
 
-    def read_table(self, name: str) -> pd.DataFrame:
-        """Returns an output table, such as "transitions" or "rt"."""
-        return self._session.table_reader.read_table(self.run_id, name)
+    def read_table(
+        self,
+        name: str,
+        *,
+        first_tick: TickArgument | None = None,
+        last_tick: TickArgument | None = None,
+        file_format: FileFormat | None = None,
+    ) -> pd.DataFrame:
+        """Returns the rows of first_tick..last_tick of an output table, such as "transitions" or "rt".
+
+        file_format is that of the temporary file, and changes only the speed.
+        """
+        selection = Selection(name, select_format(file_format), first_tick, last_tick)
+        return self._session.table_reader.read_table(self.run_id, selection)
 
     def read_state(self, tick: TickArgument) -> pd.DataFrame:
         """Returns the state of every vertex after a committed tick, or after the last tick of a date."""
         with tempfile.TemporaryDirectory(prefix="tickgraph-") as directory:
-            path = Path(directory, "state.csv")
+            path = Path(directory, f"state.{select_format(None)}")
             columns = self._run_command("export", f"--tick={format_tick(tick)}", f"--output={path}", "--print-columns")
-            return read_csv_table(path, json.loads(columns))
+            return read_table_file(path, json.loads(columns))
 
     @functools.cached_property
     def _calendar(self) -> Calendar:
         calendar = self._session.send_request("GET", f"{self._path}/calendar")
         return Calendar(calendar["start_date"], calendar["ticks_per_day"])
 
-    def _find_ticks(self, tick: TickArgument) -> Sequence[int]:
-        return self._calendar.find_ticks(tick) if isinstance(tick, DateArgument) else [operator.index(tick)]
+    def _find_last_tick(self, tick: TickArgument) -> int:
+        return self._calendar.find_last_tick(tick) if isinstance(tick, DateArgument) else operator.index(tick)
 
     def _send_action(self, action: str, body: object = None) -> RunStatus:
         return RunStatus.from_json(self._session.send_request("POST", f"{self._path}/{action}", body, is_fenced=True))
 
-    def _run_command(self, command: str, *options: str) -> str:
-        return run_command([command, str(self.run_id), *options, *self._session.command_options])
+    def _run_command(self, command: str, *options: str, shows_progress: bool = False) -> str:
+        return run_command(
+            [command, str(self.run_id), *options, *self._session.command_options], shows_progress=shows_progress
+        )

@@ -3,6 +3,7 @@ package io.tickgraph.cli;
 import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.client.RunResults;
 import io.tickgraph.cli.run.ClusterOptions;
+import io.tickgraph.engine.scenario.OutputFormat;
 import io.tickgraph.server.api.ApiJson;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -12,9 +13,9 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.sql.DriverManager;
+import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ForkJoinPool;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -28,7 +29,14 @@ final class ServeTablesCommand implements Callable<Integer> {
     @Mixin
     private ClusterOptions cluster;
 
-    record Request(long runId, String tableName, String outputDirectory) {}
+    /** The components are the arguments of {@code tickgraph results}. */
+    record Request(
+            long runId,
+            String table,
+            String format,
+            @Nullable String from,
+            @Nullable String to,
+            String outputDirectory) {}
 
     /** What {@code tickgraph results} would have returned, and printed about a failure. */
     record Response(int exitStatus, String errorOutput) {}
@@ -39,7 +47,6 @@ final class ServeTablesCommand implements Callable<Integer> {
         System.setOut(System.err); // A model jar may print while it is configured.
         try (ClusterClient client = cluster.openClient();
                 var requests = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))) {
-            preloadLibraries(client);
             for (String line = requests.readLine(); line != null; line = requests.readLine()) {
                 Request request = ApiJson.MAPPER.readValue(line, Request.class);
                 // This thread keeps reading, so that the end of stdin also ends a request that is blocked.
@@ -54,20 +61,12 @@ final class ServeTablesCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
-    /** Loads the HTTP client and DuckDB in parallel. A failure recurs in the first request, which reports it. */
-    private static void preloadLibraries(ClusterClient client) {
-        var _ = ForkJoinPool.commonPool().submit(client::getClusterStatus);
-        var _ = ForkJoinPool.commonPool().submit(() -> {
-            try (var connection = DriverManager.getConnection("jdbc:duckdb:")) {
-                return connection.isValid(0);
-            }
-        });
-    }
-
     private static Response executeRequest(ClusterClient client, Request request) {
         try {
             new RunResults(client, request.runId())
-                    .selectTable(request.tableName())
+                    .selectTable(request.table())
+                    .selectFormat(OutputFormat.valueOf(request.format().toUpperCase(Locale.ROOT)))
+                    .selectTicks(request.from(), request.to())
                     .writeResults(Path.of(request.outputDirectory()), (_, _) -> {}, _ -> {});
             return new Response(ExitCode.OK, "");
         } catch (IOException | RuntimeException exception) {
