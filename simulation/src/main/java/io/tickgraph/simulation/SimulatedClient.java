@@ -96,7 +96,7 @@ final class SimulatedClient {
                             [content.position(content.position() + 2 * Integer.BYTES)
                                     .getInt()];
                     content.get(rows);
-                    hashes[tick] += tick <= part.lastTick() ? Workload.hashRows(rows) : 0;
+                    hashes[tick] += tick <= part.lastTick() ? workload.hashRows(rows) : 0;
                 }
             }
             world.checkInvariant(

@@ -95,7 +95,9 @@ final class OutputDownload {
                 .filter(part -> part.lastTick() >= nextTick && part.firstTick() <= lastTick)
                 .filter(part -> {
                     Set<String> names = tables.listRequiredTables(part.firstTick(), part.lastTick());
-                    return !names.isEmpty();
+                    return part.tableName().equals(Archive.OutputPart.ALL_TABLES)
+                            ? !names.isEmpty()
+                            : names.contains(part.tableName());
                 })
                 .toList();
     }

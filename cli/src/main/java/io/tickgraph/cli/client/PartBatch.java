@@ -22,7 +22,8 @@ final class PartBatch implements AutoCloseable {
         try {
             directory.downloadBlobs(parts.stream().map(Archive.OutputPart::blob).toList());
             content = new OutputParts(parts.stream()
-                    .map(part -> new OutputParts.Part(directory.getPath(part.blob()), "", part.lastTick()))
+                    .map(part ->
+                            new OutputParts.Part(directory.getPath(part.blob()), part.tableName(), part.lastTick()))
                     .toList());
         } catch (IOException | RuntimeException exception) {
             directory.close();

@@ -26,7 +26,7 @@ import org.apache.commons.io.file.PathUtils;
  *
  * @param selection must not extend beyond the output of the run
  */
-record SizeEstimate(
+public record SizeEstimate(
         ClusterClient client,
         NavigableMap<Integer, ResultSchema> schemasByFirstTick,
         ResultSelection selection,
@@ -38,7 +38,7 @@ record SizeEstimate(
     private static final long AMPLE_SPACE_FACTOR = 100;
 
     /** Throws if the tables of {@code parts} cannot fit in {@code usableBytes}. Takes the sample in {@code directory}. */
-    void checkSpace(List<Archive.OutputPart> parts, Path directory, long usableBytes) throws IOException {
+    public void checkSpace(List<Archive.OutputPart> parts, Path directory, long usableBytes) throws IOException {
         List<Archive.OutputPart> selectedParts =
                 parts.stream().filter(part -> countSelectedTicks(part) > 0).toList();
         if (PartBatch.sumBytes(selectedParts) <= usableBytes / AMPLE_SPACE_FACTOR) {

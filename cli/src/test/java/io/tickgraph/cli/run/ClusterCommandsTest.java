@@ -2,16 +2,35 @@ package io.tickgraph.cli.run;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.api.InvalidInputException;
+import io.tickgraph.api.ResultSchema;
 import io.tickgraph.cli.client.ClusterClient;
+import io.tickgraph.cli.client.RunResults;
+import io.tickgraph.cli.client.SizeEstimate;
+import io.tickgraph.engine.results.ResultSelection;
+import io.tickgraph.engine.scenario.ModelLoader;
+import io.tickgraph.engine.scenario.OutputFormat;
+import io.tickgraph.engine.scenario.Scenario;
+import io.tickgraph.graph.GraphDirectory;
+import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.graph.IdDictionary;
+import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.server.api.ApiJson;
 import io.tickgraph.server.api.AuditStatus;
 import io.tickgraph.server.api.RunStatus;
 import io.tickgraph.server.config.ClusterFile;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -71,6 +90,77 @@ class ClusterCommandsTest {
         cli.assertSameFiles("expected", "actual", RESULT_FILES);
         assertTrue(cli.assertSuccess("verify " + completedRun + " --graph graph" + CLUSTER)
                 .contains("0..40"));
+    }
+
+    @Test
+    void writesRangeOfTicksInOneFormat() throws Exception {
+        String command = "results " + completedRun + CLUSTER + " --output range";
+        cli.assertSuccess(command + " --from 9 --to 21");
+        for (String name : List.of("ticks.csv", "transitions.csv", "counts_by_region.csv", "rt.csv")) {
+            assertEquals(
+                    Files.readAllLines(directory.resolve("expected", name)).stream()
+                            .filter(line -> line.matches("(tick|9|1[0-9]|2[01]),.*"))
+                            .toList(),
+                    Files.readAllLines(directory.resolve("range", name)),
+                    name);
+        }
+
+        cli.assertSuccess(command + " --to 21 --table rt --format parquet");
+        try (var files = Files.list(directory.resolve("range"))) {
+            assertEquals(
+                    List.of("manifest.json", "rt.parquet", "ticks.csv"),
+                    files.map(file -> file.getFileName().toString()).sorted().toList());
+        }
+        cli.assertFailure(2, "only ticks 0..40", command + " --from 41");
+        cli.assertFailure(2, "before the first selected tick 5", command + " --from 5 --to 4");
+        cli.assertFailure(2, "requires model.start_date", command + " --from 2020-03-16");
+    }
+
+    @Test
+    void downloadsOnlyTheSelectedTable() throws Exception {
+        try (var client = new ClusterClient(ClusterFile.readFile(directory.resolve("cluster/cluster.json")))) {
+            long runId = Long.parseLong(completedRun);
+            Map<String, Long> bytesByTable = client.getOutputs(runId).parts().stream()
+                    .collect(Collectors.groupingBy(
+                            Archive.OutputPart::tableName,
+                            Collectors.summingLong(part -> part.blob().sizeBytes())));
+            assertEquals(Set.of("transitions", "counts_by_region"), bytesByTable.keySet());
+
+            var downloadedBytes = new AtomicLong();
+            new RunResults(client, runId)
+                    .selectTable("counts_by_region")
+                    .writeResults(directory.resolve("one-table"), (bytes, _) -> downloadedBytes.set(bytes), _ -> {});
+            assertEquals(bytesByTable.get("counts_by_region"), downloadedBytes.get());
+        }
+        cli.assertSameFiles("expected", "one-table", "counts_by_region.csv");
+    }
+
+    @Test
+    void refusesFilesThatCannotFitOnTheDisk() throws Exception {
+        long tableBytes = Files.size(directory.resolve("expected/transitions.csv"))
+                + Files.size(directory.resolve("expected/counts_by_region.csv"));
+        String message =
+                String.valueOf(assertThrows(InvalidInputException.class, () -> checkSpace(0, tableBytes * 3 / 4))
+                        .getMessage());
+        assertTrue(message.matches(".*need about [0-9.]+ kB.*--table.*--from.*--format.*"), message);
+        checkSpace(0, tableBytes * 4 / 3);
+        checkSpace(35, tableBytes * 3 / 4);
+    }
+
+    private static void checkSpace(int firstTick, long usableBytes) throws IOException {
+        try (var client = new ClusterClient(ClusterFile.readFile(directory.resolve("cluster/cluster.json")))) {
+            long runId = Long.parseLong(completedRun);
+            GraphManifest graph = GraphDirectory.readManifest(directory.resolve("graph"));
+            ResultSchema schema = ModelLoader.loadModel(Scenario.parseToml(SCENARIO), graph, new byte[0]);
+            var selection = new ResultSelection(null, List.of(OutputFormat.CSV), firstTick, 40);
+            new SizeEstimate(
+                            client,
+                            new TreeMap<>(Map.of(0, schema)),
+                            selection,
+                            IdDictionary.EMPTY,
+                            graph.vertexCount())
+                    .checkSpace(client.getOutputs(runId).parts(), directory, usableBytes);
+        }
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.tickgraph.api.RowTable;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.scenario.OutputSink;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Decodes {@link io.tickgraph.engine.TickResult#output}. Non-empty output is the format version, then for each row
@@ -36,11 +37,64 @@ public final class OutputDecoder {
         ByteReader.checkFormat(input.getRemainingBytes() == 0, "the tick output has more tables than the model");
     }
 
+    /**
+     * Returns the offset of each row table and each counter table in the non-empty {@code output}, and then its length;
+     * throws {@link IllegalArgumentException} if malformed.
+     */
+    public static int[] findTableOffsets(ResultSchema schema, byte[] output) {
+        var input = new ByteReader(output);
+        input.readVersion("tick output", FORMAT_VERSION);
+        IntStream.Builder offsets = IntStream.builder();
+        for (RowTable table : schema.rowTables()) {
+            offsets.add(output.length - input.getRemainingBytes());
+            long valueCount = input.readCount() * (1L + table.columns().size());
+            input = skipVarints(output, output.length - input.getRemainingBytes(), valueCount);
+        }
+        for (CounterTable table : schema.counterTables()) {
+            offsets.add(output.length - input.getRemainingBytes());
+            for (int remaining = input.readCount(); remaining > 0; remaining--) {
+                for (int column = 0; column < table.groupBy().size(); column++) {
+                    input.readVarint();
+                }
+                while (input.readVarint() != 0) {
+                    input.readVarint();
+                }
+            }
+        }
+        ByteReader.checkFormat(input.getRemainingBytes() == 0, "the tick output has more tables than the model");
+        return offsets.add(output.length).build().toArray();
+    }
+
+    /** Returns whether the table at {@code tableIndex} in the result of {@link #findTableOffsets} has a record. */
+    public static boolean hasRecords(int[] tableOffsets, int tableIndex) {
+        return tableOffsets[tableIndex + 1] - tableOffsets[tableIndex] > 1;
+    }
+
+    /** Returns {@code output} with no records in the tables other than {@code tableIndex}. */
+    public static byte[] extractTable(byte[] output, int[] tableOffsets, int tableIndex) {
+        int length = tableOffsets[tableIndex + 1] - tableOffsets[tableIndex];
+        // The version and each other table's record count take one byte.
+        byte[] extracted = new byte[tableOffsets.length - 1 + length];
+        extracted[0] = FORMAT_VERSION;
+        System.arraycopy(output, tableOffsets[tableIndex], extracted, 1 + tableIndex, length);
+        return extracted;
+    }
+
     /** Exchanges {@link Column#NULL} and -1, so that a missing value takes one byte. It is its own inverse. */
     static long encodeValue(long value) {
         // Without a branch, which would be unpredictable. Each term is negative for exactly one of the two values.
         long exchangeMask = (value & (~(value - 1) | ~(value + 1))) >> (Long.SIZE - 1);
         return value ^ (exchangeMask >>> 1);
+    }
+
+    private static ByteReader skipVarints(byte[] data, int start, long count) {
+        int position = start;
+        long remaining = count;
+        for (; remaining > 0 && position < data.length; position++) {
+            remaining -= ~data[position] >>> (Integer.SIZE - 1);
+        }
+        ByteReader.checkFormat(remaining == 0, "a table is truncated");
+        return new ByteReader(data, position, data.length);
     }
 
     private static void decodeRows(int tick, RowTable table, ByteReader input, OutputSink sink) {

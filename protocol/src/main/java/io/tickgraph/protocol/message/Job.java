@@ -14,6 +14,6 @@ public sealed interface Job {
     /** Stores a shard's state as a blob. */
     record StoreSnapshot() implements Job {}
 
-    /** Stores the output rows of several shards in {@code firstTick..lastTick} as one blob. */
+    /** Stores the output rows of several shards in {@code firstTick..lastTick} as one blob per table. */
     record StoreOutputs(int firstTick, int lastTick) implements Job {}
 }

@@ -132,7 +132,10 @@ public sealed interface Report extends Message {
     /** The worker discarded a damaged executor or replica, on which no uncommitted result depends. */
     record Corruption(Sender sender, int shard, int tick, String detail) implements Report {}
 
-    /** Answers a job request, with the values of a setup round or the blob that was stored. */
-    record JobResult(Sender sender, long jobId, List<Integer> shards, long[] values, Optional<BlobRef> blob)
+    /** Answers a job request, with the values of a setup round or the blobs that were stored. */
+    record JobResult(Sender sender, long jobId, List<Integer> shards, long[] values, List<StoredBlob> blobs)
             implements Report {}
+
+    /** {@code tableName} is that of an output part, and otherwise empty. */
+    record StoredBlob(BlobRef blob, String tableName) {}
 }

@@ -4,6 +4,7 @@ import io.tickgraph.storage.BlobRef;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -45,8 +46,17 @@ public record Archive(List<Snapshot> snapshots, List<OutputPart> outputParts, in
     /**
      * A sequence of big-endian {@code int shard, int tick, int length, byte[length] rows}. A reader skips ticks after
      * {@code lastTick}, which occur in a part that a fork shares with its parent.
+     *
+     * @param tableName the only table that has rows in it, or {@link #ALL_TABLES}
      */
-    public record OutputPart(BlobRef blob, int firstTick, int lastTick) {}
+    public record OutputPart(BlobRef blob, int firstTick, int lastTick, String tableName) {
+        public static final String ALL_TABLES = "";
+
+        public OutputPart {
+            // A coordinator of release 0.2.0 does not send it to clients.
+            tableName = Objects.requireNonNullElse(tableName, ALL_TABLES);
+        }
+    }
 
     public Optional<Snapshot> findSnapshot(int tick) {
         return findLatestSnapshot(tick, tick);
@@ -119,7 +129,8 @@ public record Archive(List<Snapshot> snapshots, List<OutputPart> outputParts, in
                         .toList(),
                 outputParts.stream()
                         .filter(part -> part.firstTick() <= tick)
-                        .map(part -> new OutputPart(part.blob(), part.firstTick(), Math.min(tick, part.lastTick())))
+                        .map(part -> new OutputPart(
+                                part.blob(), part.firstTick(), Math.min(tick, part.lastTick()), part.tableName()))
                         .toList(),
                 Math.min(sealedTick, tick));
     }

@@ -28,9 +28,17 @@ public sealed interface RunChange {
     @StoredTag(0x4740bd1e)
     record AddSnapshot(Archive.Snapshot snapshot) implements RunChange {}
 
-    /** Registers the replicated output parts of {@code firstTick..lastTick}. */
+    /**
+     * Registers the replicated output parts of {@code firstTick..lastTick}.
+     *
+     * @param tableNames one per part; none in the entries of releases 0.1.0 and 0.2.0
+     */
     @StoredTag(0x753a8ffc)
-    record SealOutputs(int firstTick, int lastTick, List<BlobRef> parts) implements RunChange {}
+    record SealOutputs(int firstTick, int lastTick, List<BlobRef> parts, List<String> tableNames) implements RunChange {
+        public SealOutputs(int firstTick, int lastTick, List<BlobRef> parts) {
+            this(firstTick, lastTick, parts, List.of());
+        }
+    }
 
     /**
      * Reports a mismatch or a model exception in {@code tick}. The uncommitted tail is discarded and executed again; the

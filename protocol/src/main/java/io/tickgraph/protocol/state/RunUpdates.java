@@ -3,6 +3,7 @@ package io.tickgraph.protocol.state;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Applies the {@link RunChange}s of a run's coordinator. */
 final class RunUpdates {
@@ -68,8 +69,14 @@ final class RunUpdates {
         if (seal.firstTick() != run.archive().sealedTick() + 1) {
             return run;
         }
-        List<Archive.OutputPart> parts = seal.parts().stream()
-                .map(blob -> new Archive.OutputPart(blob, seal.firstTick(), seal.lastTick()))
+        List<Archive.OutputPart> parts = IntStream.range(0, seal.parts().size())
+                .mapToObj(index -> new Archive.OutputPart(
+                        seal.parts().get(index),
+                        seal.firstTick(),
+                        seal.lastTick(),
+                        seal.tableNames().isEmpty()
+                                ? Archive.OutputPart.ALL_TABLES
+                                : seal.tableNames().get(index)))
                 .toList();
         return run.withArchive(run.archive().replaceOutputs(seal.firstTick(), seal.lastTick(), parts));
     }

@@ -163,7 +163,7 @@ class RunCoordinatorTest {
     }
 
     private RunRecord createLargeRecord(long id) {
-        var part = new Archive.OutputPart(new BlobRef("0".repeat(64), 1), 0, 0);
+        var part = new Archive.OutputPart(new BlobRef("0".repeat(64), 1), 0, 0, "rows");
         return copyRun(
                 id, new Archive(List.of(), Collections.nCopies((int) (ClusterState.MAX_SIZE_BYTES / 64), part), -1));
     }

@@ -3,8 +3,12 @@ package io.tickgraph.engine.results;
 import io.tickgraph.api.Column;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.engine.results.TableColumn.SqlType;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.LongFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param texts for a VARCHAR column, a thread-safe pure function, which returns null for a missing value
  */
 public record ColumnFormat(TableColumn column, LongFunction<@Nullable String> texts) {
+    private static final Pattern UPPER_CASE_LETTER = Pattern.compile("[A-Z]");
+
     public static ColumnFormat ofNumbers(TableColumn column) {
         return new ColumnFormat(column, Long::toString);
     }
@@ -26,6 +32,25 @@ public record ColumnFormat(TableColumn column, LongFunction<@Nullable String> te
 
     static ColumnFormat of(TableColumn column, ValueType type, List<String> labels) {
         return type == ValueType.CATEGORY ? ofLabels(column, labels) : ofNumbers(column);
+    }
+
+    /** Appends {@code _1}, {@code _2}, ... to a name that equals an earlier one but for the case of ASCII letters. */
+    static List<ColumnFormat> deduplicateNames(List<ColumnFormat> formats) {
+        var usedNames = new HashSet<String>();
+        var renamed = new ArrayList<ColumnFormat>();
+        for (ColumnFormat format : formats) {
+            TableColumn column = format.column();
+            String name = column.name();
+            for (int suffix = 1; !usedNames.add(foldCase(name)); suffix++) {
+                name = column.name() + "_" + suffix;
+            }
+            renamed.add(new ColumnFormat(new TableColumn(name, column.type(), column.nullable()), format.texts()));
+        }
+        return renamed;
+    }
+
+    private static String foldCase(String name) {
+        return UPPER_CASE_LETTER.matcher(name).replaceAll(match -> match.group().toLowerCase(Locale.ROOT));
     }
 
     boolean hasNullValue() {

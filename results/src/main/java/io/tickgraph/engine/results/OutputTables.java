@@ -204,7 +204,8 @@ public final class OutputTables implements AutoCloseable {
         OpenTable(ResultTable table, List<Path> files, DateColumn dates) throws IOException {
             this.table = table;
             List<ColumnFormat> columns = dates.appendFormat(table.listColumns());
-            writer = new TableWriter(files, columns);
+            writer = new TableWriter(
+                    files, table instanceof RowResultTable ? ColumnFormat.deduplicateNames(columns) : columns);
             datedRow = new long[columns.size()];
         }
 

@@ -2,6 +2,7 @@ package io.tickgraph.engine.results;
 
 import io.airlift.compress.snappy.SnappyCompressor;
 import io.tickgraph.api.Column;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -14,6 +15,7 @@ import org.apache.parquet.bytes.HeapByteBufferAllocator;
 import org.apache.parquet.column.ColumnWriteStore;
 import org.apache.parquet.column.ColumnWriter;
 import org.apache.parquet.column.ParquetProperties;
+import org.apache.parquet.column.values.factory.DefaultV1ValuesWriterFactory;
 import org.apache.parquet.compression.CompressionCodecFactory.BytesInputCompressor;
 import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
 import org.apache.parquet.hadoop.ParquetFileWriter;
@@ -30,12 +32,9 @@ import org.apache.parquet.schema.Types;
 
 /** Encodes each block of rows as a Parquet row group, with Snappy compression. All columns are optional. */
 final class ParquetEncoder implements BlockEncoder {
-    /** The writer keeps an index entry for each page in memory, so pages are large. */
-    private static final ParquetProperties PROPERTIES = ParquetProperties.builder()
-            .withPageRowCountLimit(1 << 16)
-            .withSizeStatisticsEnabled(false)
-            .build();
-
+    private static final ParquetProperties PROPERTIES = createProperties(true);
+    private static final ParquetProperties PLAIN_PROPERTIES = createProperties(false);
+    private static final int SAMPLE_VALUE_COUNT = 1 << 13;
     private static final int PRESENT = 1;
     private static final int MISSING = 0;
 
@@ -47,7 +46,9 @@ final class ParquetEncoder implements BlockEncoder {
         this.formats = formats;
         schema = new MessageType(
                 "schema",
-                formats.stream().map(format -> createType(format.column())).toList());
+                ColumnFormat.deduplicateNames(formats).stream()
+                        .map(format -> createType(format.column()))
+                        .toList());
         file = new ParquetFileWriter(
                 new StreamFile(output),
                 schema,
@@ -71,8 +72,10 @@ final class ParquetEncoder implements BlockEncoder {
                 .build();
         // A store for each column makes each loop specific to one type.
         for (int column = 0; column < formats.size(); column++) {
+            ParquetProperties properties =
+                    hasManyDistinctNumbers(column, values, valueCount) ? PLAIN_PROPERTIES : PROPERTIES;
             ColumnWriteStore store =
-                    PROPERTIES.newColumnWriteStore(new MessageType("schema", schema.getType(column)), pages);
+                    properties.newColumnWriteStore(new MessageType("schema", schema.getType(column)), pages);
             encodeColumn(store, column, values, valueCount);
             store.flush();
         }
@@ -86,6 +89,27 @@ final class ParquetEncoder implements BlockEncoder {
     @Override
     public void writeFooter() throws IOException {
         file.end(Map.of());
+    }
+
+    /** The writer keeps an index entry for each page in memory, so pages are large. */
+    private static ParquetProperties createProperties(boolean usesDictionary) {
+        return ParquetProperties.builder()
+                .withValuesWriterFactory(new DefaultV1ValuesWriterFactory()) // The default one is shared and mutable.
+                .withDictionaryEncoding(usesDictionary)
+                .withPageRowCountLimit(1 << 16)
+                .withSizeStatisticsEnabled(false)
+                .build();
+    }
+
+    /** The library would fill a dictionary with ids before it falls back to the plain encoding. */
+    private boolean hasManyDistinctNumbers(int column, long[] values, int valueCount) {
+        var sample = new LongOpenHashSet();
+        int end = (int) Math.min(valueCount, (long) SAMPLE_VALUE_COUNT * formats.size());
+        for (int index = column; index < end; index += formats.size()) {
+            sample.add(values[index]);
+        }
+        return sample.size() > SAMPLE_VALUE_COUNT / 8
+                && formats.get(column).column().type() != TableColumn.SqlType.VARCHAR;
     }
 
     private void encodeColumn(ColumnWriteStore store, int column, long[] values, int valueCount) {

@@ -60,8 +60,7 @@ final class RowList {
 
     /** Returns the rows in stable order of the vertex id in the first column. Text ids are ordered by their bytes. */
     RowList sortByVertexId(IdDictionary ids) {
-        if (!ids.hasTextIds()
-                && IntStream.range(1, rowCount).allMatch(row -> getValue(row - 1, 0) <= getValue(row, 0))) {
+        if (!ids.hasTextIds() && hasAscendingIds()) {
             return this;
         }
         int[] order = IntStream.range(0, rowCount).toArray();
@@ -81,6 +80,15 @@ final class RowList {
             sorted.setValues(sorted.addRow(), 0, values);
         }
         return sorted;
+    }
+
+    private boolean hasAscendingIds() {
+        for (int row = 1; row < rowCount; row++) {
+            if (getValue(row - 1, 0) > getValue(row, 0)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private int getOffset(int row) {

@@ -29,6 +29,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +184,24 @@ class ResultFilesTest {
         expected.replaceAll(label -> "0,9," + label + ",-0.0");
         assertEquals(
                 expected, readParquet(Files.move(output.resolve("rows.parquet"), directory.resolve("rows.parquet"))));
+    }
+
+    @Test
+    void namesThatDifferOnlyInCaseGetASuffixExceptInTheCsvOfCounters() throws IOException, SQLException {
+        var rows = new RowTable(
+                0,
+                "rows",
+                "",
+                Stream.of("x", "X", "x_1", "é", "É").map(Column::ofInteger).toList());
+        var counts =
+                new CounterTable(0, "counts", List.of(), List.of(new Counter(0, "s", true), new Counter(1, "S", true)));
+        new RecordedOutput().writeTables(directory, List.of(rows), List.of(counts), ALL, 0);
+
+        assertEquals("tick,x,X_1,x_1_1,é,É\n", Files.readString(directory.resolve("rows.csv")));
+        assertEquals("tick,s,S\n", Files.readString(directory.resolve("counts.csv")));
+        assertEquals(
+                List.of("schema", "tick", "s", "S_1"),
+                TableWriterTest.queryFile("SELECT name FROM parquet_schema(%s)", directory.resolve("counts.parquet")));
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.tickgraph.protocol.RunTiming;
 import io.tickgraph.protocol.blob.BlobLocations;
 import io.tickgraph.protocol.directory.NodeDirectory;
 import io.tickgraph.protocol.message.Job;
+import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.run.tick.Jobs;
 import io.tickgraph.protocol.run.tick.RunUpdateProposer;
 import io.tickgraph.protocol.run.tick.TickWindow;
@@ -64,23 +65,27 @@ public final class Archiver {
             return !isRunning && proposer.isApplied(updateSequence);
         }
 
-        void startJob(Job job, Frontier frontier, Function<List<BlobRef>, Optional<RunChange>> toChange) {
+        void startJob(Job job, Frontier frontier, Function<List<Report.StoredBlob>, Optional<RunChange>> toChange) {
             startJob(job, frontier, () -> {}, toChange);
         }
 
         /** {@code onStored} is called before the blobs are replicated. */
         void startJob(
-                Job job, Frontier frontier, Runnable onStored, Function<List<BlobRef>, Optional<RunChange>> toChange) {
+                Job job,
+                Frontier frontier,
+                Runnable onStored,
+                Function<List<Report.StoredBlob>, Optional<RunChange>> toChange) {
             isRunning = true;
             jobs.startJob(job, frontier, results -> {
                 onStored.run();
-                List<BlobRef> blobs = results.stream()
-                        .flatMap(result -> result.blob().stream())
+                List<Report.StoredBlob> stored = results.stream()
+                        .flatMap(result -> result.blobs().stream())
                         .toList();
+                List<BlobRef> blobs = listBlobs(stored);
                 locations.replicateBlobs(blobs, job instanceof Job.StoreSnapshot, isReplicated -> {
                     isRunning = false;
                     if (isReplicated || blobs.stream().allMatch(Archiver.this::hasRequiredCopies)) {
-                        toChange.apply(blobs).ifPresent(change -> updateSequence = proposer.addChange(change));
+                        toChange.apply(stored).ifPresent(change -> updateSequence = proposer.addChange(change));
                     }
                 });
             });
@@ -173,6 +178,10 @@ public final class Archiver {
                 >= proposer.getRun().submission().getRequiredCopyCount();
     }
 
+    private static List<BlobRef> listBlobs(List<Report.StoredBlob> stored) {
+        return stored.stream().map(Report.StoredBlob::blob).toList();
+    }
+
     private boolean keepsOutputs() {
         return !proposer.getRun().isInternal() || proposer.getRun().submission().hasGoal(Submission.Goal.OUTPUTS);
     }
@@ -204,7 +213,11 @@ public final class Archiver {
         int lastTick = spec.limitToScenario(firstTick, committed.tick());
         sealing.startJob(new Job.StoreOutputs(firstTick, lastTick), committed, parts -> {
             sealedOutputBytes = outputBytes;
-            return Optional.of(new RunChange.SealOutputs(firstTick, lastTick, parts));
+            return Optional.of(new RunChange.SealOutputs(
+                    firstTick,
+                    lastTick,
+                    listBlobs(parts),
+                    parts.stream().map(Report.StoredBlob::tableName).toList()));
         });
     }
 
@@ -221,7 +234,8 @@ public final class Archiver {
                     backups::clearSelection,
                     blobs -> blobs.size() < committed.shards().size()
                             ? Optional.empty()
-                            : Optional.of(new RunChange.AddSnapshot(new Archive.Snapshot(committed, blobs, true))));
+                            : Optional.of(new RunChange.AddSnapshot(
+                                    new Archive.Snapshot(committed, listBlobs(blobs), true))));
         } else if (!needsSnapshot(completedTick + 1)) {
             backups.selectTickIfDue(run, completedTick, window.getLastTickLogBytes(), this::canStoreBackup);
         }
@@ -250,7 +264,7 @@ public final class Archiver {
                 skippedSnapshotTick = committed.tick();
                 return Optional.empty();
             }
-            return Optional.of(new RunChange.AddSnapshot(new Archive.Snapshot(committed, blobs)));
+            return Optional.of(new RunChange.AddSnapshot(new Archive.Snapshot(committed, listBlobs(blobs))));
         });
     }
 }

@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.worker.execution;
 
+import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.TaskScope;
 import io.tickgraph.protocol.blob.LocalBlobs;
 import io.tickgraph.protocol.message.Job;
@@ -11,9 +12,7 @@ import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.replica.RunDirectory;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.CheckpointFile;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,8 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.zip.Deflater;
-import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,21 +49,6 @@ public final class JobRunner {
     private long snapshotBytesInProgress;
     /** The replay for which an executor was last discarded. */
     private @Nullable Key replayKey;
-
-    /** Compressing rows costs less than the traffic that it saves; see journal/background-traffic.md. */
-    private static final class FastGzipOutputStream extends GZIPOutputStream {
-        FastGzipOutputStream(OutputStream target) throws IOException {
-            super(target, 64 << 10);
-            def.setLevel(Deflater.BEST_SPEED);
-        }
-
-        /** Leaves the target open. */
-        @Override
-        public void close() throws IOException {
-            finish();
-            def.end();
-        }
-    }
 
     private record Key(Report.Sender sender, long jobId, List<Integer> shards) {}
 
@@ -109,7 +91,7 @@ public final class JobRunner {
                         old -> !old.sender().equals(key.sender()) || old.jobId() < key.jobId() - REMEMBERED_JOB_COUNT);
         results.put(key, Optional.empty());
         ShardRunner runner = runners.apply(request.shards().getFirst());
-        Consumer<long[]> sendValues = values -> sendResult(key, values, Optional.empty());
+        Consumer<long[]> sendValues = values -> sendResult(key, values, List.of());
         Runnable forget = () -> results.remove(key);
         switch (request.job()) {
             case Job.Setup(long[] globals) ->
@@ -144,7 +126,7 @@ public final class JobRunner {
     /** The first request discards the executor. A repeated one arrives here once the new executor has caught up. */
     private void replayShard(Key key, ShardRunner runner) {
         if (key.equals(replayKey)) {
-            sendResult(key, NO_VALUES, Optional.empty());
+            sendResult(key, NO_VALUES, List.of());
             return;
         }
         runner.runExclusively(
@@ -171,14 +153,20 @@ public final class JobRunner {
                             capture.release().andThen(_ -> snapshotBytesInProgress -= stateBytes);
                     if (capture.header().position().tick() == positionTick) {
                         storeBlob(
-                                key,
                                 target -> capture.writeTo(new CheckpointOutput(scope, transfers, target)),
-                                release);
+                                blob -> {
+                                    release.accept(Optional.empty());
+                                    sendResult(key, NO_VALUES, List.of(new Report.StoredBlob(blob, "")));
+                                },
+                                failure -> {
+                                    release.accept(Optional.of(failure));
+                                    handleStoreFailure(key, failure);
+                                });
                     } else {
                         // An earlier coordinator has released later ticks, so only a recomputation can produce this
                         // snapshot.
                         release.accept(Optional.empty());
-                        sendResult(key, NO_VALUES, Optional.empty());
+                        sendResult(key, NO_VALUES, List.of());
                     }
                 },
                 () -> {
@@ -188,61 +176,64 @@ public final class JobRunner {
     }
 
     private void storeOutputs(Key key, List<LoadedShard> executors, Job.StoreOutputs range) {
-        List<List<RetainedRows>> chunks = executors.stream()
-                .map(loaded -> loaded.getUnsealedRows().stream()
-                        .filter(rows -> rows.chunk().tick() >= range.firstTick()
-                                && rows.chunk().tick() <= range.lastTick())
-                        .toList())
-                .toList();
+        var outputs = new ArrayList<OutputPacker.ShardRows>();
+        for (int index = 0; index < executors.size(); index++) {
+            for (RetainedRows rows : executors.get(index).getUnsealedRows()) {
+                if (rows.chunk().tick() >= range.firstTick() && rows.chunk().tick() <= range.lastTick()) {
+                    outputs.add(new OutputPacker.ShardRows(key.shards().get(index), rows));
+                }
+            }
+        }
         if (range.firstTick() <= coordinator.getSealedTick()) {
             // A delayed request: rows of its range may have been dropped.
             results.remove(key);
-        } else if (chunks.stream().allMatch(List::isEmpty)) {
-            sendResult(key, NO_VALUES, Optional.empty());
+        } else if (outputs.isEmpty()) {
+            sendResult(key, NO_VALUES, List.of());
         } else {
-            storeBlob(
-                    key,
-                    target -> writeOutputs(target, key.shards(), chunks),
-                    failure -> failure.ifPresent(cause ->
-                            key.shards().forEach(shard -> runners.apply(shard).handleWriteFailure(cause))));
+            byte[] schema = run.spec().getSpecAt(range.firstTick()).resultSchema();
+            scope.submit(
+                    Environment.Lane.DISK,
+                    () -> OutputPacker.planParts(schema, run.graph().manifestJson(), outputs),
+                    parts -> storeParts(key, parts, new ArrayList<>()),
+                    failure -> handleOutputFailure(key, failure));
         }
     }
 
-    private static void writeOutputs(OutputStream target, List<Integer> shards, List<List<RetainedRows>> chunks)
-            throws IOException {
-        var compressed = new FastGzipOutputStream(target);
-        var output = new DataOutputStream(compressed);
-        for (int index = 0; index < shards.size(); index++) {
-            for (RetainedRows rows : chunks.get(index)) {
-                rows.verifyChecksum();
-                CheckpointFile.OutputChunk chunk = rows.chunk();
-                output.writeInt(shards.get(index));
-                output.writeInt(chunk.tick());
-                output.writeInt(chunk.rows().length);
-                output.write(chunk.rows());
-            }
+    /** Stores the elements of {@code parts} that follow the {@code stored} ones, one at a time. */
+    private void storeParts(Key key, List<OutputPacker.Part> parts, List<Report.StoredBlob> stored) {
+        if (stored.size() == parts.size()) {
+            sendResult(key, NO_VALUES, List.copyOf(stored));
+            return;
         }
-        output.close();
-    }
-
-    private void storeBlob(Key key, LocalBlobs.Content content, Consumer<Optional<Throwable>> onEnd) {
-        scope.<BlobRef>startOperation(
-                (success, failure) -> blobs.storeBlob(content, success, failure),
+        OutputPacker.Part part = parts.get(stored.size());
+        storeBlob(
+                part.content(),
                 blob -> {
-                    onEnd.accept(Optional.empty());
-                    sendResult(key, NO_VALUES, Optional.of(blob));
+                    stored.add(new Report.StoredBlob(blob, part.tableName()));
+                    storeParts(key, parts, stored);
                 },
-                failure -> {
-                    onEnd.accept(Optional.of(failure));
-                    if (failure instanceof IOException) {
-                        directory.recordWriteError(failure);
-                    }
-                    scope.schedule(scope.getSettings().worker().failureBackoffNanos(), () -> results.remove(key));
-                });
+                failure -> handleOutputFailure(key, failure));
     }
 
-    private void sendResult(Key key, long[] values, Optional<BlobRef> blob) {
-        var result = new Report.JobResult(key.sender(), key.jobId(), key.shards(), values, blob);
+    private void handleOutputFailure(Key key, Throwable failure) {
+        key.shards().forEach(shard -> runners.apply(shard).handleWriteFailure(failure));
+        handleStoreFailure(key, failure);
+    }
+
+    private void storeBlob(LocalBlobs.Content content, Consumer<BlobRef> onSuccess, Consumer<Throwable> onFailure) {
+        scope.<BlobRef>startOperation(
+                (success, failure) -> blobs.storeBlob(content, success, failure), onSuccess, onFailure);
+    }
+
+    private void handleStoreFailure(Key key, Throwable failure) {
+        if (failure instanceof IOException) {
+            directory.recordWriteError(failure);
+        }
+        scope.schedule(scope.getSettings().worker().failureBackoffNanos(), () -> results.remove(key));
+    }
+
+    private void sendResult(Key key, long[] values, List<Report.StoredBlob> stored) {
+        var result = new Report.JobResult(key.sender(), key.jobId(), key.shards(), values, stored);
         results.put(key, Optional.of(result));
         coordinator.sendReport(result);
     }
