@@ -90,27 +90,71 @@ public class CheckedArray extends NativeArray implements CheckedState {
         for (int position = 0; position < count; position++) {
             values[position] = UnsafeApi.getLong(address + ((long) indexes[position] << sizeShift)) & valueMask;
         }
+        markElements(indexes, count);
+    }
+
+    /**
+     * Stores {@code newValues} at {@code count} ascending {@code indexes} of the allocated array, and the previous
+     * values in {@code oldValues}. The new values must fit the elements, and {@code count} must be positive.
+     */
+    public final void exchangeElements(int[] indexes, long[] oldValues, long[] newValues, int count) {
+        long address = getAddress(0);
+        // A constant size shift gives each loop a single load and store of that size.
+        switch (getSizeShift()) {
+            case 0 -> exchangeBytes(address, checksums, indexes, oldValues, newValues, count);
+            case 1 -> exchangeChars(address, checksums, indexes, oldValues, newValues, count);
+            default -> exchangeInWords(indexes, oldValues, newValues, count);
+        }
+        markElements(indexes, count);
+    }
+
+    private static void exchangeBytes(
+            long address, long[] pageChecksums, int[] indexes, long[] oldValues, long[] newValues, int count) {
+        for (int position = 0; position < count; position++) {
+            int index = indexes[position];
+            long oldValue = Byte.toUnsignedLong(UnsafeApi.getByte(address + index));
+            pageChecksums[index >>> PAGE_SHIFT] += (newValues[position] - oldValue) << (index * Byte.SIZE);
+            UnsafeApi.putByte(address + index, (byte) newValues[position]);
+            oldValues[position] = oldValue;
+        }
+    }
+
+    private static void exchangeChars(
+            long address, long[] pageChecksums, int[] indexes, long[] oldValues, long[] newValues, int count) {
+        for (int position = 0; position < count; position++) {
+            int index = indexes[position];
+            long element = address + (long) index * Character.BYTES;
+            long oldValue = UnsafeApi.getChar(element);
+            pageChecksums[index >>> PAGE_SHIFT] += (newValues[position] - oldValue) << (index * Character.SIZE);
+            UnsafeApi.putChar(element, (char) newValues[position]);
+            oldValues[position] = oldValue;
+        }
+    }
+
+    private void exchangeInWords(int[] indexes, long[] oldValues, long[] newValues, int count) {
+        long address = getAddress(0);
+        int sizeShift = getSizeShift();
+        long valueMask = getValueMask();
+        long[] pageChecksums = checksums;
+        for (int position = 0; position < count; position++) {
+            long offset = (long) indexes[position] << sizeShift;
+            long wordAddress = address + (offset & -Long.BYTES);
+            long word = UnsafeApi.getLong(wordAddress);
+            long oldValue = (word >>> (offset * Byte.SIZE)) & valueMask;
+            long difference = (newValues[position] - oldValue) << (offset * Byte.SIZE);
+            pageChecksums[indexes[position] >>> PAGE_SHIFT] += difference;
+            UnsafeApi.putLong(wordAddress, word + difference);
+            oldValues[position] = oldValue;
+        }
+    }
+
+    private void markElements(int[] indexes, int count) {
         if ((indexes[count - 1] - indexes[0]) >>> PAGE_SHIFT <= count / 2) {
             markAccessed(indexes[0], indexes[count - 1] + 1);
             return;
         }
         for (int position = 0; position < count; position++) {
             markAccessed(indexes[position]);
-        }
-    }
-
-    /** Replaces the {@code oldValues} that {@link #gatherElements} returned. The array must be allocated. */
-    public final void scatterElements(int[] indexes, long[] oldValues, long[] newValues, int count) {
-        long address = getAddress(0);
-        int sizeShift = getSizeShift();
-        long[] pageChecksums = checksums;
-        for (int position = 0; position < count; position++) {
-            long index = indexes[position];
-            long offset = index << sizeShift;
-            long difference = (newValues[position] - oldValues[position]) << (offset << NativeMemory.LONG_SHIFT);
-            long wordAddress = address + (offset & -Long.BYTES);
-            UnsafeApi.putLong(wordAddress, UnsafeApi.getLong(wordAddress) + difference);
-            pageChecksums[(int) index >>> PAGE_SHIFT] += difference;
         }
     }
 

@@ -274,7 +274,7 @@ record ShardBlock(ShardVertex cursor, BlockRows rows, BlockScratch scratch) impl
     }
 
     private void writeColumn(FieldColumn column, long[] values) {
-        cursor.getCache().writeThrough(column, getVertices(), getIds(), values, getRowCount());
+        column.writeValues(getVertices(), getIds(), values, getRowCount());
     }
 
     private double[] convertBitsToDoubles(long[] bits) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * accesses go to the column itself. Positions in the batch are not checked.
  */
 public final class ColumnCache {
-    public static final int BATCH_SIZE = 256;
+    public static final int BATCH_SIZE = 512;
     public static final int SLOT_COUNT = 32;
 
     /** A column is loaded if it has been accessed once per this many vertices. */
@@ -48,7 +48,6 @@ public final class ColumnCache {
 
     private final int[] vertices = new int[BATCH_SIZE];
     private final long[] values = new long[BATCH_SIZE];
-    private final long[] replacedValues = new long[BATCH_SIZE];
     private final long[] vertexIds = new long[BATCH_SIZE];
     private final int[] changedVertices = new int[BATCH_SIZE];
     private int vertexCount;
@@ -154,14 +153,6 @@ public final class ColumnCache {
         }
     }
 
-    /** Writes valid {@code newValues} to {@code count} ascending {@code rows} of a column that is not cached. */
-    public void writeThrough(FieldColumn column, int[] rows, long[] rowIds, long[] newValues, int count) {
-        column.readValues(rows, replacedValues, count);
-        System.arraycopy(newValues, 0, values, 0, count);
-        System.arraycopy(rowIds, 0, vertexIds, 0, count);
-        column.writeValues(rows, vertexIds, replacedValues, values, count);
-    }
-
     /** Stores the modified values in their columns. */
     public void writeBack() {
         for (int slots = usedSlots; slots != 0; slots &= slots - 1) {
@@ -180,7 +171,7 @@ public final class ColumnCache {
         int sampleSize = Math.min(vertexCount, CHANGE_SAMPLE_SIZE);
         if (countChanges(oldValues, values, sampleSize) > sampleSize / 2) {
             System.arraycopy(words, VERTEX_IDS, vertexIds, 0, vertexCount);
-            column.writeValues(vertices, vertexIds, oldValues, values, vertexCount);
+            column.writeValues(vertices, vertexIds, values, vertexCount);
             return;
         }
         int count = 0;
@@ -192,11 +183,10 @@ public final class ColumnCache {
             int position = changedVertices[index];
             changedVertices[index] = vertices[position];
             vertexIds[index] = getVertexId(position);
-            oldValues[index] = oldValues[position];
             values[index] = values[position];
         }
         if (count > 0) {
-            column.writeValues(changedVertices, vertexIds, oldValues, values, count);
+            column.writeValues(changedVertices, vertexIds, values, count);
         }
     }
 

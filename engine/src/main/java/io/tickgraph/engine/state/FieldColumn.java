@@ -10,6 +10,14 @@ import org.jspecify.annotations.Nullable;
  * timer's index.
  */
 public final class FieldColumn extends StateColumn {
+    private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
+
+    private record Scratch(long[] oldBits, long[] newBits, long[] salts) {
+        Scratch() {
+            this(new long[ColumnCache.BATCH_SIZE], new long[ColumnCache.BATCH_SIZE], new long[ColumnCache.BATCH_SIZE]);
+        }
+    }
+
     private final Field field;
     private final long bitMask;
 
@@ -105,33 +113,27 @@ public final class FieldColumn extends StateColumn {
         }
     }
 
-    /** Replaces the {@code oldValues} that {@link #readValues} returned. Overwrites all arrays but {@code vertices}. */
-    void writeValues(int[] vertices, long[] vertexIds, long[] oldValues, long[] newValues, int count) {
-        long usedBits = convertToBits(newValues, count);
-        if ((getValueMask() & signBit) > 0) {
-            convertToBits(oldValues, count);
+    /** Writes valid values to {@code count} ascending vertices. */
+    public void writeValues(int[] vertices, long[] vertexIds, long[] values, int count) {
+        Scratch scratch = SCRATCH.get();
+        long[] oldBits = scratch.oldBits;
+        long[] newBits = values;
+        if (signBit > 0) {
+            newBits = scratch.newBits;
+            for (int position = 0; position < count; position++) {
+                newBits[position] = values[position] & bitMask;
+            }
         }
-        ensureFits(usedBits);
+        setAllBits(vertices, oldBits, newBits, count);
         if (!isAllocated()) {
             return;
         }
-        undoLog.recordWrites(this, vertices, oldValues, count);
-        replaceBits(vertices, oldValues, newValues, count);
+        undoLog.recordWrites(this, vertices, oldBits, count);
         if (digest != null) {
-            digest.add(StateDigest.sumChanges(vertexIds, field.index(), oldValues, newValues, count));
+            digest.add(StateDigest.sumChanges(vertexIds, field.index(), oldBits, newBits, scratch.salts, count));
         }
         if (timerIndex != null) {
-            timerIndex.addTimers(vertices, oldValues, newValues, count);
+            timerIndex.addTimers(vertices, oldBits, newBits, count);
         }
-    }
-
-    /** Returns the union of the bits. */
-    private long convertToBits(long[] values, int count) {
-        long usedBits = 0;
-        for (int position = 0; position < count; position++) {
-            values[position] &= bitMask;
-            usedBits |= values[position];
-        }
-        return usedBits;
     }
 }

@@ -2,6 +2,7 @@ package io.tickgraph.engine.state;
 
 import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.NativeArena;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One value per vertex, included in captures. It must be written through {@link #setBits}, which has the barrier. */
@@ -35,20 +36,16 @@ public class StateColumn extends CheckedArray {
             usedBits |= newBits[position];
         }
         ensureFits(usedBits);
-        gatherElements(vertices, oldBits, count);
-        if (isAllocated()) {
-            replaceBits(vertices, oldBits, newBits, count);
+        if (!isAllocated() || count == 0) {
+            Arrays.fill(oldBits, 0, count, 0);
+            return;
         }
-    }
-
-    /** Like {@link #scatterElements}, with the barrier. The new bits must fit. */
-    final void replaceBits(int[] vertices, long[] oldBits, long[] newBits, int count) {
         for (int position = 0; preservedPages != null && position < count; position++) {
-            if (oldBits[position] != newBits[position]) {
+            if (get(vertices[position]) != newBits[position]) {
                 preservedPages.preserveValue(this, vertices[position]);
             }
         }
-        scatterElements(vertices, oldBits, newBits, count);
+        exchangeElements(vertices, oldBits, newBits, count);
     }
 
     /** Stores the elements at the smallest size that holds every value so far. A write may then change the address. */

@@ -16,10 +16,10 @@ final class StateDigest {
         return sumSaltedTerms(salts, bits, count);
     }
 
-    /** Returns the change of the digest by {@code count} writes to one field. Overwrites {@code vertexIds}. */
-    static long sumChanges(long[] vertexIds, int fieldIndex, long[] oldBits, long[] newBits, int count) {
-        computeSalts(vertexIds, fieldIndex, vertexIds, count);
-        return sumSaltedTerms(vertexIds, newBits, count) - sumSaltedTerms(vertexIds, oldBits, count);
+    /** Returns the change of the digest by {@code count} writes to one field. {@code salts} is scratch space. */
+    static long sumChanges(long[] vertexIds, int fieldIndex, long[] oldBits, long[] newBits, long[] salts, int count) {
+        computeSalts(vertexIds, fieldIndex, salts, count);
+        return sumSaltedTerms(salts, newBits, count) - sumSaltedTerms(salts, oldBits, count);
     }
 
     static long computeChange(long vertexId, int fieldIndex, long oldBits, long newBits) {

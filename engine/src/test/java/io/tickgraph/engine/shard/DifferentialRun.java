@@ -115,7 +115,7 @@ final class DifferentialRun implements AutoCloseable {
                         model,
                         graph.graph().getManifest(),
                         random.nextInt(8) == 0,
-                        1 + random.nextInt(1 << random.nextInt(9))));
+                        1 + random.nextInt(1 << random.nextInt(10))));
         return interceptProgram(program, interceptor);
     }
 
