@@ -121,6 +121,7 @@ final class GroupedCounters {
     }
 
     /** Finds or adds the group of every row. Returns false if each addition must do so instead. */
+    @SuppressWarnings("ReferenceEquality") // The buffers of equal blocks are reused for other rows.
     private boolean resolveBlock(OutputRows block) {
         if (hasComputedKeys || block.getRowCount() > BATCH_SIZE) {
             return false;
