@@ -25,13 +25,6 @@ public interface ShardExecutor extends AutoCloseable {
     void prepareNextTick();
 
     /**
-     * After {@link #prepareNextTick}, delivers the part of the next tick's inbox that has arrived, except for the source
-     * shards of earlier calls. Optional; never changes a result. {@link #executeTick} still gets the whole inbox, and
-     * repeats the delivery if that differs.
-     */
-    default void prepareBatches(BatchSet arrived) {}
-
-    /**
      * Proves that no call since the previous successful one read corrupt state, even if it then overwrote that state.
      * The cost follows the pages that were accessed.
      *

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.agrona.UnsafeApi;
 
 /** Reads what {@link ByteWriter} wrote. Malformed input causes an {@link IllegalArgumentException}. */
 public final class ByteReader {
@@ -92,21 +93,24 @@ public final class ByteReader {
 
     /** Fills {@code output[first..count)} with indexes below {@code limit} from {@link ByteWriter#writeGaps}, plus {@code base}. */
     public void readGaps(int base, int limit, int[] output, int first, int count) {
-        long previous = -1;
-        for (int index = first; index < count; ) {
-            checkFormat(count - index <= end - position, "a list of gaps is truncated");
-            int offset = position - index;
-            for (; index < count && data[offset + index] >= 0; index++) {
-                previous += data[offset + index] + 1;
-                output[index] = base + (int) previous;
-            }
-            position = offset + index;
-            if (index < count) {
-                previous += readCount() + 1L;
-                output[index++] = base + (int) previous;
-            }
+        Objects.checkFromToIndex(first, count, output.length);
+        byte[] bytes = data;
+        long source = NativeMemory.BYTE_ARRAY_OFFSET + position;
+        long sourceEnd = NativeMemory.BYTE_ARRAY_OFFSET + end;
+        long previous = base - 1L;
+        // A gap plus 1 is the sum of its signed bytes plus 1, each shifted. So no branch depends on a varint's size.
+        for (long index = first, shift = 0; index < count; source++) {
+            checkFormat(source - sourceEnd < 0 && shift < Integer.SIZE, "a gap is truncated or too long");
+            long next = UnsafeApi.getByte(bytes, source);
+            long continues = next >> (Long.SIZE - 1);
+            previous += (next + 1) << shift;
+            UnsafeApi.putInt(output, NativeMemory.INT_ARRAY_OFFSET + index * Integer.BYTES, (int) previous);
+            index += 1 + continues;
+            shift = (shift + 7) & continues;
         }
-        checkFormat(previous < limit, "a gap leads past the end of its list");
+        position = (int) (source - NativeMemory.BYTE_ARRAY_OFFSET);
+        previous -= base;
+        checkFormat(previous >= -1 && previous < limit, "a gap leads past the end of its list");
     }
 
     public String readString() {

@@ -43,6 +43,26 @@ public final class IndexList {
         writeBits(base, bits, resize(position + Long.bitCount(bits)), position);
     }
 
+    /** Calls {@link #appendBits} for each of {@code words[0..count)}, which usually have at most two bits. */
+    public void appendSparseWords(int firstBase, long[] words, int count) {
+        int position = size;
+        int[] output = resize(position + count * Long.SIZE);
+        for (int index = 0; index < count; index++) {
+            int base = firstBase + index * Long.SIZE;
+            long bits = words[index];
+            long rest = bits & (bits - 1);
+            long offset = NativeMemory.INT_ARRAY_OFFSET + (long) position * Integer.BYTES;
+            UnsafeApi.putInt(output, offset, base + Long.numberOfTrailingZeros(bits));
+            UnsafeApi.putInt(output, offset + Integer.BYTES, base + Long.numberOfTrailingZeros(rest));
+            rest &= rest - 1;
+            if (rest != 0) {
+                writeBits(base, rest, output, position + 2);
+            }
+            position += Long.bitCount(bits);
+        }
+        size = position;
+    }
+
     /**
      * Like {@link #appendBits}, at {@code position} of a backing array that has enough capacity. Returns the end
      * position.

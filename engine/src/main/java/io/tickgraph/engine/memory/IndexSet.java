@@ -55,6 +55,18 @@ public final class IndexSet implements CheckedState {
                 setBits(words, wordIndex, 1L << index) + setBits(summary, wordIndex >>> WORD_SHIFT, 1L << wordIndex);
     }
 
+    /** Adds the first {@code count} of {@code indexes}, which may be in any order. */
+    public void addIndexes(int[] indexes, int count) {
+        prefetchIfDense(count);
+        long difference = 0;
+        for (int position = 0; position < count; position++) {
+            int wordIndex = indexes[position] >>> WORD_SHIFT;
+            difference += setBits(words, wordIndex, 1L << indexes[position])
+                    + setBits(summary, wordIndex >>> WORD_SHIFT, 1L << wordIndex);
+        }
+        checksum += difference;
+    }
+
     /** Adds the first {@code count} of the strictly ascending {@code indexes}. */
     public void addAscending(int[] indexes, int count) {
         if (count > 0 && indexes[count - 1] - indexes[0] == count - 1) {
@@ -78,6 +90,32 @@ public final class IndexSet implements CheckedState {
         }
         checksum += difference;
         updateSummary(indexes, count);
+    }
+
+    /** Toggles {@code indexes[start..end)}, and replaces the lists' contents with those that this removes and adds. */
+    public void toggleAndSplit(int[] indexes, int start, int end, IndexList removed, IndexList added) {
+        int[] removedValues = removed.resize(end - start);
+        int[] addedValues = added.resize(end - start);
+        int removedCount = 0;
+        long difference = 0;
+        for (int position = start; position < end; position++) {
+            int index = indexes[position];
+            int wordIndex = index >>> WORD_SHIFT;
+            long oldWord = words[wordIndex];
+            long newWord = oldWord ^ (1L << index);
+            words[wordIndex] = newWord;
+            difference += newWord - oldWord;
+            removedValues[removedCount] = index;
+            addedValues[position - start - removedCount] = index;
+            removedCount += (int) (oldWord >>> index) & 1;
+            if ((oldWord & newWord) == 0) {
+                int region = wordIndex >>> WORD_SHIFT;
+                difference += replaceWord(summary, region, summary[region] ^ (1L << wordIndex));
+            }
+        }
+        checksum += difference;
+        removed.resize(removedCount);
+        added.resize(end - start - removedCount);
     }
 
     /** Prefetches the whole set if {@code accessCount} scattered accesses would read most of its cache lines anyway. */
@@ -120,6 +158,18 @@ public final class IndexSet implements CheckedState {
     public void addWord(int wordIndex, long bits) {
         checksum += setBits(words, wordIndex, bits)
                 + setBits(summary, wordIndex >>> WORD_SHIFT, testNonZero(bits) << wordIndex);
+    }
+
+    /** Calls {@link #addWord} with {@code bits[0..count)} for the first words of a region. */
+    public void addRegion(int region, long[] bits, int count) {
+        int firstWord = region << WORD_SHIFT;
+        long difference = 0;
+        long summaryBits = 0;
+        for (int offset = count - 1; offset >= 0; offset--) {
+            difference += setBits(words, firstWord + offset, bits[offset]);
+            summaryBits = 2 * summaryBits + testNonZero(bits[offset]);
+        }
+        checksum += difference + setBits(summary, region, summaryBits);
     }
 
     /** Returns the first non-empty word at or after {@code wordIndex}, or {@link #getWordCount}. */

@@ -1,5 +1,7 @@
 package io.tickgraph.engine.memory;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import org.agrona.UnsafeApi;
 
 /** Unchecked access to off-heap integers of {@code 1 << sizeShift} bytes. The caller guarantees the bounds. */
@@ -12,7 +14,22 @@ public final class NativeMemory {
     public static final long INT_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(int[].class);
     public static final long LONG_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(long[].class);
 
+    @SuppressWarnings("restricted")
+    private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
     private NativeMemory() {}
+
+    /**
+     * Returns a view of {@code wordCount} 64-bit words for {@link #getWord}. The JIT compiler vectorizes a loop over a view
+     * that the same method creates, but no loop over an address (journal/vectorized-scans.md).
+     */
+    public static MemorySegment createView(long address, int wordCount) {
+        return ADDRESS_SPACE.asSlice(address, (long) wordCount * Long.BYTES);
+    }
+
+    public static long getWord(MemorySegment view, int index) {
+        return view.getAtIndex(ValueLayout.JAVA_LONG_UNALIGNED, index);
+    }
 
     /** Returns the smallest size shift that holds {@code sizeBytes}, which is in 1..8. */
     static int computeSizeShift(int sizeBytes) {
@@ -65,9 +82,10 @@ public final class NativeMemory {
 
     /** Returns the wrapping sum of {@code wordCount} 64-bit words. */
     public static long sumWords(long address, int wordCount) {
+        MemorySegment view = createView(address, wordCount);
         long sum = 0;
         for (int index = 0; index < wordCount; index++) {
-            sum += UnsafeApi.getLong(address + (long) index * Long.BYTES);
+            sum += getWord(view, index);
         }
         return sum;
     }

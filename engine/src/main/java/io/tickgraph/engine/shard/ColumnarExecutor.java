@@ -157,13 +157,6 @@ final class ColumnarExecutor implements ShardExecutor {
     }
 
     @Override
-    public void prepareBatches(BatchSet arrived) {
-        if (deferredFailure == null) {
-            modifyState(() -> signals.prepareBatches(arrived));
-        }
-    }
-
-    @Override
     public void verifyState() {
         if (corruption != null || closed) {
             checkUsable();

@@ -27,6 +27,11 @@ record Broadcasts(boolean remote, IndexSet sources, CheckedArray[] payloads) {
     void addSources(int[] addedSources, int count, long[] words) {
         // This also checks the bounds of the sources.
         sources.addAscending(addedSources, count);
+        storePayloads(addedSources, count, words);
+    }
+
+    /** Like {@link #addSources}, for sources that are members already. */
+    void storePayloads(int[] addedSources, int count, long[] words) {
         for (int word = 0; count > 0 && word < payloads.length; word++) {
             CheckedArray values = payloads[word];
             values.ensureAllocated();

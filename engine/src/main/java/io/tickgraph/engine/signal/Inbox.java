@@ -63,7 +63,7 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
     }
 
     public final int getSignalCount(int vertex) {
-        if (directCountsAddress != 0) {
+        if (directCountsAddress != 0 && !type.wakingOnly()) {
             return Byte.toUnsignedInt(UnsafeApi.getByte(directCountsAddress + vertex));
         }
         return isVisible(vertex) ? countSignals(vertex) : 0;
@@ -96,12 +96,33 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
             Arrays.fill(output, 0, count, 0);
             return;
         }
+        if (directCountsAddress == 0) {
+            for (int row = 0; row < count; row++) {
+                output[row] = getSignalCount(vertices[row]);
+            }
+            return;
+        }
+        long address = directCountsAddress;
         for (int row = 0; row < count; row++) {
-            output[row] = getSignalCount(vertices[row]);
+            output[row] = Byte.toUnsignedLong(UnsafeApi.getByte(address + vertices[row]));
+        }
+        if (type.wakingOnly()) {
+            IndexSet nonWaking = flags.getNonWaking();
+            for (int row = 0; row < count; row++) {
+                output[row] &= nonWaking.getBit(vertices[row]) - 1;
+            }
         }
     }
 
     public final void readCombined(int[] vertices, int count, int wordIndex, long[] output) {
+        if (wordIndex >= 0 && wordIndex < directSumCount) {
+            long address = directSumsAddress + (long) wordIndex * Long.BYTES;
+            long strideBytes = (long) directSumCount * Long.BYTES;
+            for (int row = 0; row < count; row++) {
+                output[row] = UnsafeApi.getLong(address + vertices[row] * strideBytes);
+            }
+            return;
+        }
         for (int row = 0; row < count; row++) {
             output[row] = getCombined(vertices[row], wordIndex);
         }
@@ -172,6 +193,14 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
         }
     }
 
+    /** Prefetches what {@code changeCount} scattered signals would read most of anyway. */
+    final void prefetchRecipients(int changeCount) {
+        counts.prefetchIfDense(changeCount);
+        if (wakeFilter != null) {
+            flags.getNonWaking().prefetchIfDense(changeCount);
+        }
+    }
+
     /** Must follow a change with {@code sign} of the counts of {@code targets[0..count)}. */
     final void repeatDraws(int[] targets, int count, int sign) {
         if (wakeFilter != null && sign > 0) {
@@ -225,11 +254,11 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
         flags.applyChanges();
     }
 
-    /** Lets model code read counts and 64-bit sums without checks, if every vertex is its own, visible slot. */
+    /** Lets model code read counts and 64-bit sums without checks, if every vertex is its own slot. */
     final void enableDirectReads() {
-        if (counts.isDense() && !type.wakingOnly()) {
+        if (counts.isDense()) {
             directCountsAddress = counts.getCarriers().isEmpty() ? counts.getAddress(0) : 0;
-            directSumsAddress = words.findWideSums();
+            directSumsAddress = type.wakingOnly() ? 0 : words.findWideSums();
             directSumCount = directSumsAddress == 0 ? 0 : type.wordCount();
         }
     }

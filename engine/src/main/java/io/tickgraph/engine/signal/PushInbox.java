@@ -61,7 +61,7 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
     @Override
     boolean computeRowAddends(EdgeBatch batch, int sign, int[] addends) {
         Arrays.fill(addends, 0, batch.rowCount, sign);
-        return PayloadFormat.combinesPayloads(type) && type.wordCount() == 0;
+        return GroupTargets.supportsType(type);
     }
 
     @Override
@@ -84,6 +84,13 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
     @Override
     public void acceptFailure(int slot, int wakeUnits, ModelException failure) {
         throw failure;
+    }
+
+    /** Adds ({@code sign} 1) or removes (-1) a signal of each of {@code targets}. The type must have no words. */
+    void addToCounts(IndexList targets, int sign) {
+        signalCount.add((long) sign * targets.getSize());
+        counts.addToAll(targets.getValues(), targets.getSize(), sign);
+        repeatDraws(targets.getValues(), targets.getSize(), sign);
     }
 
     /** Adds a batch in which each edge stands for {@code multiplicity} signals that the sender has combined. */
@@ -126,10 +133,14 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
         }
         IndexList vertices = workspace.sources;
         wakeFilter.findVertices(tick, signalCount.get(), vertices);
+        if (!sumsUnits) {
+            activeVertices.addIndexes(vertices.getValues(), vertices.getSize());
+            return;
+        }
         long tickKey = wakeFilter.computeTickKey(tick);
         for (int index = 0; index < vertices.getSize(); index++) {
             int vertex = vertices.getValues()[index];
-            if (!sumsUnits || wakeFilter.drawUnits(tickKey, vertex) < unitSums.getCombined(vertex, 0)) {
+            if (wakeFilter.drawUnits(tickKey, vertex) < unitSums.getCombined(vertex, 0)) {
                 activeVertices.add(vertex);
             }
         }

@@ -9,9 +9,27 @@ import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.graph.GraphShard;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import org.jspecify.annotations.Nullable;
 
 /** The repeating broadcasts of one type that other shards have started toward this one, by incoming group. */
 final class RemoteRepeats {
+    /** Stops and starts alternate in blocks of this many, so that they share the cache lines of the graph. */
+    private static final int BLOCK_LENGTH = EdgeBatch.TARGET_GROUP_COUNT;
+
+    /** What the sections of the current tick list, each ascending. It belongs to the thread's workspace. */
+    static final class Buffers {
+        private final IndexList toggles = new IndexList();
+        private final IndexList starts = new IndexList();
+        private long[] startWords = LongArrays.EMPTY_ARRAY;
+
+        // The groups of one block.
+        private final IndexList removed = new IndexList();
+        private final IndexList added = new IndexList();
+        private final IndexList removedTargets = new IndexList();
+        private final IndexList addedTargets = new IndexList();
+    }
+
     private final GraphShard graph;
     private final SectionReader sections;
     private final PayloadFormat format;
@@ -25,9 +43,10 @@ final class RemoteRepeats {
     /** The source shards that have sent a section for the current tick. */
     private final IndexSet continuedShards;
 
-    // What the sections have listed since they were last applied, each ascending.
-    private final SourceList toggles = new SourceList(0);
-    private final SourceList starts;
+    /** Null unless it supports the type. */
+    private final @Nullable GroupTargets groupTargets;
+
+    private Buffers buffers = new Buffers();
 
     RemoteRepeats(SignalType type, GraphShard graph, NativeArena arena, CheckedParts parts) {
         this.graph = graph;
@@ -36,9 +55,9 @@ final class RemoteRepeats {
         broadcasts = Broadcasts.createForGroups(type, graph, arena, parts);
         groups = broadcasts.sources();
         groupCount = parts.addPart(new CheckedLong());
+        groupTargets = GroupTargets.supportsType(type) ? parts.addPart(new GroupTargets(graph, arena)) : null;
         repeatingShards = parts.addPart(new IndexSet(graph.getShardCount()));
         continuedShards = parts.addPart(new IndexSet(graph.getShardCount()));
-        starts = new SourceList(format.getWordCount());
     }
 
     Broadcasts getBroadcasts() {
@@ -49,42 +68,52 @@ final class RemoteRepeats {
         return groupCount.get();
     }
 
+    /** Does optional work before the sections of the next tick arrive. */
+    void prepareSections() {
+        if (groupTargets != null) {
+            groupTargets.buildIfProfitable();
+        }
+    }
+
+    /** Must precede {@link #readSection} and {@link #applySections} in each tick. */
+    void beginSections(Buffers tickBuffers) {
+        buffers = tickBuffers;
+        buffers.toggles.resize(0);
+        buffers.starts.resize(0);
+    }
+
     /** Reads the rest of a {@link SectionKind#START} or {@link SectionKind#TOGGLE} section, for {@link #applySections}. */
     void readSection(int role, int encoding, ByteReader input, int sourceShard) {
         continuedShards.add(sourceShard);
         if (role == SectionKind.TOGGLE) {
-            sections.appendSenders(encoding, input, sourceShard, toggles.getSources());
+            sections.appendSenders(encoding, input, sourceShard, buffers.toggles);
             return;
         }
-        int first = starts.getSize();
-        sections.appendSenders(encoding, input, sourceShard, starts.getSources());
-        format.readPayloads(input, starts.getWords(), first, starts.getSize() - first);
+        int first = buffers.starts.getSize();
+        sections.appendSenders(encoding, input, sourceShard, buffers.starts);
+        int end = buffers.starts.getSize();
+        buffers.startWords = LongArrays.grow(buffers.startWords, Math.multiplyExact(end, format.getWordCount()));
+        format.readPayloads(input, buffers.startWords, first, end - first);
     }
 
     /**
-     * Applies the sections of a tick, stops the broadcasts of every source shard that sent none, and records the effect
-     * in {@code changes}.
+     * Applies the sections of a tick, and stops the broadcasts of every source shard that sent none.
+     *
+     * @param inbox gets the same changes; null if the caller rebuilds it
      */
-    void applySections(BroadcastChanges changes, Workspace workspace) {
-        if (!continuedShards.isEmpty() || getGroupCount() != 0) {
-            applyListedGroups(changes, workspace);
-            listDiscontinuedGroups(workspace.boundaryEntries, workspace.sources);
-            toggleGroups(workspace.boundaryEntries, changes, workspace);
+    void applySections(@Nullable Inbox inbox, Workspace workspace) {
+        if (continuedShards.isEmpty() && getGroupCount() == 0) {
+            return;
         }
-    }
-
-    private void applyListedGroups(BroadcastChanges changes, Workspace workspace) {
-        groups.prefetchIfDense(toggles.getSize() + starts.getSize());
-        toggleGroups(toggles.getSources(), changes, workspace);
-        toggles.clear();
-        if (starts.getSize() > 0) {
-            splitGroups(starts.getSources(), workspace.sources, workspace.positions);
-            changes.recordRemovals(workspace.sources, broadcasts.payloads());
-            broadcasts.addSources(starts.getSources().getValues(), starts.getSize(), starts.getWords());
-            changes.recordAdditions(starts.getSources(), broadcasts.payloads());
-            groupCount.add(workspace.positions.getSize());
-            starts.clear();
+        int changeCount = buffers.toggles.getSize() + buffers.starts.getSize();
+        groups.prefetchIfDense(changeCount);
+        if (inbox != null && groupTargets == null) {
+            inbox.prefetchRecipients(changeCount);
         }
+        toggleGroups(inbox, workspace);
+        startGroups(inbox, workspace);
+        listDiscontinuedGroups(buffers.toggles, workspace.sources);
+        toggleGroups(inbox, workspace);
     }
 
     void writeState(ByteWriter output, IndexList scratch) {
@@ -107,29 +136,57 @@ final class RemoteRepeats {
         broadcasts.addSources(restored.getSources().getValues(), count, restored.getWords());
     }
 
-    private void toggleGroups(IndexList toggledGroups, BroadcastChanges changes, Workspace workspace) {
-        splitGroups(toggledGroups, workspace.sources, workspace.positions);
-        changes.recordRemovals(workspace.sources, broadcasts.payloads());
-        changes.recordAdditions(workspace.positions, broadcasts.payloads());
-        groupCount.add(workspace.positions.getSize() - workspace.sources.getSize());
-        groups.toggleAscending(toggledGroups.getValues(), toggledGroups.getSize());
+    private void toggleGroups(@Nullable Inbox inbox, Workspace workspace) {
+        IndexList toggles = buffers.toggles;
+        if (groupTargets != null && inbox instanceof PushInbox counter) {
+            // The lookups would evict the counts from the cache, so they all come first.
+            toggleBlock(toggles, 0, toggles.getSize());
+            groupTargets.listTargets(buffers.removed, buffers.removedTargets, workspace.edges);
+            groupTargets.listTargets(buffers.added, buffers.addedTargets, workspace.edges);
+            counter.prefetchRecipients(toggles.getSize());
+            counter.addToCounts(buffers.removedTargets, -1);
+            counter.addToCounts(buffers.addedTargets, 1);
+            return;
+        }
+        for (int start = 0; start < toggles.getSize(); start += BLOCK_LENGTH) {
+            toggleBlock(toggles, start, Math.min(toggles.getSize(), start + BLOCK_LENGTH));
+            deliverGroups(buffers.removed, -1, inbox, workspace);
+            deliverGroups(buffers.added, 1, inbox, workspace);
+        }
     }
 
-    /** Divides {@code list} into the members of {@link #groups} and the others. */
-    private void splitGroups(IndexList list, IndexList members, IndexList others) {
-        int[] values = list.getValues();
-        int count = list.getSize();
-        int[] memberValues = members.resize(count);
-        int[] otherValues = others.resize(count);
-        int memberCount = 0;
-        for (int index = 0; index < count; index++) {
-            int group = values[index];
-            memberValues[memberCount] = group;
-            otherValues[index - memberCount] = group;
-            memberCount += groups.getBit(group);
+    private void toggleBlock(IndexList list, int start, int end) {
+        groups.toggleAndSplit(list.getValues(), start, end, buffers.removed, buffers.added);
+        groupCount.add(buffers.added.getSize() - buffers.removed.getSize());
+    }
+
+    /** Starts the listed broadcasts. One that already repeats is stopped first, with its previous payload. */
+    private void startGroups(@Nullable Inbox inbox, Workspace workspace) {
+        IndexList starts = buffers.starts;
+        EdgeBatch batch = workspace.edges;
+        int wordCount = format.getWordCount();
+        for (int start = 0; start < starts.getSize(); start += BLOCK_LENGTH) {
+            int count = Math.min(starts.getSize() - start, BLOCK_LENGTH);
+            toggleBlock(starts, start, start + count);
+            deliverGroups(buffers.removed, -1, inbox, workspace);
+            groups.addAscending(buffers.removed.getValues(), buffers.removed.getSize());
+            groupCount.add(buffers.removed.getSize());
+            batch.resetRows(true, count, wordCount);
+            batch.appendSources(starts.getValues(), start, count);
+            System.arraycopy(buffers.startWords, start * wordCount, batch.words, 0, count * wordCount);
+            broadcasts.storePayloads(batch.sources, count, batch.words);
+            if (inbox != null) {
+                inbox.deliverRows(1, workspace);
+            }
         }
-        members.resize(memberCount);
-        others.resize(count - memberCount);
+    }
+
+    /** Adds ({@code sign} 1) or removes (-1) the signals of a block of groups, with their stored payloads. */
+    private void deliverGroups(IndexList block, int sign, @Nullable Inbox inbox, Workspace workspace) {
+        if (inbox != null && block.getSize() > 0) {
+            workspace.edges.selectSources(true, block, 0, broadcasts.payloads());
+            inbox.deliverRows(sign, workspace);
+        }
     }
 
     /** Lists the repeating groups of the shards without a section, and makes the other shards the repeating ones. */

@@ -72,9 +72,6 @@ public final class ShardSignals {
         }
     }
 
-    /** Has no effect, and no caller outside the executor. It is deleted with that call. */
-    public void prepareBatches(BatchSet arrived) {}
-
     /** Lets model code run on this thread. Discards its calls since the last {@link #finishTick}. */
     public void beginTick() {
         Workspace workspace = Workspace.getCurrent();

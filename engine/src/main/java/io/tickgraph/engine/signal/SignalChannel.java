@@ -29,7 +29,6 @@ final class SignalChannel {
     private final SectionDelivery sections;
 
     private final BroadcastChanges localChanges;
-    private final BroadcastChanges remoteChanges;
 
     /** The removals of the groups that broadcast in the last tick only. */
     private final BroadcastChanges expiredGroups;
@@ -53,7 +52,6 @@ final class SignalChannel {
         vertexCount = graph.getVertexCount();
         repeats = new RemoteRepeats(type, graph, arena, parts);
         localChanges = new BroadcastChanges(type, false, parts);
-        remoteChanges = new BroadcastChanges(type, true, parts);
         expiredGroups = new BroadcastChanges(type, true, parts);
         sender = type.perEdge()
                 ? new EdgeSender(type, graph, outEdges, parts)
@@ -105,12 +103,14 @@ final class SignalChannel {
             deliverLocalSignals(workspace);
             if (phase.get() == APPLYING_CHANGES) {
                 inbox.prepareWakes(sendingTick.getTick() + 1);
+                repeats.prepareSections();
             }
         }
     }
 
     /** Delivers the signals on local edges, unless {@link #prepareDelivery} has done that. */
     void startDelivery(TickView sendingTick, Workspace workspace) {
+        repeats.beginSections(workspace.getTypeBuffers(type).repeats());
         // Also after an early start: the shard may have slept since then.
         inbox.setSendingTick(sendingTick);
         if (phase.get() == NOT_STARTED && !isIdle()) {
@@ -138,11 +138,8 @@ final class SignalChannel {
         parts.markAccessed();
         boolean rebuilds = phase.get() == REBUILDING;
         phase.set(NOT_STARTED);
-        repeats.applySections(remoteChanges, workspace);
-        if (!rebuilds) {
-            remoteChanges.applyTo(inbox, workspace);
-            remoteChanges.startRecording(BroadcastChanges.NOT_RECORDED);
-        } else if (repeats.getGroupCount() > 0) {
+        repeats.applySections(rebuilds ? null : inbox, workspace);
+        if (rebuilds && repeats.getGroupCount() > 0) {
             Broadcasts groups = repeats.getBroadcasts();
             inbox.deliverSenders(true, groups.sources(), groups.payloads(), workspace);
         }
@@ -159,7 +156,8 @@ final class SignalChannel {
     void skipTicks(Workspace workspace) {
         if (repeats.getGroupCount() > 0) {
             parts.markAccessed();
-            repeats.applySections(remoteChanges, workspace);
+            repeats.beginSections(workspace.getTypeBuffers(type).repeats());
+            repeats.applySections(null, workspace);
             requireRebuild();
         }
     }
@@ -196,14 +194,12 @@ final class SignalChannel {
     private void requireRebuild() {
         phase.set(NOT_STARTED);
         localChanges.startRecording(BroadcastChanges.NOT_RECORDED);
-        remoteChanges.startRecording(BroadcastChanges.NOT_RECORDED);
     }
 
     private void deliverLocalSignals(Workspace workspace) {
         parts.markAccessed();
         if (localChanges.isComplete() && expiredGroups.isComplete() && !inbox.counts.isStale(inbox.signalCount.get())) {
             phase.set(APPLYING_CHANGES);
-            remoteChanges.startRecording(Integer.MAX_VALUE);
             expiredGroups.applyTo(inbox, workspace);
             localChanges.applyTo(inbox, workspace);
         } else {

@@ -3,13 +3,16 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RandomWake;
+import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.engine.memory.LaneBits;
 import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.GraphShard;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.LongStream;
-import org.agrona.UnsafeApi;
 
 /**
  * Rules out most wake draws of a range of vertices by their highest byte. Each loop applies 64-bit
@@ -28,7 +31,12 @@ final class WakeDraws {
             .map(group -> group * Long.BYTES * Hashing.GAMMA)
             .toArray();
 
-    private final long[] counts = new long[MAX_GROUP_COUNT];
+    /** Scratch memory of {@link WakeFilter}. */
+    final IndexList recipients = new IndexList();
+
+    private final long[] bitmap = new long[MAX_GROUP_COUNT / Long.BYTES];
+    private final byte[] successes = new byte[MAX_GROUP_COUNT];
+    private long[] exactDraws = LongArrays.EMPTY_ARRAY;
     private final long[] draws = new long[MAX_GROUP_COUNT];
 
     /** By lane and group, what the vertex's id adds to the input of the mixing function. */
@@ -68,24 +76,46 @@ final class WakeDraws {
         Arrays.fill(draws, 0, groupCount, 0);
     }
 
-    /** Compares the draws with the 8-bit counts at {@code countsAddress}, for {@link #getWord}. */
-    void compareWithCounts(long countsAddress, int groupCount, int unitsPerCount) {
-        long sizeBytes = (long) Objects.checkIndex(groupCount, MAX_GROUP_COUNT + 1) * Long.BYTES;
-        UnsafeApi.copyMemory(null, countsAddress, counts, NativeMemory.LONG_ARRAY_OFFSET, sizeBytes);
-        compareDraws(counts, draws, groupCount, Math.ceilDiv(unitsPerCount, RandomWake.UNIT_COUNT >> Byte.SIZE));
+    /**
+     * Compares the draws with the 8-bit counts at {@code countsAddress}, and returns {@code wordCount} words with a bit for each
+     * vertex whose draw may have succeeded.
+     */
+    long[] compareWithCounts(long countsAddress, int wordCount, int unitsPerCount) {
+        int groupCount = Objects.checkIndex(wordCount, bitmap.length + 1) * Long.BYTES;
+        compareDraws(countsAddress, draws, groupCount, Math.ceilDiv(unitsPerCount, RandomWake.UNIT_COUNT >> Byte.SIZE));
+        gatherSuccesses(draws, groupCount, LaneBits.getGatherFactor(0), successes);
+        LaneBits.joinBytes(successes, 0, wordCount, bitmap);
+        return bitmap;
     }
 
-    /** Returns a bit for each of 64 vertices whose draw may have succeeded. */
-    long getWord(int wordIndex) {
-        long first = (long) Objects.checkIndex(wordIndex, MAX_GROUP_COUNT / Long.BYTES) * Long.BYTES;
-        return combineFourGroups(first) | (combineFourGroups(first + 4) << Integer.SIZE);
+    /** Returns the draw in units of each of {@code vertices[0..count)}. */
+    long[] drawExactly(GraphShard graph, long tickKey, int[] vertices, int count) {
+        exactDraws = LongArrays.grow(exactDraws, count, 0);
+        if (graph.hasContiguousIds()) {
+            widenValues(vertices, count, graph.getVertexId(0), exactDraws);
+        } else {
+            graph.gatherVertexIds(vertices, count, exactDraws, 0);
+        }
+        convertIdsToDraws(tickKey, exactDraws, count);
+        return exactDraws;
     }
 
-    private long combineFourGroups(long first) {
-        return NativeMemory.getElement(draws, first)
-                | (NativeMemory.getElement(draws, first + 1) << Byte.SIZE)
-                | (NativeMemory.getElement(draws, first + 2) << (2 * Byte.SIZE))
-                | (NativeMemory.getElement(draws, first + 3) << (3 * Byte.SIZE));
+    private static void widenValues(int[] values, int count, long addend, long[] output) {
+        for (int index = 0; index < count; index++) {
+            output[index] = values[index] + addend;
+        }
+    }
+
+    private static void convertIdsToDraws(long tickKey, long[] values, int count) {
+        for (int index = 0; index < count; index++) {
+            values[index] = mixHighBits(tickKey + values[index] * Hashing.GAMMA) >>> (Long.SIZE - RandomWake.UNIT_BITS);
+        }
+    }
+
+    /** Omits the last step of {@link Hashing#mix64}, which does not change the 31 highest bits. */
+    private static long mixHighBits(long value) {
+        long mixed = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
+        return (mixed ^ (mixed >>> 27)) * 0x94D049BB133111EBL;
     }
 
     private static void convertToStateOffsets(long[] idOffsets, int groupCount) {
@@ -97,19 +127,24 @@ final class WakeDraws {
     /** Shifts the draw of one vertex of each group into {@code draws}. The compiler does not vectorize a larger body. */
     private static void drawLane(long[] draws, int groupCount, long state, long[] offsets) {
         for (int group = 0; group < groupCount; group++) {
-            draws[group] = (draws[group] >>> Byte.SIZE) | (Hashing.mix64(state + offsets[group]) & HIGH_BYTE);
+            draws[group] = (draws[group] >>> Byte.SIZE) | (mixHighBits(state + offsets[group]) & HIGH_BYTE);
         }
     }
 
-    /** Replaces each element of {@code draws} with a bit for each byte that is below its count times {@code factor}. */
-    private static void compareDraws(long[] counts, long[] draws, int groupCount, long factor) {
+    /** Leaves the high bit of each byte of {@code draws} that is below its count times {@code factor}. */
+    private static void compareDraws(long countsAddress, long[] draws, int groupCount, long factor) {
+        MemorySegment view = NativeMemory.createView(countsAddress, groupCount);
         for (int group = 0; group < groupCount; group++) {
-            long even = compareEvenBytes(counts[group], draws[group], factor);
-            long odd = compareEvenBytes(counts[group] >>> Byte.SIZE, draws[group] >>> Byte.SIZE, factor);
+            long counts = NativeMemory.getWord(view, group);
+            long even = compareEvenBytes(counts, draws[group], factor);
+            long odd = compareEvenBytes(counts >>> Byte.SIZE, draws[group] >>> Byte.SIZE, factor);
             draws[group] = (even >>> Byte.SIZE) | odd;
         }
+    }
+
+    private static void gatherSuccesses(long[] words, int groupCount, long gatherFactor, byte[] output) {
         for (int group = 0; group < groupCount; group++) {
-            draws[group] = SignalCounts.gatherHighBits(draws[group]);
+            output[group] = LaneBits.gatherHighBits(words[group], gatherFactor);
         }
     }
 

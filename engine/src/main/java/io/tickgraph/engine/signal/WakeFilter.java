@@ -6,10 +6,10 @@ import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
-import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.GraphShard;
 import io.tickgraph.graph.Prefetcher;
 import java.util.Objects;
+import org.agrona.UnsafeApi;
 
 /** Finds the vertices whose wake flag is on and whose draw of a {@link RandomWake} is below their sum of units. */
 final class WakeFilter {
@@ -69,14 +69,12 @@ final class WakeFilter {
         if (preparedTick.get() == 0) {
             return;
         }
+        IndexList recipients = Workspace.getCurrent().wakeDraws.recipients;
+        recipients.resize(selectWaking(nonWaking.getWords(), vertices, count, recipients.resize(count)));
+        // A count that increases again repeats this draw.
+        retainSuccesses(computeTickKey((int) preparedTick.get()), recipients);
         int first = candidates.getSize();
-        int size = first;
-        int[] values = candidates.getSources().resize(first + count);
-        for (int index = 0; index < count; index++) {
-            values[size] = vertices[index];
-            size += 1 - nonWaking.getBit(vertices[index]);
-        }
-        candidates.getSources().resize(size);
+        candidates.getSources().appendAll(recipients.getValues(), recipients.getSize());
         candidates.addToChecksum(first);
     }
 
@@ -85,7 +83,7 @@ final class WakeFilter {
         output.resize(0);
         if (preparedTick.get() == tick) {
             candidates.appendSourcesTo(output);
-            retainSuccesses(computeTickKey(tick), output, 0);
+            retainSuccesses(computeTickKey(tick), output);
         } else {
             listVertices(tick, signalCount, output);
         }
@@ -98,7 +96,7 @@ final class WakeFilter {
 
     /** Returns the draw of {@code vertex} in units. A larger sum of units wakes it. */
     long drawUnits(long tickKey, int vertex) {
-        return drawUnitsForId(tickKey, graph.getVertexId(vertex));
+        return RandomStream.drawWithKey(tickKey, graph.getVertexId(vertex)) >>> (Long.SIZE - RandomWake.UNIT_BITS);
     }
 
     private void listVertices(int tick, long signalCount, IndexList output) {
@@ -106,21 +104,23 @@ final class WakeFilter {
         boolean drawsInBulk = prefersBulkDraws(signalCount);
         int wordCount = nonWaking.getWordCount();
         IndexSet targets = counts.getTargets();
+        IndexList block = Workspace.getCurrent().wakeDraws.recipients;
         for (int word = counts.findNextWord(0); word < wordCount; word = counts.findNextWord(word + BLOCK_WORD_COUNT)) {
-            int first = output.getSize();
+            block.resize(0);
             int endWord = Math.min(wordCount, word + BLOCK_WORD_COUNT);
             if (targets != null) {
-                listSparseRecipients(targets, word, endWord, output);
+                listSparseRecipients(targets, word, endWord, block);
             } else if (drawsInBulk) {
-                drawInBulk(tick, word, endWord, output);
+                drawInBulk(tick, word, endWord, block);
             } else if (supportsBulkDraws) {
                 WakeDraws draws = Workspace.getCurrent().wakeDraws;
                 draws.clearDraws((endWord - word) * Long.BYTES);
-                listCandidates(draws, word, endWord, output);
+                listCandidates(draws, word, endWord, block);
             } else {
-                listRecipients(word, endWord, output);
+                listRecipients(word, endWord, block);
             }
-            retainSuccesses(tickKey, output, first);
+            retainSuccesses(tickKey, block);
+            output.appendAll(block.getValues(), block.getSize());
         }
     }
 
@@ -174,56 +174,64 @@ final class WakeFilter {
     }
 
     private void listCandidates(WakeDraws draws, int firstWord, int endWord, IndexList output) {
-        long countsAddress = counts.getAddress(firstWord << IndexSet.WORD_SHIFT);
-        draws.compareWithCounts(countsAddress, (endWord - firstWord) * Long.BYTES, unitsPerCount);
-        long[] carrierWords = counts.getCarriers().getWords();
-        long[] nonWakingWords = nonWaking.getWords();
-        for (int word = firstWord; word < endWord; word++) {
-            long bits = draws.getWord(word - firstWord) | carrierWords[word];
-            output.appendBits(word << IndexSet.WORD_SHIFT, bits & ~nonWakingWords[word]);
+        int firstVertex = firstWord << IndexSet.WORD_SHIFT;
+        int wordCount = endWord - firstWord;
+        long[] bitmap = draws.compareWithCounts(counts.getAddress(firstVertex), wordCount, unitsPerCount);
+        IndexSet carriers = counts.getCarriers();
+        for (int word = carriers.findNextWord(firstWord); word < endWord; word = carriers.findNextWord(word + 1)) {
+            bitmap[word - firstWord] |= carriers.getWord(word);
         }
+        long[] nonWakingWords = nonWaking.getWords();
+        for (int offset = 0; offset < wordCount; offset++) {
+            bitmap[offset] &= ~nonWakingWords[firstWord + offset];
+        }
+        output.appendSparseWords(firstVertex, bitmap, wordCount);
     }
 
-    /** Removes the vertices from index {@code first} whose draw fails. */
-    private void retainSuccesses(long tickKey, IndexList vertices, int first) {
+    /** Removes the vertices whose draw fails. */
+    private void retainSuccesses(long tickKey, IndexList vertices) {
         int[] values = vertices.getValues();
-        int end = vertices.getSize();
-        if (first == end) {
+        int count = vertices.getSize();
+        if (count == 0) {
             return;
         }
-        graph.touchVertexIds(values, first, end);
-        long[] carrierWords = counts.getCarriers().getWords();
-        long address = counts.getAddress(0);
-        long strideBytes = counts.getAddress(1) - address;
-        long firstId = graph.hasContiguousIds() ? graph.getVertexId(0) : -1;
-        long hasCarrier = 0;
-        int size = first;
-        for (int index = first; index < end; index++) {
-            int vertex = values[index];
-            long carries = (carrierWords[vertex >>> IndexSet.WORD_SHIFT] >>> vertex) & 1;
-            long draw = drawUnitsForId(tickKey, firstId >= 0 ? firstId + vertex : graph.getVertexId(vertex));
-            long margin = draw - NativeMemory.getUnsigned(address + vertex * strideBytes, 0) * unitsPerCount;
-            values[size] = vertex;
-            size += (int) ((margin >>> (Long.SIZE - 1)) | carries);
-            hasCarrier |= carries;
+        long[] draws = Workspace.getCurrent().wakeDraws.drawExactly(graph, tickKey, values, count);
+        if (!counts.getCarriers().isEmpty()) {
+            subtractCarries(values, count, draws);
         }
-        vertices.resize(hasCarrier == 0 ? size : retainCarriers(tickKey, values, first, size));
+        vertices.resize(retainBelowLowBytes(counts.getAddress(0), unitsPerCount, values, count, draws));
     }
 
-    /** Removes the failed draws among the counts that exceed a byte from {@code values[first..end)}. Returns the new end. */
-    private int retainCarriers(long tickKey, int[] values, int first, int end) {
-        int size = first;
-        for (int index = first; index < end; index++) {
-            int vertex = values[index];
-            if (!counts.getCarriers().contains(vertex)
-                    || drawUnits(tickKey, vertex) < counts.getTargetCount(vertex) * unitsPerCount) {
-                values[size++] = vertex;
+    /** Subtracts the units of all but the low byte of each vertex's count from its draw. */
+    private void subtractCarries(int[] vertices, int count, long[] draws) {
+        IndexSet carriers = counts.getCarriers();
+        carriers.prefetchIfDense(count);
+        for (int index = 0; index < count; index++) {
+            if (carriers.contains(vertices[index])) {
+                draws[index] -= (counts.getTargetCount(vertices[index]) & ~0xFFL) * unitsPerCount;
             }
+        }
+    }
+
+    private static int retainBelowLowBytes(long address, long unitsPerCount, int[] vertices, int count, long[] draws) {
+        int size = 0;
+        for (int index = 0; index < count; index++) {
+            int vertex = vertices[index];
+            long margin = draws[index] - Byte.toUnsignedLong(UnsafeApi.getByte(address + vertex)) * unitsPerCount;
+            vertices[size] = vertex;
+            size += (int) (margin >>> (Long.SIZE - 1));
         }
         return size;
     }
 
-    private static long drawUnitsForId(long tickKey, long vertexId) {
-        return RandomStream.drawWithKey(tickKey, vertexId) >>> (Long.SIZE - RandomWake.UNIT_BITS);
+    /** Copies those of {@code vertices[0..count)} whose bit is 0 to {@code output}, and returns their number. */
+    private static int selectWaking(long[] nonWakingWords, int[] vertices, int count, int[] output) {
+        int size = 0;
+        for (int index = 0; index < count; index++) {
+            int vertex = vertices[index];
+            output[size] = vertex;
+            size += (int) (~nonWakingWords[vertex >>> IndexSet.WORD_SHIFT] >>> vertex) & 1;
+        }
+        return size;
     }
 }

@@ -14,7 +14,11 @@ final class Workspace {
 
     /** The memory that one signal type uses from the start to the end of a tick. */
     record TypeBuffers(
-            BroadcastSender.Buffers sender, SignalLists.Buffers lists, PullInbox.Slots slots, CallList flagChanges) {}
+            BroadcastSender.Buffers sender,
+            SignalLists.Buffers lists,
+            PullInbox.Slots slots,
+            RemoteRepeats.Buffers repeats,
+            CallList flagChanges) {}
 
     private final NativeArena arena = NativeArena.createWithHugePages();
 
@@ -54,6 +58,7 @@ final class Workspace {
                     new BroadcastSender.Buffers(),
                     new SignalLists.Buffers(arena),
                     new PullInbox.Slots(),
+                    new RemoteRepeats.Buffers(),
                     new CallList()));
         }
         return typeBuffers.get(type.index());

@@ -161,13 +161,11 @@ public final class TimerIndex implements CheckedState {
     private int fireAllBlocks(int region, int tick, TimerMatcher matcher, IndexSet dueVertices) {
         int firstBlock = region << FAN_OUT_SHIFT;
         int blockCount = getEndBlock(region) - firstBlock;
-        matcher.loadBlocks(column, firstBlock, blockCount, 0);
-        matcher.matchBlocks(blockCount, tick);
+        long[] dueWords = matcher.matchBlocks(column, firstBlock, blockCount, tick);
+        dueVertices.addRegion(region, dueWords, blockCount);
         int dueCount = 0;
         for (int offset = 0; offset < blockCount; offset++) {
-            long due = matcher.getDueBits(offset);
-            dueVertices.addWord(firstBlock + offset, due);
-            dueCount += Long.bitCount(due);
+            dueCount += Long.bitCount(dueWords[offset]);
         }
         column.markAccessed(firstBlock << FAN_OUT_SHIFT, (firstBlock + blockCount) << FAN_OUT_SHIFT);
         return dueCount;
@@ -176,14 +174,10 @@ public final class TimerIndex implements CheckedState {
     /** Compares the timers of the blocks whose bound has been reached, and returns the number of due ones. */
     private int fireCandidateBlocks(int region, int tick, TimerMatcher matcher, IndexSet dueVertices) {
         int candidateCount = selectCandidates(region, tick);
-        for (int index = 0; index < candidateCount; index++) {
-            matcher.loadBlocks(column, candidateBlocks[index], 1, index);
-        }
-        matcher.matchBlocks(candidateCount, tick);
         int dueCount = 0;
         for (int index = 0; index < candidateCount; index++) {
             int block = candidateBlocks[index];
-            long due = matcher.getDueBits(index);
+            long due = matcher.matchBlocks(column, block, 1, tick)[0];
             dueVertices.addWord(block, due);
             dueCount += Long.bitCount(due);
             // A block with a due timer probably has one in the next tick too, so its minimum is not computed.
