@@ -3,6 +3,7 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.GraphShard;
+import io.tickgraph.graph.GroupIndex;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardTopology {
     private final GraphShard graph;
+    private final GroupIndex groupIndex;
     private final long maxDegree;
     private final boolean directed;
     private final int[] firstSlots;
@@ -22,6 +24,7 @@ public final class ShardTopology {
 
     public ShardTopology(GraphShard graph, GraphManifest manifest) {
         this.graph = graph;
+        groupIndex = new GroupIndex(graph);
         maxDegree = manifest.maxDegree();
         directed = manifest.schema().directed();
         firstSlots = new int[graph.getShardCount() + 1];
@@ -34,6 +37,10 @@ public final class ShardTopology {
 
     public GraphShard getGraph() {
         return graph;
+    }
+
+    GroupIndex getGroupIndex() {
+        return groupIndex;
     }
 
     boolean isDirected() {
