@@ -45,10 +45,6 @@ public class RowBatch {
     public int[] targetRows = new int[0];
 
     private int[] lastEdges = new int[0];
-    private int[] longRows = new int[0];
-
-    /** The first two targets of each group. More misses overlap in floating-point registers; see {@link Prefetcher}. */
-    private double[] targetPairs = new double[0];
 
     /** Ensures capacity for {@code rowCapacity} rows and as many targets. The content is lost if the arrays grow. */
     public final void reserveRows(int rowCapacity) {
@@ -56,8 +52,6 @@ public class RowBatch {
             sources = new int[rowCapacity];
             firstEdges = new int[rowCapacity];
             lastEdges = new int[rowCapacity];
-            longRows = new int[rowCapacity];
-            targetPairs = new double[rowCapacity];
             outDegrees = new int[rowCapacity];
             rowStarts = new int[rowCapacity + 1];
             rowAddresses = new long[rowCapacity];
@@ -109,25 +103,35 @@ public class RowBatch {
 
     /** Loads the targets of the incoming cut edges of the sources, which are groups. */
     public final void loadIncomingEdges(GraphShard shard) {
-        loadIncomingEdges(shard, new GroupIndex(shard));
-    }
-
-    /** Like {@link #loadIncomingEdges(GraphShard)}, with an index that the caller keeps. */
-    public final void loadIncomingEdges(GraphShard shard, GroupIndex index) {
         if (hasConsecutiveSources()) {
             loadConsecutiveGroups(shard);
             return;
         }
-        setTargetCount(shard.incomingTargets, index.locateGroups(this));
+        locateElements(shard.groupEdgeStarts, Integer.BYTES, Long.BYTES);
+        Prefetcher.getCurrent().touchWords(rowAddresses, countScatteredRows());
+        long position = 0;
+        for (int row = 0; row < rowCount; row++) {
+            long bounds = UnsafeApi.getLong(rowAddresses[row]);
+            int firstEdge = (int) bounds;
+            long length = Integer.toUnsignedLong((int) (bounds >>> Integer.SIZE) - firstEdge);
+            position += length;
+            firstEdges[row] = shard.getLocalEdgeCount() + firstEdge;
+            long offset = (long) firstEdge * GraphShard.TARGET_BYTES;
+            setRow(row, shard.incomingTargets, offset, length * GraphShard.TARGET_BYTES, position);
+        }
+        setTargetCount(shard.incomingTargets, position);
         reserveTargets(targetCount);
-        gatherTargetPairs(shard.incomingTargets, shard.getLocalEdgeCount(), firstEdges, rowCount, targetPairs);
-        int longRowCount = expandTargetPairs(targetPairs, rowStarts, rowCount, targets, targetRows, longRows);
-        for (int position = 0; position < longRowCount; position++) {
-            int row = longRows[position];
-            for (int offset = INCOMING_BLOCK_LENGTH; offset < getRowLength(row); offset++) {
-                targets[rowStarts[row] + offset] = shard.getIncomingTarget(firstEdges[row] + offset);
-                targetRows[rowStarts[row] + offset] = row;
-            }
+        Prefetcher.getCurrent().touchWords(rowAddresses, countScatteredRows());
+        for (int row = 0; row < rowCount; row++) {
+            long source = rowAddresses[row];
+            long offset = getElementOffset(rowStarts[row]);
+            long endOffset = getElementOffset(rowStarts[row + 1]);
+            do {
+                copyTwoTargets(source, targets, offset);
+                putTwice(targetRows, offset, row);
+                source += INCOMING_BLOCK_LENGTH * GraphShard.TARGET_BYTES;
+                offset += INCOMING_BLOCK_LENGTH * Integer.BYTES;
+            } while (isBefore(offset, endOffset));
         }
     }
 
@@ -270,34 +274,6 @@ public class RowBatch {
 
     private void setTargetCount(Section section, long count) {
         targetCount = (int) Objects.checkIndex(count, Math.min(section.maxOffset(), GraphShard.MAX_EDGE_COUNT) + 1);
-    }
-
-    private static void gatherTargetPairs(Section section, int localEdgeCount, int[] edges, int count, double[] pairs) {
-        for (int row = 0; row < count; row++) {
-            pairs[row] = UnsafeApi.getDouble(
-                    section.getAddress((long) (edges[row] - localEdgeCount) * GraphShard.TARGET_BYTES));
-        }
-    }
-
-    /** Stores two targets per row. Lists the rows that have more in {@code longRows}, and returns their number. */
-    private static int expandTargetPairs(
-            double[] pairs, int[] rowStarts, int count, int[] targets, int[] targetRows, int[] longRows) {
-        int longRowCount = 0;
-        for (int row = 0, start = 0; row < count; row++) {
-            long pair = Double.doubleToRawLongBits(pairs[row]);
-            long offset = getElementOffset(start);
-            UnsafeApi.putInt(targets, offset, (int) pair & TARGET_MASK);
-            UnsafeApi.putInt(
-                    targets,
-                    offset + Integer.BYTES,
-                    (int) (pair >>> (GraphShard.TARGET_BYTES * Byte.SIZE)) & TARGET_MASK);
-            putTwice(targetRows, offset, row);
-            int end = rowStarts[row + 1];
-            longRows[longRowCount] = row;
-            longRowCount += (start + INCOMING_BLOCK_LENGTH - end) >>> (Integer.SIZE - 1);
-            start = end;
-        }
-        return longRowCount;
     }
 
     private static void copyLongRow(long address, int[] output, long startOffset, long endOffset) {

@@ -9,7 +9,6 @@ import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.graph.GraphShard;
-import io.tickgraph.graph.GroupIndex;
 import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.UnsafeApi;
@@ -24,7 +23,6 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
 
     final SignalType type;
     final GraphShard graph;
-    final GroupIndex groupIndex;
     final WakeFlags flags;
     final @Nullable WakeFilter wakeFilter;
 
@@ -49,7 +47,6 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
     Inbox(SignalProgram.Plan plan, int unitsPerCount, ShardTopology topology, NativeArena arena, CheckedParts parts) {
         type = plan.type();
         graph = topology.getGraph();
-        groupIndex = topology.getGroupIndex();
         int vertexCount = graph.getVertexCount();
         flags = new WakeFlags(vertexCount, parts);
         counts = parts.addPart(new SignalCounts(vertexCount, arena, parts));
@@ -186,10 +183,7 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
     final void deliverRows(int sign, Workspace workspace) {
         EdgeBatch batch = workspace.edges;
         int[] addends = workspace.positions.resize(batch.rowCount);
-        if (batch.remote) {
-            batch.loadIncomingEdges(graph, groupIndex);
-            deliverEdges(sign, workspace);
-        } else if (!counts.isDense() || !computeRowAddends(batch, sign, addends)) {
+        if (batch.remote || !counts.isDense() || !computeRowAddends(batch, sign, addends)) {
             batch.loadEdges(graph);
             deliverEdges(sign, workspace);
         } else {

@@ -61,7 +61,7 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
     @Override
     boolean computeRowAddends(EdgeBatch batch, int sign, int[] addends) {
         Arrays.fill(addends, 0, batch.rowCount, sign);
-        return onlyCounts();
+        return GroupTargets.supportsType(type);
     }
 
     @Override
@@ -86,12 +86,7 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
         throw failure;
     }
 
-    /** Returns whether a signal does nothing but add 1 to its target's count. */
-    boolean onlyCounts() {
-        return PayloadFormat.combinesPayloads(type) && type.wordCount() == 0;
-    }
-
-    /** Adds ({@code sign} 1) or removes (-1) a signal of each of {@code targets}. Requires {@link #onlyCounts}. */
+    /** Adds ({@code sign} 1) or removes (-1) a signal of each of {@code targets}. The type must have no words. */
     void addToCounts(IndexList targets, int sign) {
         signalCount.add((long) sign * targets.getSize());
         counts.addToAll(targets.getValues(), targets.getSize(), sign);

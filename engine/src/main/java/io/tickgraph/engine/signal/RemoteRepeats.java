@@ -14,13 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The repeating broadcasts of one type that other shards have started toward this one, by incoming group. */
 final class RemoteRepeats {
+    /** Stops and starts alternate in blocks of this many, so that they share the cache lines of the graph. */
+    private static final int BLOCK_LENGTH = EdgeBatch.TARGET_GROUP_COUNT;
+
     /** What the sections of the current tick list, each ascending. It belongs to the thread's workspace. */
     static final class Buffers {
         private final IndexList toggles = new IndexList();
         private final IndexList starts = new IndexList();
         private long[] startWords = LongArrays.EMPTY_ARRAY;
 
-        // The groups that the last toggles removed and added, and their targets.
+        // The groups of one block.
         private final IndexList removed = new IndexList();
         private final IndexList added = new IndexList();
         private final IndexList removedTargets = new IndexList();
@@ -40,6 +43,9 @@ final class RemoteRepeats {
     /** The source shards that have sent a section for the current tick. */
     private final IndexSet continuedShards;
 
+    /** Null unless it supports the type. */
+    private final @Nullable GroupTargets groupTargets;
+
     private Buffers buffers = new Buffers();
 
     RemoteRepeats(SignalType type, GraphShard graph, NativeArena arena, CheckedParts parts) {
@@ -49,6 +55,7 @@ final class RemoteRepeats {
         broadcasts = Broadcasts.createForGroups(type, graph, arena, parts);
         groups = broadcasts.sources();
         groupCount = parts.addPart(new CheckedLong());
+        groupTargets = GroupTargets.supportsType(type) ? parts.addPart(new GroupTargets(graph, arena)) : null;
         repeatingShards = parts.addPart(new IndexSet(graph.getShardCount()));
         continuedShards = parts.addPart(new IndexSet(graph.getShardCount()));
     }
@@ -59,6 +66,13 @@ final class RemoteRepeats {
 
     long getGroupCount() {
         return groupCount.get();
+    }
+
+    /** Does optional work before the sections of the next tick arrive. */
+    void prepareSections() {
+        if (groupTargets != null) {
+            groupTargets.buildIfProfitable();
+        }
     }
 
     /** Must precede {@link #readSection} and {@link #applySections} in each tick. */
@@ -93,12 +107,11 @@ final class RemoteRepeats {
         }
         int changeCount = buffers.toggles.getSize() + buffers.starts.getSize();
         groups.prefetchIfDense(changeCount);
-        if (inbox != null) {
-            inbox.groupIndex.prefetchIfDense(changeCount);
+        if (inbox != null && groupTargets == null) {
+            inbox.prefetchRecipients(changeCount);
         }
         toggleGroups(inbox, workspace);
         startGroups(inbox, workspace);
-        buffers.starts.resize(0);
         listDiscontinuedGroups(buffers.toggles, workspace.sources);
         toggleGroups(inbox, workspace);
     }
@@ -125,31 +138,24 @@ final class RemoteRepeats {
 
     private void toggleGroups(@Nullable Inbox inbox, Workspace workspace) {
         IndexList toggles = buffers.toggles;
-        toggleRange(toggles, 0, toggles.getSize());
-        if (inbox instanceof PushInbox counter && counter.onlyCounts()) {
-            // The graph's cache lines would evict the counts, so all targets are listed first.
-            listTargets(buffers.removed, buffers.removedTargets, inbox, workspace.edges);
-            listTargets(buffers.added, buffers.addedTargets, inbox, workspace.edges);
+        if (groupTargets != null && inbox instanceof PushInbox counter) {
+            // The lookups would evict the counts from the cache, so they all come first.
+            toggleBlock(toggles, 0, toggles.getSize());
+            groupTargets.listTargets(buffers.removed, buffers.removedTargets, workspace.edges);
+            groupTargets.listTargets(buffers.added, buffers.addedTargets, workspace.edges);
             counter.prefetchRecipients(toggles.getSize());
             counter.addToCounts(buffers.removedTargets, -1);
             counter.addToCounts(buffers.addedTargets, 1);
-        } else if (inbox != null) {
-            inbox.prefetchRecipients(toggles.getSize() + buffers.starts.getSize());
+            return;
+        }
+        for (int start = 0; start < toggles.getSize(); start += BLOCK_LENGTH) {
+            toggleBlock(toggles, start, Math.min(toggles.getSize(), start + BLOCK_LENGTH));
             deliverGroups(buffers.removed, -1, inbox, workspace);
             deliverGroups(buffers.added, 1, inbox, workspace);
         }
     }
 
-    private void listTargets(IndexList list, IndexList targets, Inbox inbox, EdgeBatch batch) {
-        targets.resize(0);
-        for (int first = 0; first < list.getSize(); first += batch.rowCount) {
-            batch.selectSources(true, list, first, EdgeBatch.NO_PAYLOADS);
-            batch.loadIncomingEdges(graph, inbox.groupIndex);
-            targets.appendAll(batch.targets, batch.targetCount);
-        }
-    }
-
-    private void toggleRange(IndexList list, int start, int end) {
+    private void toggleBlock(IndexList list, int start, int end) {
         groups.toggleAndSplit(list.getValues(), start, end, buffers.removed, buffers.added);
         groupCount.add(buffers.added.getSize() - buffers.removed.getSize());
     }
@@ -159,9 +165,9 @@ final class RemoteRepeats {
         IndexList starts = buffers.starts;
         EdgeBatch batch = workspace.edges;
         int wordCount = format.getWordCount();
-        for (int start = 0; start < starts.getSize(); start += EdgeBatch.TARGET_GROUP_COUNT) {
-            int count = Math.min(starts.getSize() - start, EdgeBatch.TARGET_GROUP_COUNT);
-            toggleRange(starts, start, start + count);
+        for (int start = 0; start < starts.getSize(); start += BLOCK_LENGTH) {
+            int count = Math.min(starts.getSize() - start, BLOCK_LENGTH);
+            toggleBlock(starts, start, start + count);
             deliverGroups(buffers.removed, -1, inbox, workspace);
             groups.addAscending(buffers.removed.getValues(), buffers.removed.getSize());
             groupCount.add(buffers.removed.getSize());
@@ -175,10 +181,10 @@ final class RemoteRepeats {
         }
     }
 
-    /** Adds ({@code sign} 1) or removes (-1) the signals of a list of groups, with their stored payloads. */
-    private void deliverGroups(IndexList list, int sign, @Nullable Inbox inbox, Workspace workspace) {
-        for (int first = 0; inbox != null && first < list.getSize(); first += workspace.edges.rowCount) {
-            workspace.edges.selectSources(true, list, first, broadcasts.payloads());
+    /** Adds ({@code sign} 1) or removes (-1) the signals of a block of groups, with their stored payloads. */
+    private void deliverGroups(IndexList block, int sign, @Nullable Inbox inbox, Workspace workspace) {
+        if (inbox != null && block.getSize() > 0) {
+            workspace.edges.selectSources(true, block, 0, broadcasts.payloads());
             inbox.deliverRows(sign, workspace);
         }
     }

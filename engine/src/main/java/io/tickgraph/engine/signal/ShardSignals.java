@@ -6,11 +6,9 @@ import io.tickgraph.api.TickView;
 import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
-import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.state.ShardState;
-import io.tickgraph.graph.GroupIndex;
 import java.util.ArrayList;
 
 /**
@@ -22,7 +20,6 @@ public final class ShardSignals {
     private static final int RETAINED_OUTBOX_BYTES = 16 << 20;
 
     private final int shardCount;
-    private final GroupIndex groupIndex;
     private final OutEdgeList outEdges;
     private final SignalChannel[] channels;
 
@@ -33,18 +30,6 @@ public final class ShardSignals {
         channels = program.getPlans().stream()
                 .map(plan -> new SignalChannel(plan, incomingEdges, outEdges, state, arena))
                 .toArray(SignalChannel[]::new);
-        groupIndex = topology.getGroupIndex();
-        state.addCheckedState("group index", new CheckedState() {
-            @Override
-            public boolean isIntact() {
-                return true; // It ignores a corrupt entry.
-            }
-
-            @Override
-            public void flipBit(long bitIndex) {
-                groupIndex.flipBit(bitIndex);
-            }
-        });
     }
 
     public Inbox getInbox(SignalType type) {
@@ -81,7 +66,6 @@ public final class ShardSignals {
 
     /** Does the part of the next tick's delivery, and of its wake draws, that needs no batches. */
     public void prepareDelivery(TickView sendingTick) {
-        groupIndex.buildIfProfitable();
         Workspace workspace = Workspace.getCurrent();
         for (SignalChannel channel : channels) {
             channel.prepareDelivery(sendingTick, workspace);

@@ -3,7 +3,6 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.GraphShard;
-import io.tickgraph.graph.GroupIndex;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardTopology {
     private final GraphShard graph;
-    private final GroupIndex groupIndex;
     private final long maxDegree;
     private final boolean directed;
     private final int[] firstSlots;
@@ -24,7 +22,6 @@ public final class ShardTopology {
 
     public ShardTopology(GraphShard graph, GraphManifest manifest) {
         this.graph = graph;
-        groupIndex = new GroupIndex(graph);
         maxDegree = manifest.maxDegree();
         directed = manifest.schema().directed();
         firstSlots = new int[graph.getShardCount() + 1];
@@ -37,10 +34,6 @@ public final class ShardTopology {
 
     public GraphShard getGraph() {
         return graph;
-    }
-
-    GroupIndex getGroupIndex() {
-        return groupIndex;
     }
 
     boolean isDirected() {
