@@ -1,6 +1,8 @@
 package io.tickgraph.engine.memory;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -17,5 +19,26 @@ final class ByteWriterTest {
         var actual = new ByteWriter();
         LongStream.of(values).forEach(actual::writeSigned);
         assertArrayEquals(expected.copyBytes(), actual.copyBytes());
+    }
+
+    @Test
+    void gapsOfEveryLengthAreReadBack() {
+        int[] expected = {0, 1, 129, 258, 16_642, 33_027, 2_130_179, 4_227_332, 272_662_788, 541_098_245};
+        var output = new ByteWriter();
+        output.writeGaps(expected, 0, expected.length);
+        var input = new ByteReader(output.copyBytes());
+        int[] actual = new int[expected.length];
+        input.readGaps(0, Integer.MAX_VALUE, actual, 0, actual.length);
+        assertArrayEquals(expected, actual);
+        assertEquals(0, input.getRemainingBytes());
+    }
+
+    @Test
+    void malformedGapsAreRejected() {
+        byte[][] inputs = {{}, {-128}, {-128, -128, -128, -128, -128, 0}, {-1, -1, -1, -1, 127}, {100}};
+        for (byte[] input : inputs) {
+            assertThrows(
+                    IllegalArgumentException.class, () -> new ByteReader(input).readGaps(7, 100, new int[1], 0, 1));
+        }
     }
 }

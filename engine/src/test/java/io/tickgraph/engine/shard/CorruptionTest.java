@@ -10,6 +10,7 @@ import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.Quota;
+import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Timer;
 import io.tickgraph.api.Trigger;
 import io.tickgraph.api.TriggerRule;
@@ -69,6 +70,28 @@ final class CorruptionTest {
                 18_000,
                 graph -> graph.loadModel(1, ReferenceEquivalenceTest.formatEpidemicTable(seed)),
                 TRIAL_COUNT / 8);
+    }
+
+    /** Half of the broadcasts start or stop in each tick, so the shards soon build their tables of group targets. */
+    @Test
+    void everyFlipIsDetectedOrHarmlessWithGroupTargets() throws IOException {
+        assertFlipsDetectedOrHarmless(5, 90, CorruptionTest::defineTogglingBroadcasts, 4 * TRIAL_COUNT);
+    }
+
+    private static ModelDefinition defineTogglingBroadcasts(TestGraph graph) {
+        return defineModel(graph.graph(), builder -> {
+            SignalType type = builder.addSignalType("signal", 0).buildCombined();
+            Counter weightedCounts = builder.addCounter("weighted_counts");
+            return vertex -> {
+                vertex.addToCounter(weightedCounts, vertex.getSignalCount(type) * (vertex.getId() % 1009));
+                vertex.stayActive();
+                if ((vertex.getId() + vertex.getTick()) % 4 == 0) {
+                    vertex.stopBroadcast(type);
+                } else {
+                    vertex.startBroadcast(type);
+                }
+            };
+        });
     }
 
     private void assertFlipsDetectedOrHarmless(
