@@ -25,22 +25,29 @@ One file per design decision, with its options, measurements and wrong guesses. 
 
 ## Models and results
 
+- [Correcting the epidemic model of 0.2.0](epidemic-corrections-0.2.0.md)
 - [Correcting the epidemic model](epidemic-corrections.md)
 - [Signals of the epidemic model](epidemic-signals.md)
 - [State and random draws of the epidemic model](epidemic-state.md)
+- [Random values in a fork with another seed](fork-seeds.md)
+- [One reader for the users' tables](input-tables.md)
+- [The second execution of a jar](jar-replay.md)
 - [A jar that follows the rules and is still not deterministic](model-determinism.md)
 - [A model that exits or fills the heap](model-isolation.md)
 - [Several model classes in one JVM](model-specialization.md)
 - [Regional triggers and any number of closures](regional-triggers.md)
 - [One run per result directory](result-directories.md)
 - [Result files](result-files.md)
+- [Sampling transmissions at the sender](sampling.md)
 - [Scenario loading](scenario-loading.md)
 - [Selecting exactly N eligible vertices in each tick](selections.md)
+- [Results that outlive their model's code](stored-results.md)
 - [Executing a sweep](sweep.md)
 - [Individual factors, variants, immunity and demography](variants-and-demography.md)
 
 ## Engine
 
+- [Updates in blocks](block-api.md)
 - [The cost of an update](column-cache.md)
 - [Deferred edge functions](deferred-edge-functions.md)
 - [Rollouts and seeds that wake everyone](deferred-trigger-wakes.md)
@@ -72,6 +79,7 @@ One file per design decision, with its options, measurements and wrong guesses. 
 
 ## Testing
 
+- [The tests that a rewrite of the engine and the model must pass](differential-tests.md)
 - [Independent check](independent-check.md)
 - [What the simulation checks, and what it found](simulation.md)
 - [Testing from outside, with real processes](system-tests.md)
@@ -79,24 +87,29 @@ One file per design decision, with its options, measurements and wrong guesses. 
 ## Protocol and storage
 
 - [Admission, fair sharing and pre-emption](admission.md)
+- [Backups on the coordinators](backups.md)
 - [Deleting blobs with soft state only](blob-deletion.md)
 - [Placing and transferring blobs](blob-transfer.md)
+- [Blocked ticks and paused model processes](blocked-tasks.md)
 - [The commit log on Ratis](commit-log.md)
 - [Coordinators with outdated or empty disks](coordinator-membership.md)
 - [Dense traffic](dense-traffic.md)
 - [Stragglers: detection, takeover and balancing](failure-detection.md)
+- [False failures on overloaded cores](false-failures.md)
 - [Changing the state machine's rules](fences-and-suspect-ticks.md)
 - [What finished runs cost the coordinators](finished-runs.md)
 - [Heavy state and hubs](heavy-state.md)
 - [A commit log whose size does not depend on history](history-offloading.md)
 - [Incremental checkpoints](incremental-checkpoints.md)
 - [Where signals are logged](log-placement.md)
+- [Lost blobs, scrubbing and eviction](lost-blobs.md)
 - [The stall at a migration](migration-stall.md)
 - [Rebuilding placement](planner.md)
 - [Reading many tables from Python](python-table-reads.md)
 - [Repairing heavy replicas](repair-throttle.md)
 - [Which machines share a shard](replica-sets.md)
 - [In-sync sets without the commit log](replica-verification.md)
+- [Run-ahead](run-ahead.md)
 - [Which machines concurrent runs get](run-placement.md)
 - [Signals that exceed a worker's heap](signal-memory.md)
 - [The replay of a takeover](takeover-time.md)
