@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SignalCounts implements CheckedState {
     /** How far {@link #addToRows} reads past the end of a row. */
-    static final int ROW_SURPLUS_BYTES = 0;
+    static final int ROW_SURPLUS_BYTES = 2 * GraphShard.TARGET_BYTES + Integer.BYTES;
 
     /** After more than one signal per this many vertices, scanning all counts is cheaper than recording the targets. */
     private static final int DENSE_RATIO = 32;
@@ -28,6 +28,7 @@ final class SignalCounts implements CheckedState {
     /** Recording the targets anew pays once fewer than one in this many of the recorded signals remain. */
     private static final int STALE_RATIO = 4;
 
+    private static final int TARGET_BITS = GraphShard.TARGET_BYTES * Byte.SIZE;
     private static final long LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
     static final long EVEN_BYTES = 0x00FF00FF00FF00FFL;
 
@@ -154,15 +155,16 @@ final class SignalCounts implements CheckedState {
      * copying them. Requires {@link #isDense}.
      */
     void addToRows(RowBatch batch, int[] addends) {
-        Workspace workspace = Workspace.getCurrent();
-        for (int firstRow = 0, endRow = 0; firstRow < batch.rowCount; firstRow = endRow) {
-            int addend = addends[firstRow];
-            while (endRow < batch.rowCount && addends[endRow] == addend) {
-                endRow++;
+        long address = getAddress(0);
+        long sum = 0;
+        for (int row = 0; row < batch.rowCount; row++) {
+            int length = batch.getRowLength(row);
+            sum += (long) length * addends[row];
+            if ((addToRow(address, targetMask, batch.rowAddresses[row], length, addends[row]) & ~0xFF) != 0) {
+                repairRow(batch.rowAddresses[row], length, addends[row]);
             }
-            checksum += (long) addend * (batch.rowStarts[endRow] - batch.rowStarts[firstRow]);
-            addToChunks(RowChunks.divideRows(batch, firstRow, endRow, workspace), addend);
         }
+        checksum += sum;
     }
 
     /** Like {@link #addToAll}, with one of {@code addends} per vertex. They all have the same sign. */
@@ -272,52 +274,40 @@ final class SignalCounts implements CheckedState {
         return end;
     }
 
-    private void addToChunks(RowChunks chunks, int addend) {
-        long address = getAddress(0);
-        for (int chunk = 0; chunk < chunks.chunkCount(); chunk++) {
-            chunk = addUntilWrap(address, targetMask, chunks.listAddress(), chunk, chunks.chunkCount(), addend);
-            if (chunk < chunks.chunkCount()) {
-                addToChunk(address, targetMask, chunks.getChunkAddress(chunk), -addend);
-                addToTargets(chunks.getChunkAddress(chunk), RowChunks.CHUNK_LENGTH, addend);
-            }
+    /** Adds to the bytes of a row's targets, and returns the bitwise or of the sums, which may have wrapped. */
+    private static int addToRow(long address, long mask, long rowAddress, int length, int addend) {
+        int usedBits = 0;
+        long targets = rowAddress;
+        long end = targets + (length & -4L) * GraphShard.TARGET_BYTES;
+        for (; RowBatch.isBefore(targets, end); targets += 4 * GraphShard.TARGET_BYTES) {
+            long first = UnsafeApi.getLong(targets);
+            long second = UnsafeApi.getLong(targets + 2 * GraphShard.TARGET_BYTES);
+            usedBits |= addToByte(address + (first & mask), addend)
+                    | addToByte(address + ((first >>> TARGET_BITS) & mask), addend)
+                    | addToByte(address + (second & mask), addend)
+                    | addToByte(address + ((second >>> TARGET_BITS) & mask), addend);
         }
-        addToTargets(chunks.restAddress(), chunks.restCount(), addend);
+        // Adding zero to the targets past the end is cheaper than a branch that cannot be predicted.
+        int remainder = length & 3;
+        long first = UnsafeApi.getLong(end);
+        long second = UnsafeApi.getInt(end + 2 * GraphShard.TARGET_BYTES);
+        return usedBits
+                | addToByte(address + (first & mask), addend & (-remainder >> 2))
+                | addToByte(address + ((first >>> TARGET_BITS) & mask), addend & ((1 - remainder) >> 2))
+                | addToByte(address + (second & mask), addend & ((2 - remainder) >> 2));
     }
 
-    /** Adds to the listed chunks {@code start..end-1} up to the first in which a byte wraps, and returns its index. */
-    private static int addUntilWrap(long address, long mask, long listAddress, int start, int end, int addend) {
-        for (int chunk = start; chunk < end; chunk++) {
-            long targets = UnsafeApi.getLong(listAddress + (long) chunk * Long.BYTES);
-            if ((addToChunk(address, mask, targets, addend) & ~0xFF) != 0) {
-                return chunk;
-            }
-        }
-        return end;
-    }
-
-    /** Adds to the bytes of a chunk's targets, and returns the bitwise or of the sums, which may have wrapped. */
-    private static int addToChunk(long address, long mask, long targets, int addend) {
-        return addToByte(address, mask, targets, addend)
-                | addToByte(address, mask, targets + 3, addend)
-                | addToByte(address, mask, targets + 6, addend)
-                | addToByte(address, mask, targets + 9, addend)
-                | addToByte(address, mask, targets + 12, addend)
-                | addToByte(address, mask, targets + 15, addend)
-                | addToByte(address, mask, targets + 18, addend)
-                | addToByte(address, mask, targets + 21, addend);
-    }
-
-    private static int addToByte(long address, long mask, long targetAddress, int addend) {
-        long element = address + (UnsafeApi.getLong(targetAddress) & mask);
-        int sum = (UnsafeApi.getByte(element) & 0xFF) + addend;
+    private static int addToByte(long element, int addend) {
+        int sum = Byte.toUnsignedInt(UnsafeApi.getByte(element)) + addend;
         UnsafeApi.putByte(element, (byte) sum);
         return sum;
     }
 
-    /** Adds to {@code count} 24-bit targets, with carries. */
-    private void addToTargets(long targets, int count, int addend) {
-        for (long index = 0; index < count; index++) {
-            int vertex = UnsafeApi.getInt(targets + index * GraphShard.TARGET_BYTES) & targetMask;
+    /** Undoes the wrapping additions to a row and repeats them with carries. */
+    private void repairRow(long rowAddress, int length, int addend) {
+        addToRow(getAddress(0), targetMask, rowAddress, length, -addend);
+        for (long index = 0; index < length; index++) {
+            int vertex = UnsafeApi.getInt(rowAddress + index * GraphShard.TARGET_BYTES) & targetMask;
             if (!tryAddToByte(getAddress(vertex), addend)) {
                 addWithCarry(vertex, addend);
             }
