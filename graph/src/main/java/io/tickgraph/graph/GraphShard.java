@@ -43,6 +43,7 @@ public final class GraphShard {
 
     // A vertex record has the first local edge, the first boundary entry and the first outgoing cut edge.
     static final long VERTEX_RECORD_BYTES = 3L * Integer.BYTES;
+    static final int RECORD_PAIR_BYTES = 2 * (int) VERTEX_RECORD_BYTES;
     static final int ENTRY_START_OFFSET = Integer.BYTES;
     static final int OUTGOING_START_OFFSET = 2 * Integer.BYTES;
 
@@ -268,6 +269,14 @@ public final class GraphShard {
                 + vertexRecords.getInt(vertex * VERTEX_RECORD_BYTES + OUTGOING_START_OFFSET);
     }
 
+    /** Stores the address of the record of each of {@code count} vertices from {@code vertices[first]}. */
+    void locateRecords(int[] vertices, int first, int count, long[] addresses) {
+        long address = vertexRecords.address();
+        for (int row = 0; row < count; row++) {
+            addresses[row] = address + Objects.checkIndex(vertices[first + row], vertexCount) * VERTEX_RECORD_BYTES;
+        }
+    }
+
     /** Returns all rows, little-endian and followed by at least 8 bytes of padding. */
     public MemorySegment getRows() {
         return rows.segment();
@@ -316,6 +325,11 @@ public final class GraphShard {
     /** Returns a value for {@link #getDestinationShard} and {@link #getBoundaryIndex}. */
     public int getBoundaryEntry(long boundaryOffset, int index) {
         return rows.getInt(boundaryOffset + (long) index * BOUNDARY_ENTRY_BYTES);
+    }
+
+    /** Returns the number of low bits of a boundary entry that hold its destination shard. */
+    public int getShardBits() {
+        return shardBits;
     }
 
     public int getDestinationShard(int boundaryEntry) {

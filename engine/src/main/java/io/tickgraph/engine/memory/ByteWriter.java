@@ -7,12 +7,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.agrona.UnsafeApi;
 
 /** A growable buffer of little-endian integers and LEB128 varints. {@link ByteReader} reads them. */
 public final class ByteWriter {
     static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final VarHandle CHAR_VIEW =
-            MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
     private static final int MAX_VARINT_BYTES = 10;
     private static final int MAX_SIGNED_STORE_BYTES = 2 * Long.BYTES;
@@ -68,21 +67,22 @@ public final class ByteWriter {
 
     /** Writes, for each of the ascending {@code indexes[start..end)}, how many were skipped before it, as a varint. */
     public void writeGaps(int[] indexes, int start, int end) {
-        byte[] output = reserveBytes((long) (end - start) * MAX_VARINT_BYTES / 2);
-        int position = size;
-        int next = 0;
+        byte[] output = reserveBytes((long) (end - start) * MAX_VARINT_BYTES / 2 + 1);
+        long offset = NativeMemory.BYTE_ARRAY_OFFSET + size;
+        int previous = -1;
         for (int index = start; index < end; index++) {
-            int gap = indexes[index] - next;
-            next += gap + 1;
+            int value = indexes[index];
+            long gap = Integer.toUnsignedLong(value + ~previous);
+            previous = value;
             for (; gap >= 1 << 14; gap >>>= 7) {
-                output[position++] = (byte) (gap | 0x80);
+                UnsafeApi.putByte(output, offset++, (byte) (gap | 0x80));
             }
             // The last one or two bytes are written without a branch, which would be unpredictable.
-            int continues = (0x7F - gap) >>> (Integer.SIZE - 1);
-            CHAR_VIEW.set(output, position, (char) (gap + (gap & ~0x7F) + (continues << 7)));
-            position += 1 + continues;
+            long continues = (0x7F - gap) >>> (Long.SIZE - 1);
+            UnsafeApi.putShort(output, offset, (short) (gap + (gap & ~0x7F) + (continues << 7)));
+            offset += 1 + continues;
         }
-        size = position;
+        size = (int) (offset - NativeMemory.BYTE_ARRAY_OFFSET);
     }
 
     /** Writes {@code value} as a zigzag-encoded varint. */

@@ -4,6 +4,7 @@ import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.graph.BoundaryRows;
 import io.tickgraph.graph.GraphShard;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -16,8 +17,8 @@ import java.util.List;
 final class BoundaryEntries {
     private final IndexList boundaryIndexes = new IndexList();
 
-    /** For each entry, a number that locates its sender's payload. Empty if there are no payloads. */
-    private final IndexList tags = new IndexList();
+    /** For each entry, the key in its sender's tag. Empty if no keys were requested. */
+    private final IndexList keys = new IndexList();
 
     /** The exclusive end position of each destination. */
     private final IndexList ends = new IndexList();
@@ -27,30 +28,22 @@ final class BoundaryEntries {
 
     private int signalCount;
 
-    /**
-     * Replaces the entries with those of {@code senders}.
-     *
-     * @param weights -1, 0 or 1 for each sender
-     * @param senderTags the tag of each sender, or an empty list
-     */
-    void loadEntries(GraphShard graph, IndexList senders, int[] weights, IndexList senderTags, Workspace workspace) {
-        totals = LongArrays.grow(totals, graph.getShardCount(), 0);
-        Arrays.fill(totals, 0, graph.getShardCount(), 0);
-        signalCount = 0;
-        EdgeBatch batch = workspace.edges;
-        workspace.boundaryEntries.resize(0);
-        workspace.boundarySenders.resize(0);
-        for (int first = 0; first < senders.getSize(); first += batch.rowCount) {
-            batch.selectSources(false, senders, first, EdgeBatch.NO_PAYLOADS);
-            batch.loadBoundaryEntries(graph);
-            signalCount += sumProducts(weights, first, batch.outDegrees, batch.rowCount);
-            countEntries(graph, batch, weights, first);
-            workspace.boundaryEntries.appendAll(batch.targets, batch.targetCount);
-            if (senderTags.getSize() > 0) {
-                appendTags(batch, senderTags.getValues(), first, workspace.boundarySenders);
-            }
+    /** Replaces the entries with those of {@code senders}, each of which has a tag of {@link BoundaryRows#createTag}. */
+    void loadEntries(GraphShard graph, IndexList senders, int[] tags, boolean listsKeys, BoundaryRows rows) {
+        signalCount = rows.loadEntries(graph, senders.getValues(), tags, senders.getSize());
+        countEntries(graph, rows);
+        int[] positions = ends.resize(graph.getShardCount());
+        for (int shard = 0, start = 0; shard < graph.getShardCount(); shard++) {
+            positions[shard] = start;
+            start += (int) totals[shard];
         }
-        sortEntries(graph, workspace.boundaryEntries, workspace.boundarySenders);
+        boundaryIndexes.resize(rows.entryCount);
+        keys.resize(listsKeys ? rows.entryCount : 0);
+        if (listsKeys) {
+            sortEntriesAndKeys(graph, rows);
+        } else {
+            sortEntries(graph, rows);
+        }
     }
 
     /** Returns the sum of the senders' out-degrees times their weights. */
@@ -79,13 +72,13 @@ final class BoundaryEntries {
         return boundaryIndexes.getValues();
     }
 
-    int[] getTags() {
-        return tags.getValues();
+    int[] getKeys() {
+        return keys.getValues();
     }
 
     int computeChecksum() {
         int sum = signalCount;
-        for (IndexList list : List.of(boundaryIndexes, tags, ends)) {
+        for (IndexList list : List.of(boundaryIndexes, keys, ends)) {
             sum += SourceList.sumValues(list.getValues(), 0, list.getSize());
         }
         return sum;
@@ -125,54 +118,45 @@ final class BoundaryEntries {
         }
     }
 
-    private static int sumProducts(int[] weights, int firstWeight, int[] degrees, int count) {
-        int sum = 0;
-        for (int row = 0; row < count; row++) {
-            sum += weights[firstWeight + row] * degrees[row];
+    private void countEntries(GraphShard graph, BoundaryRows rows) {
+        if (totals.length != graph.getShardCount()) {
+            totals = new long[graph.getShardCount()];
         }
-        return sum;
-    }
-
-    private void countEntries(GraphShard graph, EdgeBatch batch, int[] weights, int firstWeight) {
-        int[] entries = batch.targets;
-        int[] rows = batch.targetRows;
         long[] sums = totals;
-        for (int position = 0, count = batch.targetCount; position < count; position++) {
-            sums[graph.getDestinationShard(entries[position])] +=
-                    ((long) weights[firstWeight + rows[position]] << Integer.SIZE) + 1;
+        Arrays.fill(sums, 0);
+        int[] entries = rows.entries;
+        int[] tags = rows.entryTags;
+        for (int index = 0, count = rows.entryCount; index < count; index++) {
+            sums[graph.getDestinationShard(entries[index])] += ((long) BoundaryRows.getWeight(tags[index]) << Integer.SIZE) + 1;
         }
     }
 
-    private static void appendTags(EdgeBatch batch, int[] senderTags, int firstSender, IndexList output) {
-        int first = output.getSize();
-        int[] values = output.resize(first + batch.targetCount);
-        int[] rows = batch.targetRows;
-        for (int position = 0, count = batch.targetCount; position < count; position++) {
-            values[first + position] = senderTags[firstSender + rows[position]];
+    // Both sorts advance the start of each destination in `ends` to its end.
+    private void sortEntries(GraphShard graph, BoundaryRows rows) {
+        int[] positions = ends.getValues();
+        int[] entries = rows.entries;
+        int[] sortedIndexes = boundaryIndexes.getValues();
+        int shardBits = graph.getShardBits();
+        int shardMask = (1 << shardBits) - 1;
+        for (int index = 0, count = rows.entryCount; index < count; index++) {
+            int entry = entries[index];
+            sortedIndexes[positions[entry & shardMask]++] = entry >>> shardBits;
         }
     }
 
-    /** Sorts {@code entries}, which {@link #totals} has counted. {@code entryTags} has the tag of each, or is empty. */
-    private void sortEntries(GraphShard graph, IndexList entries, IndexList entryTags) {
-        int[] positions = ends.resize(graph.getShardCount());
-        int start = 0;
-        for (int shard = 0; shard < ends.getSize(); shard++) {
-            positions[shard] = start;
-            start += (int) totals[shard];
-        }
-        int[] values = entries.getValues();
-        int count = entries.getSize();
-        int[] sortedIndexes = boundaryIndexes.resize(count);
-        int[] sortedTags = tags.resize(entryTags.getSize());
-        int[] tagValues = entryTags.getValues();
-        boolean hasTags = entryTags.getSize() > 0;
-        for (int index = 0; index < count; index++) {
-            int entry = values[index];
-            int position = positions[graph.getDestinationShard(entry)]++;
-            sortedIndexes[position] = graph.getBoundaryIndex(entry);
-            if (hasTags) {
-                sortedTags[position] = tagValues[index];
-            }
+    private void sortEntriesAndKeys(GraphShard graph, BoundaryRows rows) {
+        int[] positions = ends.getValues();
+        int[] entries = rows.entries;
+        int[] tags = rows.entryTags;
+        int[] sortedIndexes = boundaryIndexes.getValues();
+        int[] sortedKeys = keys.getValues();
+        int shardBits = graph.getShardBits();
+        int shardMask = (1 << shardBits) - 1;
+        for (int index = 0, count = rows.entryCount; index < count; index++) {
+            int entry = entries[index];
+            int position = positions[entry & shardMask]++;
+            sortedIndexes[position] = entry >>> shardBits;
+            sortedKeys[position] = BoundaryRows.getKey(tags[index]);
         }
     }
 }

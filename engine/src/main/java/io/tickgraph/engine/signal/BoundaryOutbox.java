@@ -4,9 +4,9 @@ import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.NativeArray;
+import io.tickgraph.graph.BoundaryRows;
 import io.tickgraph.graph.GraphShard;
 import java.lang.ref.SoftReference;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +81,7 @@ final class BoundaryOutbox {
             return;
         }
         int[] indexes = entries.getBoundaryIndexes();
-        int[] vertices = entries.getTags();
+        int[] vertices = entries.getKeys();
         int start = entries.getStart(destinationShard);
         int end = entries.getEnd(destinationShard);
         if (combinesFanIn
@@ -100,10 +100,12 @@ final class BoundaryOutbox {
     }
 
     private void loadEntries(IndexList senders, BoundaryEntries entries, Workspace workspace) {
-        int[] weights = workspace.senderWeights.resize(senders.getSize());
-        Arrays.fill(weights, 0, senders.getSize(), 1);
-        workspace.positions.resize(0);
-        entries.loadEntries(graph, senders, weights, payloads.length > 0 ? senders : workspace.positions, workspace);
+        int[] vertices = senders.getValues();
+        int[] tags = workspace.senderWeights.resize(senders.getSize());
+        for (int index = 0; index < senders.getSize(); index++) {
+            tags[index] = BoundaryRows.createTag(vertices[index], 1);
+        }
+        entries.loadEntries(graph, senders, tags, payloads.length > 0, workspace.getTypeBuffers(type).sender().boundaryRows());
     }
 
     /**
@@ -121,7 +123,7 @@ final class BoundaryOutbox {
         }
         int retainedCount = 0;
         int[] indexes = entries.getBoundaryIndexes();
-        int[] vertices = entries.getTags();
+        int[] vertices = entries.getKeys();
         int firstSlot = topology.getFirstSlot(destinationShard);
         int end = entries.getEnd(destinationShard);
         for (int position = entries.getStart(destinationShard); position < end; position++) {

@@ -15,6 +15,7 @@ import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.state.ShardState;
+import io.tickgraph.graph.BoundaryRows;
 import io.tickgraph.graph.GraphShard;
 import java.util.Arrays;
 
@@ -34,9 +35,9 @@ public final class BroadcastSender implements Sender {
     private static final int ADDITIONS = ONCE_SENDERS | RepeatSections.STARTS;
 
     /** The memory that is needed only within one tick, and therefore belongs to the thread's workspace. */
-    record Buffers(CallList calls, BoundaryEntries onceEntries, PayloadColumns.Buffers payloads) {
+    record Buffers(CallList calls, BoundaryRows boundaryRows, BoundaryEntries onceEntries, PayloadColumns.Buffers payloads) {
         Buffers() {
-            this(new CallList(), new BoundaryEntries(), new PayloadColumns.Buffers());
+            this(new CallList(), new BoundaryRows(), new BoundaryEntries(), new PayloadColumns.Buffers());
         }
     }
 
@@ -129,7 +130,7 @@ public final class BroadcastSender implements Sender {
         if (payloadFlag == 0 && onceSenderCount.get() == 0) {
             calls.appendChanges(vertices, count, conditions, true, senders);
         } else {
-            calls.appendBlock(vertices, count, conditions, payloadColumns, senders);
+            calls.appendBlock(vertices, count, conditions, true, payloadColumns, senders);
         }
     }
 

@@ -2,9 +2,12 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
+import io.tickgraph.engine.memory.NativeMemory;
+import io.tickgraph.graph.BoundaryRows;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,8 @@ final class CallList {
     /** The calls that add or remove their vertex. */
     static final int TOGGLES = createSelector(flags -> hasFlag(flags, IS_MEMBER) != hasFlag(flags, WAS_MEMBER));
 
+    private static final long[][] NO_COLUMNS = new long[0][];
+
     private final IndexList calls = new IndexList();
     private long[] words = LongArrays.EMPTY_ARRAY;
     private int wordCount;
@@ -44,6 +49,9 @@ final class CallList {
 
     /** Whether the vertices are strictly ascending. */
     private boolean ascending = true;
+
+    /** The number of leading calls whose flags {@link #appendChanges} has already resolved. */
+    private int resolvedCount;
 
     /** After {@link #resolveCalls}, a selector that is true for at least the flags of every call. */
     private int presentFlags;
@@ -76,6 +84,7 @@ final class CallList {
         wordCount = payloadWordCount;
         maxVertex = -1;
         ascending = true;
+        resolvedCount = 0;
         presentFlags = 0;
     }
 
@@ -119,42 +128,42 @@ final class CallList {
      * @param nonZeroAdds whether a condition other than 0 adds its vertex to {@code set}, instead of removing it
      */
     void appendChanges(int[] vertices, int count, long[] conditions, boolean nonZeroAdds, IndexSet set) {
-        int first = getSize();
-        long[] marked = markOverlap(vertices, count, set);
-        long[] members = set.getWords();
-        int[] values = calls.resize(first + count);
-        int inversion = nonZeroAdds ? 0 : 1;
-        int size = first;
-        for (int row = 0; row < count; row++) {
-            int vertex = vertices[row];
-            int wordIndex = vertex >>> IndexSet.WORD_SHIFT;
-            int isMember = testNonZero(conditions[row]) ^ inversion;
-            values[size] = (vertex << FLAG_BITS) | isMember;
-            size += (int) (((members[wordIndex] ^ -isMember) | marked[wordIndex]) >>> vertex) & 1;
+        if (count > 0 && vertices[0] <= maxVertex) {
+            appendBlock(vertices, count, conditions, nonZeroAdds, NO_COLUMNS, set);
+            return;
         }
-        calls.resize(size);
+        int first = getSize();
+        int[] values = calls.resize(first + count);
+        int zeroFlags = nonZeroAdds ? WAS_MEMBER : IS_MEMBER;
+        calls.resize(appendToggles(vertices, count, conditions, zeroFlags, set.getWords(), values, first));
         extendRange(first);
+        if (resolvedCount == first) {
+            resolvedCount = getSize();
+            presentFlags |= first < getSize() ? (1 << IS_MEMBER) | (1 << WAS_MEMBER) : 0;
+        }
     }
 
     /** Like {@link #appendChanges}, but appends every addition, with its row of {@code payloadColumns}. */
-    void appendBlock(int[] vertices, int count, long[] conditions, long[][] payloadColumns, IndexSet set) {
+    void appendBlock(
+            int[] vertices, int count, long[] conditions, boolean nonZeroAdds, long[][] payloadColumns, IndexSet set) {
         long[] marked = markOverlap(vertices, count, set);
         long[] members = set.getWords();
+        int inversion = nonZeroAdds ? 0 : 1;
         int[] rows = blockRows.resize(count);
         int rowCount = 0;
         for (int row = 0; row < count; row++) {
             int vertex = vertices[row];
             int wordIndex = vertex >>> IndexSet.WORD_SHIFT;
-            rows[rowCount] = row;
-            rowCount +=
-                    ((int) ((members[wordIndex] | marked[wordIndex]) >>> vertex) & 1) | testNonZero(conditions[row]);
+            setElement(rows, rowCount, row);
+            long word = NativeMemory.getElement(members, wordIndex) | NativeMemory.getElement(marked, wordIndex);
+            rowCount += ((int) (word >>> vertex) & 1) | (testNonZero(conditions[row]) ^ inversion);
         }
         int first = getSize();
         int[] values = calls.resize(first + rowCount);
         int flags = wordCount > 0 ? IS_MEMBER | HAS_PAYLOAD : IS_MEMBER;
         for (int index = 0; index < rowCount; index++) {
             int row = rows[index];
-            values[first + index] = (vertices[row] << FLAG_BITS) | (flags & -testNonZero(conditions[row]));
+            values[first + index] = (vertices[row] << FLAG_BITS) | (flags & -(testNonZero(conditions[row]) ^ inversion));
         }
         extendRange(first);
         long[] payloads = getWords();
@@ -174,14 +183,14 @@ final class CallList {
         sortCalls();
         int[] values = calls.getValues();
         long[] members = set.getWords();
-        int present = 0;
-        for (int index = 0, size = getSize(); index < size; index++) {
+        int present = presentFlags;
+        for (int index = resolvedCount, size = getSize(); index < size; index++) {
             int vertex = values[index] >>> FLAG_BITS;
             long word = members[vertex >>> IndexSet.WORD_SHIFT];
             if (excluded != null) {
                 word &= ~excluded.getWord(vertex >>> IndexSet.WORD_SHIFT);
             }
-            int call = values[index] | (((int) (word >>> vertex) & 1) * WAS_MEMBER);
+            int call = (values[index] & ~WAS_MEMBER) | (((int) (word >>> vertex) & 1) * WAS_MEMBER);
             values[index] = call;
             present |= 1 << call;
         }
@@ -239,12 +248,13 @@ final class CallList {
             }
             return;
         }
-        int size = 0;
+        long size = 0;
         for (int index = 0; index < count; index++) {
-            selected[size] = values[index] >>> FLAG_BITS;
-            size += (selector >>> values[index]) & 1;
+            int call = values[index];
+            setElement(selected, size, call >>> FLAG_BITS);
+            size += (selector >>> call) & 1;
         }
-        output.resize(size);
+        output.resize((int) size);
     }
 
     /** Like {@link #selectVertices}, for the indexes of the calls. */
@@ -252,26 +262,31 @@ final class CallList {
         int count = mayMatch(selector) ? getSize() : 0;
         int[] values = calls.getValues();
         int[] selected = output.resize(count);
-        int size = 0;
+        long size = 0;
         for (int index = 0; index < count; index++) {
-            selected[size] = index;
+            setElement(selected, size, index);
             size += (selector >>> values[index]) & 1;
         }
-        output.resize(size);
+        output.resize((int) size);
     }
 
-    /** Like {@link #selectVertices}, for each call's change of the set's size: -1, 0 or 1. */
-    void selectWeights(int selector, IndexList output) {
-        int count = mayMatch(selector) ? getSize() : 0;
+    /**
+     * Like {@link #selectVertices}, with a {@link BoundaryRows#createTag tag} for each call: its index, and as the weight
+     * its change of the set's size. Returns the sum of the weights.
+     */
+    int selectTags(int selector, IndexList vertices, IndexList tags) {
+        selectVertices(selector, vertices);
+        selectIndexes(selector, tags);
         int[] values = calls.getValues();
-        int[] selected = output.resize(count);
-        int size = 0;
-        for (int index = 0; index < count; index++) {
-            int call = values[index];
-            selected[size] = (call & IS_MEMBER) - ((call & WAS_MEMBER) >>> 1);
-            size += (selector >>> call) & 1;
+        int[] selected = tags.getValues();
+        int weightSum = 0;
+        for (int position = 0, count = tags.getSize(); position < count; position++) {
+            int call = values[selected[position]];
+            int weight = (call & IS_MEMBER) - ((call & WAS_MEMBER) >>> 1);
+            selected[position] = BoundaryRows.createTag(selected[position], weight);
+            weightSum += weight;
         }
-        output.resize(size);
+        return weightSum;
     }
 
     /** Stores the resolved calls in a list that is kept between ticks. */
@@ -292,6 +307,28 @@ final class CallList {
         }
         presentFlags = present;
         sortCalls();
+    }
+
+    /**
+     * Stores the calls that toggle their vertex from {@code output[first]}, and returns their end. Such a call has
+     * {@code zeroFlags} if its condition is 0, and otherwise the other one of the two flags of membership.
+     */
+    private static int appendToggles(
+            int[] vertices, int count, long[] conditions, long zeroFlags, long[] members, int[] output, int first) {
+        long size = first;
+        for (int row = 0; row < count; row++) {
+            long condition = conditions[row];
+            long flags = (((condition | -condition) >> (Long.SIZE - 1)) & (IS_MEMBER | WAS_MEMBER)) ^ zeroFlags;
+            long vertex = vertices[row];
+            setElement(output, size, (int) ((vertex << FLAG_BITS) + flags));
+            size += ((NativeMemory.getElement(members, vertex >>> IndexSet.WORD_SHIFT) >>> vertex) ^ flags) & IS_MEMBER;
+        }
+        return (int) size;
+    }
+
+    /** Stores an element without a bounds check, which would be a third of the instructions of a selection. */
+    private static void setElement(int[] array, long index, int value) {
+        UnsafeApi.putInt(array, NativeMemory.INT_ARRAY_OFFSET + index * Integer.BYTES, value);
     }
 
     private static int testNonZero(long value) {
@@ -360,6 +397,7 @@ final class CallList {
             values[last] = call | inheritedFlags;
         }
         calls.resize(last + 1);
+        resolvedCount = 0;
         ascending = true;
     }
 }

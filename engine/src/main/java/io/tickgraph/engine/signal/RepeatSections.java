@@ -96,10 +96,8 @@ final class RepeatSections {
         boolean hasPayloads = format.getWordCount() > 0;
         BoundaryEntries starts = workspace.startEntries;
         BoundaryEntries toggles = workspace.toggleEntries;
-        calls.selectIndexes(hasPayloads ? STARTS : 0, workspace.positions);
-        loadEntries(calls, hasPayloads ? STARTS : 0, starts, workspace);
-        workspace.positions.resize(0);
-        loadEntries(calls, hasPayloads ? STOPS : CallList.TOGGLES, toggles, workspace);
+        loadEntries(calls, hasPayloads ? STARTS : 0, true, starts, workspace);
+        loadEntries(calls, hasPayloads ? STOPS : CallList.TOGGLES, false, toggles, workspace);
         ByteWriter output = workspace.outbox;
         output.clear(Integer.MAX_VALUE);
         int[] ends = sectionEnds.getSources().resize(graph.getShardCount());
@@ -107,7 +105,7 @@ final class RepeatSections {
         for (int shard = 0; shard < graph.getShardCount(); shard++) {
             if (starts.writeSenders(type, SectionKind.START, graph, shard, output)) {
                 format.writePayloads(
-                        calls.getWords(), starts.getTags(), starts.getStart(shard), starts.getEnd(shard), output);
+                        calls.getWords(), starts.getKeys(), starts.getStart(shard), starts.getEnd(shard), output);
             }
             toggles.writeSenders(type, SectionKind.TOGGLE, graph, shard, output);
             ends[shard] = output.getSizeBytes();
@@ -145,13 +143,12 @@ final class RepeatSections {
         }
     }
 
-    /** Loads the entries of the calls that match {@code selector}, with the tags in {@code workspace.positions}. */
-    private void loadEntries(CallList calls, int selector, BoundaryEntries entries, Workspace workspace) {
-        IndexList weights = workspace.senderWeights;
-        calls.selectVertices(selector, workspace.sources);
-        calls.selectWeights(selector, weights);
-        entries.loadEntries(graph, workspace.sources, weights.getValues(), workspace.positions, workspace);
-        senderCountChange.add(SourceList.sumValues(weights.getValues(), 0, weights.getSize()) - weights.getSize());
+    /** Loads the entries of the calls that match {@code selector}. The key of an entry is the index of its call. */
+    private void loadEntries(
+            CallList calls, int selector, boolean listsKeys, BoundaryEntries entries, Workspace workspace) {
+        IndexList tags = workspace.senderWeights;
+        senderCountChange.add(calls.selectTags(selector, workspace.sources, tags));
+        entries.loadEntries(graph, workspace.sources, tags.getValues(), listsKeys, workspace.getTypeBuffers(type).sender().boundaryRows());
         signalCountChange.add(entries.getSignalCount());
     }
 }
