@@ -10,9 +10,6 @@ import org.agrona.UnsafeApi;
 public final class Prefetcher {
     private static final int LINE_BYTES = 64;
 
-    /** The rest of a longer row is left to the hardware prefetcher. */
-    private static final int MAX_ROW_LINES = 4;
-
     private static final ThreadLocal<Prefetcher> CURRENT = ThreadLocal.withInitial(Prefetcher::new);
 
     /** Copying through floating-point registers takes two thirds of the time of summing integers (journal/incremental-signals.md). */
@@ -75,21 +72,23 @@ public final class Prefetcher {
         touchWords(output, end - start);
     }
 
-    /** Loads {@code count} rows of 24-bit targets, and {@code surplusBytes} after each. */
+    /**
+     * Loads {@code count} rows of 24-bit targets, and {@code surplusBytes} after each, up to four lines; the hardware
+     * prefetcher does the rest. A load that spans two lines costs little more than one that does not.
+     */
     void touchRows(long[] addresses, int[] rowStarts, int count, int surplusBytes) {
-        long[] output = reserveLines(MAX_ROW_LINES * count);
-        int lineCount = 0;
+        long[] output = reserveLines(2 * count);
+        int wordCount = 0;
         for (int row = 0; row < count; row++) {
-            long line = addresses[row] & -LINE_BYTES;
-            output[lineCount] = line;
-            output[lineCount + 1] = line + LINE_BYTES;
-            output[lineCount + 2] = line + 2 * LINE_BYTES;
-            output[lineCount + 3] = line + 3 * LINE_BYTES;
-            int length = Math.min(MAX_ROW_LINES * LINE_BYTES, rowStarts[row + 1] - rowStarts[row]);
-            lineCount += Math.min(
-                    MAX_ROW_LINES, countLines(addresses[row], length * GraphShard.TARGET_BYTES + surplusBytes));
+            long sizeBytes = (long) (rowStarts[row + 1] - rowStarts[row]) * GraphShard.TARGET_BYTES + surplusBytes;
+            long lastWord = addresses[row] + sizeBytes - Long.BYTES;
+            long spanningWord = addresses[row] | (LINE_BYTES - 1);
+            output[wordCount] = Math.min(spanningWord, lastWord);
+            output[wordCount + 1] = Math.min(spanningWord + 2 * LINE_BYTES, lastWord);
+            long reachesThirdLine = (spanningWord + LINE_BYTES - (lastWord + Long.BYTES - 1)) >>> (Long.SIZE - 1);
+            wordCount += 1 + (int) reachesThirdLine;
         }
-        touchWords(output, lineCount);
+        touchWords(output, wordCount);
     }
 
     /** Returns a scratch array of at least {@code count} elements, which is valid until the next call. */
@@ -101,9 +100,5 @@ public final class Prefetcher {
     /** Returns the address of 8 bytes that overlap both of the first two lines of a range, or its only line. */
     private static long findSpanningWord(long address, long sizeBytes) {
         return address + Math.min(~(int) address & (LINE_BYTES - 1), (int) sizeBytes - Long.BYTES);
-    }
-
-    private static int countLines(long address, int sizeBytes) {
-        return (((int) address & (LINE_BYTES - 1)) + sizeBytes + LINE_BYTES - 1) >>> 6;
     }
 }
