@@ -127,7 +127,8 @@ final class BoundaryEntries {
         int[] entries = rows.entries;
         int[] tags = rows.entryTags;
         for (int index = 0, count = rows.entryCount; index < count; index++) {
-            sums[graph.getDestinationShard(entries[index])] += ((long) BoundaryRows.getWeight(tags[index]) << Integer.SIZE) + 1;
+            sums[graph.getDestinationShard(entries[index])] +=
+                    ((long) BoundaryRows.getWeight(tags[index]) << Integer.SIZE) + 1;
         }
     }
 

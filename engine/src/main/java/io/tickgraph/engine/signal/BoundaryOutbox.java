@@ -105,7 +105,12 @@ final class BoundaryOutbox {
         for (int index = 0; index < senders.getSize(); index++) {
             tags[index] = BoundaryRows.createTag(vertices[index], 1);
         }
-        entries.loadEntries(graph, senders, tags, payloads.length > 0, workspace.getTypeBuffers(type).sender().boundaryRows());
+        entries.loadEntries(
+                graph,
+                senders,
+                tags,
+                payloads.length > 0,
+                workspace.getTypeBuffers(type).sender().boundaryRows());
     }
 
     /**

@@ -35,7 +35,8 @@ public final class BroadcastSender implements Sender {
     private static final int ADDITIONS = ONCE_SENDERS | RepeatSections.STARTS;
 
     /** The memory that is needed only within one tick, and therefore belongs to the thread's workspace. */
-    record Buffers(CallList calls, BoundaryRows boundaryRows, BoundaryEntries onceEntries, PayloadColumns.Buffers payloads) {
+    record Buffers(
+            CallList calls, BoundaryRows boundaryRows, BoundaryEntries onceEntries, PayloadColumns.Buffers payloads) {
         Buffers() {
             this(new CallList(), new BoundaryRows(), new BoundaryEntries(), new PayloadColumns.Buffers());
         }

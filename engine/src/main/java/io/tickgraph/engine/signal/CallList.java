@@ -163,7 +163,8 @@ final class CallList {
         int flags = wordCount > 0 ? IS_MEMBER | HAS_PAYLOAD : IS_MEMBER;
         for (int index = 0; index < rowCount; index++) {
             int row = rows[index];
-            values[first + index] = (vertices[row] << FLAG_BITS) | (flags & -(testNonZero(conditions[row]) ^ inversion));
+            values[first + index] =
+                    (vertices[row] << FLAG_BITS) | (flags & -(testNonZero(conditions[row]) ^ inversion));
         }
         extendRange(first);
         long[] payloads = getWords();

@@ -148,7 +148,12 @@ final class RepeatSections {
             CallList calls, int selector, boolean listsKeys, BoundaryEntries entries, Workspace workspace) {
         IndexList tags = workspace.senderWeights;
         senderCountChange.add(calls.selectTags(selector, workspace.sources, tags));
-        entries.loadEntries(graph, workspace.sources, tags.getValues(), listsKeys, workspace.getTypeBuffers(type).sender().boundaryRows());
+        entries.loadEntries(
+                graph,
+                workspace.sources,
+                tags.getValues(),
+                listsKeys,
+                workspace.getTypeBuffers(type).sender().boundaryRows());
         signalCountChange.add(entries.getSignalCount());
     }
 }
