@@ -16,6 +16,9 @@ public final class IdFile {
     /** The ASCII bytes "TGIDS01" and a line feed, little-endian. */
     private static final long MAGIC = 0x0A31305344494754L;
 
+    /** Further probes bisect, which bounds their number for any distribution. */
+    private static final int MAX_INTERPOLATION_COUNT = 10;
+
     private final TextIdManifest.FileEntry entry;
     private final MemorySegment file;
     private final int idCount;
@@ -75,22 +78,41 @@ public final class IdFile {
 
     /** Returns the text of the id with {@code number}, or null if this file has none. */
     public @Nullable String findText(long number) {
-        int low = 0;
-        int high = idCount;
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (numbers.getLong(middle) < number) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        if (low == idCount || numbers.getLong(low) != number) {
+        int index = findIndex(number);
+        if (index < 0) {
             return null;
         }
-        long start = textOffsets.getLong(low);
+        long start = textOffsets.getLong(index);
         byte[] bytes =
-                texts.asSlice(start, textOffsets.getLong(low + 1) - start).toArray(ValueLayout.JAVA_BYTE);
+                texts.asSlice(start, textOffsets.getLong(index + 1) - start).toArray(ValueLayout.JAVA_BYTE);
         return new String(bytes, StandardCharsets.UTF_8);
+    }
+
+    /** Returns -1 if {@code number} is absent. Numbers are hashes, so interpolation needs about five probes. */
+    private int findIndex(long number) {
+        if (idCount == 0) {
+            return -1;
+        }
+        int low = 0;
+        int high = idCount - 1;
+        double lowNumber = (double) numbers.getLong(low);
+        double highNumber = (double) numbers.getLong(high);
+        for (int probeCount = 0; low <= high; probeCount++) {
+            double fraction = probeCount < MAX_INTERPOLATION_COUNT
+                    ? ((double) number - lowNumber) / (highNumber - lowNumber)
+                    : 0.5;
+            int index = low + Math.clamp((int) (fraction * (high - low + 1)), 0, high - low);
+            long probedNumber = numbers.getLong(index);
+            if (probedNumber == number) {
+                return index;
+            } else if (probedNumber < number) {
+                low = index + 1;
+                lowNumber = (double) probedNumber;
+            } else {
+                high = index - 1;
+                highNumber = (double) probedNumber;
+            }
+        }
+        return -1;
     }
 }

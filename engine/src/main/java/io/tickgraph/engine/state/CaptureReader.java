@@ -10,7 +10,7 @@ public final class CaptureReader {
     private final CaptureHeader header;
     private final RowGroup group;
     private int nextGroupIndex;
-    private int row = -1;
+    private int nextRow;
     private long vertexId;
 
     /** Reads the header. The caller closes {@code input}. */
@@ -27,26 +27,29 @@ public final class CaptureReader {
         return header.vertexCount();
     }
 
-    /** Advances to the next vertex; returns false after the last. */
-    public boolean readNextRow() throws IOException {
-        if (row + 1 >= group.getRowCount()) {
+    /**
+     * Stores the next rows at the start of {@code values}, and returns their number, which is 0 at the end. A row is a
+     * vertex id followed by the zero-extended bits of each field; {@code values} must have room for one.
+     */
+    public int readRows(long[] values) throws IOException {
+        if (nextRow == group.getRowCount()) {
             if (nextGroupIndex == header.getGroupCount()) {
-                return false;
+                return 0;
             }
             group.readGroup(nextGroupIndex++, blocks);
-            row = -1;
+            nextRow = 0;
         }
-        row++;
-        vertexId += group.getValue(header.columns().size(), row);
-        return true;
-    }
-
-    public long getVertexId() {
-        return vertexId;
-    }
-
-    /** Returns the raw bits of a field of the current vertex, zero-extended. */
-    public long getFieldBits(int fieldIndex) {
-        return group.getValue(Objects.checkIndex(fieldIndex, header.fieldCount()), row);
+        int rowLength = 1 + header.fieldCount();
+        Objects.checkFromIndexSize(0, rowLength, values.length);
+        int rowCount = Math.min(group.getRowCount() - nextRow, values.length / rowLength);
+        for (int row = 0; row < rowCount; row++) {
+            vertexId += group.getValue(header.columns().size(), nextRow + row);
+            values[row * rowLength] = vertexId;
+        }
+        for (int field = 0; field < header.fieldCount(); field++) {
+            group.copyValues(field, nextRow, rowCount, values, 1 + field, rowLength);
+        }
+        nextRow += rowCount;
+        return rowCount;
     }
 }

@@ -47,6 +47,15 @@ final class RowGroup {
         return PagePacker.unpackValue(buffer, pageOffsets[page], bitWidths[page], row);
     }
 
+    /** Stores {@code count} values of a page, from {@code firstRow} on, at every {@code stride}th index from {@code offset}. */
+    void copyValues(int page, int firstRow, int count, long[] values, int offset, int stride) {
+        int pageOffset = pageOffsets[page];
+        int bitWidth = bitWidths[page];
+        for (int index = 0; index < count; index++) {
+            values[offset + index * stride] = PagePacker.unpackValue(buffer, pageOffset, bitWidth, firstRow + index);
+        }
+    }
+
     /** Reads a page into {@code values}, and stores it in an unmodified column from {@code firstVertex}. */
     void unpackPage(int page, long[] values, StateColumn column, int firstVertex) {
         int bitWidth = bitWidths[page];

@@ -3,10 +3,8 @@ package io.tickgraph.engine.shard;
 import static io.tickgraph.engine.testing.ScriptedModel.defineModel;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
@@ -71,16 +69,17 @@ final class CaptureTest {
                 assertEquals(
                         reference.executeTick().digest(), run.executeNextTick().digest());
                 var reader = new CaptureReader(new ByteArrayInputStream(writeCapture(run, true)));
+                long[] values = new long[1 + model.fields().size()];
                 for (StateView view : reference.listStateViews()) {
                     for (int row = 0; row < view.getVertexCount(); row++) {
-                        assertTrue(reader.readNextRow());
-                        assertEquals(view.getVertexId(row), reader.getVertexId());
+                        assertEquals(1, reader.readRows(values));
+                        assertEquals(view.getVertexId(row), values[0]);
                         for (Field field : model.fields()) {
-                            assertEquals(view.getFieldBits(row, field.index()), reader.getFieldBits(field.index()));
+                            assertEquals(view.getFieldBits(row, field.index()), values[1 + field.index()]);
                         }
                     }
                 }
-                assertFalse(reader.readNextRow());
+                assertEquals(0, reader.readRows(values));
             }
         }
     }

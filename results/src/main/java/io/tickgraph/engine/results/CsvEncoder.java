@@ -100,6 +100,10 @@ final class CsvEncoder implements BlockEncoder {
         }
 
         private void appendInteger(long value) {
+            if (value >= 0 && value <= 9) {
+                bytes[length++] = (byte) ('0' + value);
+                return;
+            }
             bytes[length] = '-';
             length += (int) (value >>> (Long.SIZE - 1));
             appendDigits(Math.abs(value));

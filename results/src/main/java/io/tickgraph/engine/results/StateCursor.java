@@ -1,44 +1,31 @@
 package io.tickgraph.engine.results;
 
 import io.tickgraph.engine.scenario.StateView;
-import io.tickgraph.engine.state.CaptureReader;
 import java.io.IOException;
 
 /** Iterates over vertices in ascending order of id. */
 interface StateCursor {
-    long END = -1;
+    /**
+     * Stores the next rows at the start of {@code values}, and returns their number, which is 0 at the end. A row is a
+     * vertex id followed by the zero-extended bits of each field.
+     */
+    int readRows(long[] values) throws IOException;
 
-    /** Advances to the next vertex and returns its id, or {@link #END}. */
-    long readNextId() throws IOException;
-
-    long getFieldBits(int fieldIndex);
-
-    static StateCursor of(StateView view) {
+    static StateCursor of(StateView view, int fieldCount) {
         return new StateCursor() {
-            private int index = -1;
+            private int nextIndex;
 
             @Override
-            public long readNextId() {
-                return ++index < view.getVertexCount() ? view.getVertexId(index) : END;
-            }
-
-            @Override
-            public long getFieldBits(int fieldIndex) {
-                return view.getFieldBits(index, fieldIndex);
-            }
-        };
-    }
-
-    static StateCursor of(CaptureReader capture) {
-        return new StateCursor() {
-            @Override
-            public long readNextId() throws IOException {
-                return capture.readNextRow() ? capture.getVertexId() : END;
-            }
-
-            @Override
-            public long getFieldBits(int fieldIndex) {
-                return capture.getFieldBits(fieldIndex);
+            public int readRows(long[] values) {
+                int rowCount = Math.min(view.getVertexCount() - nextIndex, values.length / (1 + fieldCount));
+                int offset = 0;
+                for (int end = nextIndex + rowCount; nextIndex < end; nextIndex++) {
+                    values[offset++] = view.getVertexId(nextIndex);
+                    for (int field = 0; field < fieldCount; field++) {
+                        values[offset++] = view.getFieldBits(nextIndex, field);
+                    }
+                }
+                return rowCount;
             }
         };
     }

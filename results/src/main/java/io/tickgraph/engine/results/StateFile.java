@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.commons.io.function.IOConsumer;
 
 /** Writes the id and the state fields of every vertex, ascending by id. Text ids are ordered by their bytes. */
 public final class StateFile {
@@ -22,7 +21,11 @@ public final class StateFile {
     /** Merges {@code views} into {@code file}: as Parquet if its extension is {@code .parquet}, otherwise as CSV. */
     public static void writeViews(Path file, List<Field> fields, List<? extends StateView> views, IdDictionary ids)
             throws IOException {
-        writeMerged(file, fields, views.stream().map(StateCursor::of).toList(), ids);
+        writeMerged(
+                file,
+                fields,
+                views.stream().map(view -> StateCursor.of(view, fields.size())).toList(),
+                ids);
     }
 
     /** Like {@link #writeViews}, for files that each hold one shard's state capture with vertex ids. Returns the columns. */
@@ -33,7 +36,7 @@ public final class StateFile {
             var cursors = new ArrayList<StateCursor>();
             for (Path captureFile : captureFiles) {
                 inputs.add(new BufferedInputStream(Files.newInputStream(captureFile)));
-                cursors.add(StateCursor.of(new CaptureReader(inputs.getLast())));
+                cursors.add(new CaptureReader(inputs.getLast())::readRows);
             }
             return writeMerged(file, schema.fields(), cursors, ids);
         } finally {
@@ -48,31 +51,35 @@ public final class StateFile {
         var formats = new ArrayList<>(List.of(new ColumnFormat(TableColumn.ofVertexId("id", ids), ids::formatId)));
         fields.forEach(field -> formats.add(createFormat(field, ids)));
         try (var table = new TableWriter(List.of(file), formats)) {
-            var cursor = new MergedCursor(cursors);
+            var merger = new StateMerger(
+                    cursors.stream().map(cursor -> extendSigns(cursor, fields)).toList(), formats.size());
             if (ids.hasTextIds()) {
-                try (var sorter = new TextSorter(file.resolveSibling(""), formats.size())) {
-                    readRows(cursor, fields, row -> sorter.addRow(ids.formatId(row[0]), row));
+                try (var sorter = new TextSorter(file.resolveSibling(""), formats.size(), ids::formatId)) {
+                    merger.mergeRows(sorter::addRows);
                     sorter.readSortedRows(table::appendRow);
                 }
             } else {
-                readRows(cursor, fields, table::appendRow);
+                merger.mergeRows(table::appendRows);
             }
             table.commitFiles();
         }
         return formats.stream().map(ColumnFormat::column).toList();
     }
 
-    /** Passes each vertex's number and fields to {@code consumer}, in an array that the next row overwrites. */
-    private static void readRows(StateCursor cursor, List<Field> fields, IOConsumer<long[]> consumer)
-            throws IOException {
-        int[] signShifts = fields.stream().mapToInt(StateFile::getSignShift).toArray();
-        long[] row = new long[1 + signShifts.length];
-        for (row[0] = cursor.readNextId(); row[0] != StateCursor.END; row[0] = cursor.readNextId()) {
-            for (int index = 0; index < signShifts.length; index++) {
-                row[1 + index] = (cursor.getFieldBits(index) << signShifts[index]) >> signShifts[index];
+    private static StateCursor extendSigns(StateCursor cursor, List<Field> fields) {
+        int rowLength = 1 + fields.size();
+        List<Field> signedFields =
+                fields.stream().filter(field -> getSignShift(field) > 0).toList();
+        return values -> {
+            int rowCount = cursor.readRows(values);
+            for (Field field : signedFields) {
+                int shift = getSignShift(field);
+                for (int index = 1 + field.index(); index < rowCount * rowLength; index += rowLength) {
+                    values[index] = (values[index] << shift) >> shift;
+                }
             }
-            consumer.accept(row);
-        }
+            return rowCount;
+        };
     }
 
     /** Returns the number of high bits that sign extension fills. */

@@ -53,14 +53,23 @@ public final class TableWriter implements AutoCloseable {
 
     /** Copies one value per column from the start of {@code values}; see {@link ColumnFormat}. */
     public void appendRow(long[] values) throws IOException {
-        if (valueCount == blockLength) {
-            submitBlock();
-            block = new long[blockLength];
-        } else if (valueCount == block.length) {
-            block = Arrays.copyOf(block, Math.min(blockLength, 4 * valueCount));
+        appendRows(values, 0, rowLength);
+    }
+
+    /** Copies the rows in {@code values[start..end)}. */
+    void appendRows(long[] values, int start, int end) throws IOException {
+        for (int offset = start; offset < end; ) {
+            if (valueCount == blockLength) {
+                submitBlock();
+                block = new long[blockLength];
+            } else if (valueCount == block.length) {
+                block = Arrays.copyOf(block, Math.min(blockLength, 4 * valueCount));
+            }
+            int length = Math.min(end - offset, block.length - valueCount);
+            System.arraycopy(values, offset, block, valueCount, length);
+            valueCount += length;
+            offset += length;
         }
-        System.arraycopy(values, 0, block, valueCount, rowLength);
-        valueCount += rowLength;
     }
 
     /** Completes the files, and returns them by file name. Call it once. */

@@ -8,6 +8,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Properties;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
@@ -23,11 +24,17 @@ final class TextSorter implements AutoCloseable {
 
     private final Path directory;
     private final int rowLength;
+    private final LongFunction<String> keys;
     private final DuckDBConnection connection;
     private final DuckDBAppender appender;
 
-    /** Creates the database below {@code parentDirectory}; the system's temporary directory is often too small. */
-    TextSorter(Path parentDirectory, int rowLength) throws IOException {
+    /**
+     * Creates the database below {@code parentDirectory}; the system's temporary directory is often too small.
+     *
+     * @param keys converts the first value of a row to its key
+     */
+    TextSorter(Path parentDirectory, int rowLength, LongFunction<String> keys) throws IOException {
+        this.keys = keys;
         this.rowLength = rowLength;
         directory = Files.createTempDirectory(
                 Files.createDirectories(parentDirectory.toAbsolutePath()), "tickgraph-scratch-");
@@ -35,6 +42,7 @@ final class TextSorter implements AutoCloseable {
         var settings = new Properties();
         settings.setProperty(DuckDBDriver.JDBC_STREAM_RESULTS, "true");
         settings.setProperty("autoinstall_known_extensions", "false");
+        settings.setProperty("force_compression", "uncompressed"); // The appending thread would compress.
         settings.setProperty("threads", Integer.toString(threadCount));
         settings.setProperty("memory_limit", threadCount * MEMORY_MIB_PER_THREAD + "MiB");
         settings.setProperty("temp_directory", directory.resolve("spill").toString());
@@ -53,13 +61,16 @@ final class TextSorter implements AutoCloseable {
         }
     }
 
-    void addRow(String key, long[] row) throws IOException {
+    /** Adds the rows in {@code values[start..end)}. */
+    void addRows(long[] values, int start, int end) throws IOException {
         try {
-            appender.beginRow().append(key);
-            for (long value : row) {
-                appender.append(value);
+            for (int offset = start; offset < end; offset += rowLength) {
+                appender.beginRow().append(keys.apply(values[offset]));
+                for (int column = 0; column < rowLength; column++) {
+                    appender.append(values[offset + column]);
+                }
+                appender.endRow();
             }
-            appender.endRow();
         } catch (SQLException exception) {
             throw convertException(exception);
         }
