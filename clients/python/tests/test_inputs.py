@@ -71,12 +71,13 @@ def test_parquet_table_equals_csv_table(tmp_path: Path, row_count: int) -> None:
     table.iloc[:1, :4] = 7  # Fails for a read-only view of an Arrow buffer.
 
 
-def test_csv_is_the_default_without_pyarrow(monkeypatch: pytest.MonkeyPatch) -> None:
-    assert select_format(None) == "parquet"
+def test_parquet_is_the_default_only_for_large_tables_with_pyarrow(monkeypatch: pytest.MonkeyPatch) -> None:
+    assert select_format(None, lambda: 10**7) == "parquet"
+    assert select_format(None, lambda: 1000) == "csv"
     monkeypatch.setitem(sys.modules, "pyarrow", None)
-    assert select_format(None) == "csv"
+    assert select_format(None, lambda: 10**7) == "csv"
     with pytest.raises(InvalidInputError, match="requires the package pyarrow"):
-        select_format("parquet")
+        select_format("parquet", lambda: 1000)
 
 
 def test_table_keeps_numbers_exact(tmp_path: Path) -> None:

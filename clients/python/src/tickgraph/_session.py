@@ -27,6 +27,7 @@ class Session:
     def __init__(self, cluster_path: Path, retry_timeout_seconds: float) -> None:
         self._retry_timeout_seconds = retry_timeout_seconds
         self._preferred_index = 0
+        self._vertex_counts_by_graph_id: dict[str, int] = {}
         self.command_options = (f"--cluster={cluster_path}", f"--retry-timeout={math.ceil(retry_timeout_seconds)}")
         self.table_reader = TableReader(self.command_options)
         try:
@@ -70,6 +71,11 @@ class Session:
                     + "".join(f"\n  {address}: {failure}" for address, failure in failures_by_url.items())
                 )
             time.sleep(RETRY_DELAY_SECONDS)
+
+    def count_vertices(self, graph_id: str) -> int:
+        if graph_id not in self._vertex_counts_by_graph_id:
+            self._vertex_counts_by_graph_id[graph_id] = self.send_request("GET", f"graphs/{graph_id}")["vertex_count"]
+        return self._vertex_counts_by_graph_id[graph_id]
 
     def _create_connection(self, url: SplitResult, timeout_seconds: float) -> http.client.HTTPConnection:
         if url.scheme == "https":

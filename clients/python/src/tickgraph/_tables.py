@@ -2,7 +2,7 @@
 
 import importlib.util
 import json
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from pathlib import Path
 from typing import TypedDict
 
@@ -15,6 +15,8 @@ DTYPES = {"INTEGER": "int64", "BIGINT": "int64", "UBIGINT": "uint64", "DOUBLE": 
 NULLABLE_DTYPES = {**DTYPES, "BIGINT": "Int64", "BOOLEAN": "boolean"}
 # The apostrophe that a CSV file has before a label that a spreadsheet would evaluate.
 FORMULA_ESCAPE = r"(?s)^'('*(?:[=@\t\r]|[+-].*[^0-9.]))"
+# Parquet is read several times faster than CSV, but the JVM takes a second to load its writer.
+MIN_PARQUET_ROW_COUNT = 1_000_000
 
 
 class Column(TypedDict):
@@ -23,12 +25,12 @@ class Column(TypedDict):
     nullable: bool
 
 
-def select_format(requested_format: FileFormat | None) -> FileFormat:
-    """Returns the format of a file that is written only to be read here. Parquet is several times faster."""
+def select_format(requested_format: FileFormat | None, estimate_row_count: Callable[[], float]) -> FileFormat:
+    """Returns the format of a file that is written only to be read here."""
     has_pyarrow = importlib.util.find_spec("pyarrow") is not None
     if requested_format == "parquet" and not has_pyarrow:
         raise InvalidInputError("Reading file_format='parquet' requires the package pyarrow")
-    return requested_format or ("parquet" if has_pyarrow else "csv")
+    return requested_format or ("parquet" if has_pyarrow and estimate_row_count() >= MIN_PARQUET_ROW_COUNT else "csv")
 
 
 def read_result_file(manifest_path: Path, file_name: str) -> pd.DataFrame:

@@ -24,6 +24,7 @@ from tickgraph._tables import read_table_file, select_format
 from tickgraph.errors import ClusterUnavailableError, RunFailedError
 
 POLL_INTERVAL_SECONDS = 0.2
+TYPICAL_ROWS_PER_VERTEX_TICK = 0.04
 
 
 @dataclasses.dataclass(frozen=True)
@@ -193,13 +194,13 @@ class Run:
 
         file_format is that of the temporary file, and changes only the speed.
         """
-        selection = Selection(name, select_format(file_format), first_tick, last_tick)
+        selection = Selection(name, select_format(file_format, self._estimate_table_row_count), first_tick, last_tick)
         return self._session.table_reader.read_table(self.run_id, selection)
 
     def read_state(self, tick: TickArgument) -> pd.DataFrame:
         """Returns the state of every vertex after a committed tick, or after the last tick of a date."""
         with tempfile.TemporaryDirectory(prefix="tickgraph-") as directory:
-            path = Path(directory, f"state.{select_format(None)}")
+            path = Path(directory, f"state.{select_format(None, self._count_vertices)}")
             columns = self._run_command("export", f"--tick={format_tick(tick)}", f"--output={path}", "--print-columns")
             return read_table_file(path, json.loads(columns))
 
@@ -207,6 +208,13 @@ class Run:
     def _calendar(self) -> Calendar:
         calendar = self._session.send_request("GET", f"{self._path}/calendar")
         return Calendar(calendar["start_date"], calendar["ticks_per_day"])
+
+    def _count_vertices(self) -> int:
+        return self._session.count_vertices(self.get_status().graph_id)
+
+    def _estimate_table_row_count(self) -> float:
+        status = self.get_status()
+        return TYPICAL_ROWS_PER_VERTEX_TICK * self._session.count_vertices(status.graph_id) * status.committed_tick
 
     def _find_last_tick(self, tick: TickArgument) -> int:
         return self._calendar.find_last_tick(tick) if isinstance(tick, DateArgument) else operator.index(tick)

@@ -11,10 +11,12 @@ import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -45,6 +47,7 @@ final class ServeTablesCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         var responses = new PrintStream(System.out, true, StandardCharsets.UTF_8);
         System.setOut(System.err); // A model jar may print while it is configured.
+        preloadLibraries();
         try (ClusterClient client = cluster.openClient();
                 var requests = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))) {
             for (String line = requests.readLine(); line != null; line = requests.readLine()) {
@@ -59,6 +62,12 @@ final class ServeTablesCommand implements Callable<Integer> {
             }
         }
         return ExitCode.OK;
+    }
+
+    /** Loads classes while this thread reads the cluster file. A failure recurs in the first request, which reports it. */
+    private static void preloadLibraries() {
+        var _ = ForkJoinPool.commonPool()
+                .submit(() -> HttpClient.newBuilder().build().close());
     }
 
     private static Response executeRequest(ClusterClient client, Request request) {

@@ -46,6 +46,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client of the HTTP API. Thread-safe.
@@ -70,6 +71,7 @@ public final class ClusterClient implements AutoCloseable {
     private final HttpClient httpClient;
     private final FailoverSession session;
     private final BlobTransfers blobs;
+    private volatile @Nullable GraphManifest cachedManifest;
 
     @FunctionalInterface
     private interface Upload<T> {
@@ -134,6 +136,16 @@ public final class ClusterClient implements AutoCloseable {
     public GraphManifest getGraphManifest(String graphId) throws IOException {
         return GraphManifest.parseJson(
                 new String(sendRequest("GET", GRAPHS_PATH + "/" + encodeSegment(graphId)), UTF_8));
+    }
+
+    /** Like {@link #getGraphManifest}, for a graph that is known to exist. A graph id determines its manifest. */
+    GraphManifest getCachedManifest(String graphId) throws IOException {
+        GraphManifest manifest = cachedManifest;
+        if (manifest == null || !manifest.graphId().equals(graphId)) {
+            manifest = getGraphManifest(graphId);
+            cachedManifest = manifest;
+        }
+        return manifest;
     }
 
     /** Deletes a graph that no run uses. */

@@ -68,7 +68,7 @@ public final class RunResults {
         this.client = client;
         this.runId = runId;
         RunInputs inputs = client.getInputs(runId);
-        graph = client.getGraphManifest(inputs.graphId());
+        graph = client.getCachedManifest(inputs.graphId());
         Provenance latest = null;
         for (RunInputs.Segment segment : inputs.segments()) {
             Scenario scenario = Scenario.parseJson(segment.scenarioJson());
