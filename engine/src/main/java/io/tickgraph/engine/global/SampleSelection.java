@@ -26,6 +26,10 @@ final class SampleSelection {
         return globals[offset + SELECTED_COUNT];
     }
 
+    static int getResolvedBitCount(long[] globals, int offset) {
+        return (int) globals[offset + RESOLVED_BITS];
+    }
+
     static long getUnsignedBound(long[] globals, int offset) {
         return globals[offset + BOUND];
     }

@@ -53,6 +53,15 @@ public record SelectionState(Selection selection, int offset) {
                 >>> (Long.SIZE - Selection.COHORT_BITS));
     }
 
+    /** Returns the number of cohorts, from {@link #getLastCohortRank}, whose ranks the next round can count. */
+    public int countUndecidedCohorts(long[] globals, int classIndex) {
+        return 1
+                << Math.max(
+                        0,
+                        Selection.COHORT_BITS
+                                - SampleSelection.getResolvedBitCount(globals, getClassOffset(classIndex)));
+    }
+
     public boolean selectsAny(long[] globals, int classIndex) {
         return SampleSelection.getSelectedCount(globals, getClassOffset(classIndex)) > 0;
     }

@@ -2,10 +2,10 @@ package io.tickgraph.engine.selection;
 
 import io.tickgraph.api.Selection;
 import io.tickgraph.engine.memory.CheckedArray;
+import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.graph.GraphShard;
 import java.util.Objects;
-import java.util.function.IntConsumer;
 
 /** The vertices of a shard, sorted by {@link Selection#computeCohort}. It is built on first use. */
 final class CohortIndex {
@@ -22,7 +22,7 @@ final class CohortIndex {
         entries.enableAccessTracking();
     }
 
-    void visitCohort(int cohort, IntConsumer visitor) {
+    void appendVertices(int cohort, IndexList vertices) {
         // Fault injection can allocate the array before it is sorted.
         if (!entries.isAllocated() || entries.getAndMark(0) == 0) {
             sortVertices();
@@ -32,8 +32,10 @@ final class CohortIndex {
         // A corrupt entry must not become an address.
         Objects.checkFromToIndex(start, end, VERTICES_START + graph.getVertexCount());
         entries.markAccessed(start, end);
+        int offset = vertices.getSize() - start;
+        int[] values = vertices.resize(offset + end);
         for (int index = start; index < end; index++) {
-            visitor.accept(Objects.checkIndex((int) entries.get(index), graph.getVertexCount()));
+            values[offset + index] = Objects.checkIndex((int) entries.get(index), graph.getVertexCount());
         }
     }
 

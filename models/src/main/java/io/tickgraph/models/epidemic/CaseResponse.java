@@ -13,13 +13,11 @@ import org.jspecify.annotations.Nullable;
  * Isolation of detected cases and tracing of their contacts.
  *
  * @param usesIsolation whether anyone can be isolated, by this stage or by an ancestor
- * @param needsEveryUpdate whether a case can arise without a change of state
  */
 record CaseResponse(
         PersonFields fields,
         boolean usesIsolation,
         boolean usesTracing,
-        boolean needsEveryUpdate,
         long[] detectedFlags,
         TickCache<CaseRule[]> isolationRules,
         BySendingTick<TracingRules> tracing,
@@ -56,7 +54,6 @@ record CaseResponse(
                 configuration.fields(),
                 tracing.current().restrictions().usesIsolation(),
                 tracing.current().rules().length + tracing.inherited().rules().length > 0,
-                testing != null || rules.stream().anyMatch(rule -> rule.capacity() != null),
                 Columns.tabulateFlags(
                         configuration.stage().disease().states().size(),
                         state -> rules.stream().anyMatch(rule -> rule.states().get(state))),
@@ -108,12 +105,21 @@ record CaseResponse(
 
     /** Applies tests and rules to people who end the tick in {@code states}, after the {@link StateChange}s {@code changes}. */
     void respondToCases(VertexBlock block, long[] states, long[] changes) {
-        if (needsEveryUpdate) {
-            respondToRows(block, states, changes);
-        } else if (usesIsolation) {
-            VertexBlock entering = StateChange.selectEntries(block, changes, states, detectedFlags);
-            respondToRows(entering, entering.gatherColumn(states), entering.gatherColumn(changes));
+        if (!usesIsolation && testing == null) {
+            return;
         }
+        long[] conditions = StateChange.flagEntries(block, changes, states, detectedFlags);
+        if (testing != null) {
+            testing.flagAffected(block, conditions);
+        }
+        for (CaseRule rule : isolationRules.getValue(block.getTick())) {
+            rule.flagWaiting(block, conditions);
+        }
+        for (TracingRules.Rule rule : tracing.current().rules()) {
+            rule.detection().flagWaiting(block, conditions);
+        }
+        VertexBlock affected = block.selectRows(conditions);
+        respondToRows(affected, affected.gatherColumn(states), affected.gatherColumn(changes));
     }
 
     private void respondToRows(VertexBlock block, long[] states, long[] changes) {

@@ -7,6 +7,7 @@ import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.Selection;
 import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +101,14 @@ record CaseRule(
                 && person.drawDouble(detectionStream) < probability;
     }
 
-    /** Returns whether the rule acts on {@code person} in this tick. With a capacity, it must be called in every update. */
+    /** Sets the {@code conditions} of the rows for which {@link #admitCase} has an effect without a detection. */
+    void flagWaiting(VertexBlock block, long[] conditions) {
+        if (capacity != null) {
+            Columns.addConditions(block, block.readLongs(capacity.waiting), conditions);
+        }
+    }
+
+    /** Returns whether the rule acts on {@code person} in this tick. */
     boolean admitCase(Vertex person, boolean isDetected) {
         if (capacity == null) {
             return isDetected;

@@ -37,6 +37,13 @@ final class Columns {
         return block.selectRows(lookUp(block, flags, indexes));
     }
 
+    /** Makes an element of {@code conditions} other than 0 if that of {@code others} is. */
+    static void addConditions(VertexBlock block, long[] others, long[] conditions) {
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            conditions[row] |= others[row];
+        }
+    }
+
     static void visitVertices(VertexBlock block, Consumer<Vertex> action) {
         for (int row = 0; row < block.getRowCount(); row++) {
             action.accept(block.getVertex(row));

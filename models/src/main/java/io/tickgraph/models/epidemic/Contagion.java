@@ -76,8 +76,9 @@ record Contagion(
         }
         if (rules.format().isExtended()) {
             double[] infectivities = infectivity.readValues(senders);
+            long[] indexes = variants == null ? senders.createColumn() : variants.readVariants(senders);
             for (int row = 0; row < senders.getRowCount(); row++) {
-                int variant = variants == null ? 0 : variants.getVariant(senders.getVertex(row));
+                int variant = (int) indexes[row];
                 payloads[row] |= ExposureFormat.encodeSource(
                         variant, infectivities[row] * (variants == null ? 1 : variants.getTransmissibility(variant)));
             }

@@ -57,16 +57,33 @@ final class DwellTable {
     long[] sampleExitTicks(VertexBlock block, long[] transitions, long[] draws) {
         long[] indexes = hasStrata ? findDistributions(block, transitions) : transitions;
         long[] exitTicks = block.createColumn();
-        int tick = block.getTick();
-        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
-            int index = (int) indexes[row];
-            int tickCount = guide[(index << guideBits) | (int) (draws[row] >>> -guideBits)];
-            if (tickCount < 0) {
-                tickCount = Objects.requireNonNull(distributions.get(index)).sampleTicks(draws[row]);
+        int rowCount = block.getRowCount();
+        lookUpTicks(indexes, draws, rowCount, exitTicks);
+        for (int row = 0; row < rowCount; row++) {
+            if (exitTicks[row] < 0) {
+                exitTicks[row] = Objects.requireNonNull(distributions.get((int) indexes[row]))
+                        .sampleTicks(draws[row]);
             }
-            exitTicks[row] = PersonFields.addTicks(tick, tickCount) & (-tickCount >> (Integer.SIZE - 1));
         }
+        addTick(block.getTick(), rowCount, exitTicks);
         return exitTicks;
+    }
+
+    private void lookUpTicks(long[] indexes, long[] draws, int rowCount, long[] tickCounts) {
+        for (int row = 0; row < rowCount; row++) {
+            tickCounts[row] = (indexes[row] << guideBits) | (draws[row] >>> -guideBits);
+        }
+        for (int row = 0; row < rowCount; row++) {
+            tickCounts[row] = guide[(int) tickCounts[row]];
+        }
+    }
+
+    /** Like {@link PersonFields#addTicks} for each element that is not 0, in a form that is vectorized. */
+    private static void addTick(long tick, int rowCount, long[] tickCounts) {
+        for (int row = 0; row < rowCount; row++) {
+            tickCounts[row] =
+                    Math.min(Integer.MAX_VALUE, tick + tickCounts[row]) & (-tickCounts[row] >> (Long.SIZE - 1));
+        }
     }
 
     private long[] findDistributions(VertexBlock block, long[] transitions) {

@@ -2,7 +2,6 @@ package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.EdgeSignal;
 import io.tickgraph.api.VertexBlock;
-import io.tickgraph.api.VertexView;
 import java.util.List;
 
 /**
@@ -95,7 +94,7 @@ record ExposureFormat(SenderProfile profile, int payloadBytes) {
         return (int) secondWord & ((1 << LAYER_BITS) - 1);
     }
 
-    VertexView decodeSender(long senderId, long secondWord) {
-        return new SenderProfile.Sender(profile, senderId, secondWord >>> (LAYER_BITS + VARIANT_BITS));
+    static long getProfile(long secondWord) {
+        return secondWord >>> (LAYER_BITS + VARIANT_BITS);
     }
 }

@@ -3,7 +3,7 @@ package io.tickgraph.models.epidemic;
 import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
 import io.tickgraph.api.Parameter;
-import io.tickgraph.api.VertexState;
+import io.tickgraph.api.VertexBlock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * @param acquisition the field that holds the tick of the latest acquisition plus one, or 0
  * @param againstInfection the initial protection, by variant
  * @param againstSeverity the initial protection, by variant
- * @param remainingShares what remains after each of the first ticks
+ * @param remainingShares 0, then what remains after each of the first ticks
  */
 record Immunity(
         Field acquisition,
@@ -32,8 +32,8 @@ record Immunity(
         var immunities = new ArrayList<Immunity>();
         for (Parameter entry : configuration.stage().model().get("immunity").asList()) {
             double halfLifeTicks = entry.get("half_life").asDoubleIn(1e-3, Double.MAX_VALUE, Double.POSITIVE_INFINITY);
-            double[] shares = IntStream.range(0, TABULATED_TICK_COUNT)
-                    .mapToDouble(ticks -> computeShare(ticks, halfLifeTicks))
+            double[] shares = IntStream.range(-1, TABULATED_TICK_COUNT)
+                    .mapToDouble(ticks -> ticks < 0 ? 0 : computeShare(ticks, halfLifeTicks))
                     .toArray();
             double[] againstInfection =
                     parseProtection(entry.get(Parameters.requireExclusiveKey(entry, "protection")), variantNames);
@@ -86,15 +86,20 @@ record Immunity(
         return StrictMath.pow(0.5, elapsedTicks / halfLifeTicks);
     }
 
-    /** Returns the share of the initial protection that {@code person} has in {@code tick}. */
-    double getShare(VertexState person, int tick) {
-        int acquisitionTick = (int) person.getLong(acquisition) - 1;
-        if (acquisitionTick < 0) {
-            return 0;
+    /** Returns the share of the initial protection in {@code tick}, for a value of the field {@link #acquisition}. */
+    double getShare(long acquisitionValue, int tick) {
+        // Without an acquisition, the index is 0. A branch on that would be unpredictable.
+        int index = (int) ((tick + 2 - acquisitionValue) & (-acquisitionValue >> (Long.SIZE - 1)));
+        return index < remainingShares.length ? remainingShares[index] : computeShare(index - 1, halfLifeTicks);
+    }
+
+    double[] readShares(VertexBlock block) {
+        long[] acquisitionValues = block.readLongs(acquisition);
+        double[] shares = block.createDoubleColumn();
+        int tick = block.getTick();
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            shares[row] = getShare(acquisitionValues[row], tick);
         }
-        int elapsedTicks = tick - acquisitionTick;
-        return elapsedTicks < remainingShares.length
-                ? remainingShares[elapsedTicks]
-                : computeShare(elapsedTicks, halfLifeTicks);
+        return shares;
     }
 }

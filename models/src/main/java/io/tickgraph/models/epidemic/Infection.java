@@ -83,9 +83,8 @@ record Infection(
         long[] states = exposed.gatherColumn(blockStates);
         long[] changes = exposed.gatherColumn(blockChanges);
         double[] multipliers = computeSusceptibilities(exposed);
-        Variants variants = contagion.variants();
-        for (int row = 0; variants != null && row < exposed.getRowCount(); row++) {
-            multipliers[row] *= variants.computeSusceptibility(exposed.getVertex(row), 0);
+        if (contagion.variants() != null) {
+            contagion.variants().applyImmunity(exposed, multipliers);
         }
         long[] draws = exposed.drawLongs(infectionStream);
         TransmissionTable.Outcomes[][] outcomesByState = contagion.table().outcomes();
@@ -103,6 +102,9 @@ record Infection(
         int sendingTick = block.getTick() - 1;
         var signals = ReceivedSignals.readSignals(block, contagion.detailed().getRules(sendingTick));
         VertexBlock exposed = signals.recipients();
+        if (exposed.getRowCount() == 0) {
+            return;
+        }
         long[] states = exposed.gatherColumn(blockStates);
         double[] rates = computeRates(signals, states);
         signals.applyRestrictions(contagion.restrictions().getRules(sendingTick), false, rates);
@@ -136,10 +138,8 @@ record Infection(
             rates[position] = outcomes[(int) states[signals.getRow(position)]][Exposure.getIndex(word)].totalRate()
                     * Exposure.getStrength(word);
         }
-        Variants variants = contagion.variants();
-        for (int position = 0; variants != null && position < rates.length; position++) {
-            rates[position] *= variants.computeSusceptibility(
-                    signals.recipients().getVertex(signals.getRow(position)), signals.getVariant(position));
+        if (contagion.variants() != null) {
+            contagion.variants().applyImmunity(signals, rates);
         }
         return rates;
     }

@@ -66,6 +66,6 @@ record Progression(
                 block,
                 states,
                 block.drawLongs(branchStream),
-                variants == null ? null : variants.computeSeverities(block, states));
+                variants == null ? null : variants.computeSeverities(block));
     }
 }

@@ -4,6 +4,8 @@ import io.tickgraph.api.BlockSignals;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexBlock;
+import io.tickgraph.api.VertexView;
+import java.util.Arrays;
 
 /**
  * The signals that a block receives of a type that is encoded as an {@link Exposure}. They are valid as long as
@@ -65,17 +67,20 @@ record ReceivedSignals(VertexBlock recipients, BlockSignals signals, int[] start
 
     /** Multiplies {@code values}, by position, by the restrictions that {@link Restrictions#restrictSignal} left. */
     void applyRestrictions(Restrictions restrictions, boolean isTracing, double[] values) {
+        if (rows.length == 0) {
+            return; // A type that nobody sends may lack the second word.
+        }
         int candidateMask = 0;
         for (int position = 0; position < rows.length; position++) {
             candidateMask |= Exposure.getMask(getWord(position));
         }
-        boolean isExtended = restrictions.format().isExtended();
-        if (candidateMask == 0 && !isExtended) {
+        double[] factors = restrictions.format().isExtended() ? computeExtendedFactors(restrictions, isTracing) : null;
+        if (candidateMask == 0 && factors == null) {
             return;
         }
         long[] memberships = restrictions.computeMemberships(recipients, recipients.getTick() - 1, candidateMask);
         for (int position = 0; position < rows.length; position++) {
-            double factor = isExtended ? computeExtendedFactor(restrictions, position, isTracing) : 1;
+            double factor = factors == null ? 1 : factors[position];
             for (long mask = memberships[rows[position]] & getWord(position); mask != 0; mask &= mask - 1) {
                 factor *= restrictions.byMembershipBit()[Long.numberOfTrailingZeros(mask)].factor();
             }
@@ -83,23 +88,45 @@ record ReceivedSignals(VertexBlock recipients, BlockSignals signals, int[] start
         }
     }
 
-    private double computeExtendedFactor(Restrictions restrictions, int position, boolean isTracing) {
-        Vertex recipient = recipients.getVertex(rows[position]);
-        int sendingTick = recipient.getTick() - 1;
-        long word = signals.words()[1][position];
-        int layer = ExposureFormat.getLayer(word);
+    private double[] computeExtendedFactors(Restrictions restrictions, boolean isTracing) {
+        int sendingTick = recipients.getTick() - 1;
+        double[] factors = new double[rows.length];
+        Arrays.fill(factors, 1);
         Schedules schedules = restrictions.schedules();
-        double factor = schedules == null
-                ? 1
-                : schedules.getFactors(sendingTick, isTracing).computeRecipientFactor(recipient, layer);
-        for (Restriction closure : restrictions.recipientClosures().getValue(sendingTick)) {
-            if (closure.layers()[layer]
-                    && (closure.affectedPerson(recipient, recipient)
-                            || closure.affectedPerson(
-                                    recipient, restrictions.format().decodeSender(getSourceId(position), word)))) {
-                factor *= closure.factor();
+        Schedules.Factors scheduled = schedules == null ? null : schedules.getFactors(sendingTick, isTracing);
+        if (scheduled != null && scheduled.personal().length > 0) {
+            for (int position = 0; position < rows.length; position++) {
+                factors[position] = scheduled.computeRecipientFactor(
+                        recipients.getVertex(rows[position]), ExposureFormat.getLayer(signals.words()[1][position]));
             }
         }
-        return factor;
+        for (Restriction closure : restrictions.recipientClosures().getValue(sendingTick)) {
+            applyClosure(closure, restrictions.format(), factors);
+        }
+        return factors;
+    }
+
+    private void applyClosure(Restriction closure, ExposureFormat format, double[] factors) {
+        long[] recipientFlags = recipients.createColumn();
+        for (int row = 0; row < recipients.getRowCount(); row++) {
+            Vertex recipient = recipients.getVertex(row);
+            recipientFlags[row] = closure.affectedPerson(recipient, recipient) ? 1 : 0;
+        }
+        long[] words = signals.words()[1];
+        double[] multipliers = {1, closure.factor()};
+        // Consecutive senders mostly have one profile, and differ only by their compliance.
+        boolean dependsOnId = closure.members().complianceStream() != null;
+        long lastProfile = -1;
+        int senderFlag = 0;
+        for (int position = 0; position < rows.length; position++) {
+            long profile = ExposureFormat.getProfile(words[position]);
+            if (profile != lastProfile || dependsOnId) {
+                VertexView sender = new SenderProfile.Sender(format.profile(), getSourceId(position), profile);
+                senderFlag = closure.affectedPerson(recipients.getVertex(rows[position]), sender) ? 1 : 0;
+                lastProfile = profile;
+            }
+            int layerFlag = closure.layers()[ExposureFormat.getLayer(words[position])] ? 1 : 0;
+            factors[position] *= multipliers[layerFlag & (senderFlag | (int) recipientFlags[rows[position]])];
+        }
     }
 }

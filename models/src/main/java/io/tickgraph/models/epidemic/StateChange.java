@@ -47,13 +47,13 @@ final class StateChange {
         return block.selectRows(conditions);
     }
 
-    /** Returns the rows that have a change, and whose new state has a flag other than 0. */
-    static VertexBlock selectEntries(VertexBlock block, long[] changes, long[] states, long[] flagsByState) {
+    /** Returns the flag of the new state for the rows that have a change, and 0 for the others. */
+    static long[] flagEntries(VertexBlock block, long[] changes, long[] states, long[] flagsByState) {
         long[] conditions = Columns.lookUp(block, flagsByState, states);
         for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
             conditions[row] &= ~Columns.maskEqual(changes[row], NONE);
         }
-        return block.selectRows(conditions);
+        return conditions;
     }
 
     /** No element of {@code changes} is {@link #NONE}. */

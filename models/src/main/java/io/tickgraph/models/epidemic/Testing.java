@@ -10,6 +10,7 @@ import io.tickgraph.api.Selection;
 import io.tickgraph.api.Timer;
 import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -114,6 +115,17 @@ record Testing(
                         .toArray(),
                 entry.declareStream(configuration, "result"),
                 table.get("delay").asIntIn(0, Integer.MAX_VALUE, 0));
+    }
+
+    /** Sets the {@code conditions} of the rows for which {@link #testPerson} may have an effect. */
+    void flagAffected(VertexBlock block, long[] conditions) {
+        Columns.addConditions(block, block.readTimers(resultTick), conditions);
+        Columns.addConditions(block, block.readLongs(diagnosed), conditions);
+        for (Campaign campaign : campaigns) {
+            for (int row = 0; row < block.getRowCount(); row++) {
+                conditions[row] |= block.getVertex(row).isSelected(campaign.selection) ? 1 : 0;
+            }
+        }
     }
 
     /** Tests {@code person} if selected, in the {@code state} after this tick. Returns whether a positive result arrives. */

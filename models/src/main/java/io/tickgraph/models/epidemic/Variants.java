@@ -4,11 +4,9 @@ import io.tickgraph.api.Counter;
 import io.tickgraph.api.Field;
 import io.tickgraph.api.FieldType;
 import io.tickgraph.api.Parameter;
-import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexBlock;
 import io.tickgraph.api.VertexState;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -25,9 +23,9 @@ record Variants(
         @Nullable Field variantField,
         Variant[] all,
         Immunity[] immunities,
-        BitSet infectedStates,
-        BitSet susceptibleStates,
-        BitSet severeStates,
+        long[] infectedFlags,
+        long[] susceptibleFlags,
+        boolean hasSevereTransitions,
         Counting counting) {
     private static final int MAX_VARIANT_COUNT = 1 << ExposureFormat.VARIANT_BITS;
 
@@ -86,11 +84,8 @@ record Variants(
         if (all.length + immunities.length == 0) {
             return null;
         }
-        var severeStates = new BitSet();
-        stage.disease().transitions().stream()
-                .filter(Disease.Transition::isSevere)
-                .forEach(transition -> severeStates.set(transition.from()));
-        if (severeStates.isEmpty()
+        boolean hasSevereTransitions = stage.disease().transitions().stream().anyMatch(Disease.Transition::isSevere);
+        if (!hasSevereTransitions
                 && (Stream.of(all).anyMatch(variant -> variant.severity != 1)
                         || Stream.of(immunities)
                                 .anyMatch(immunity -> Arrays.stream(immunity.againstSeverity())
@@ -98,89 +93,127 @@ record Variants(
             throw stage.model()
                     .createError("'severity' and 'severe_protection' require a transition with 'severe = true'");
         }
+        int stateCount = stage.disease().states().size();
         return new Variants(
                 configuration.declarations().findField("variant"),
                 all,
                 immunities,
-                Cases.findInfectedStates(stage.disease()),
-                Cases.findSusceptibleStates(stage.disease()),
-                severeStates,
+                Columns.tabulateFlags(stateCount, Cases.findInfectedStates(stage.disease())::get),
+                Columns.tabulateFlags(stateCount, Cases.findSusceptibleStates(stage.disease())::get),
+                hasSevereTransitions,
                 configuration.counting());
     }
 
-    /** Returns the index of the person's variant; the first if none is set. */
-    int getVariant(Vertex person) {
-        return variantField == null ? 0 : Math.max(0, (int) person.getLong(variantField) - 1);
+    /** Returns the index of each row's variant; the first if none is set. */
+    long[] readVariants(VertexBlock block) {
+        long[] indexes = variantField == null ? block.createColumn() : block.readLongs(variantField);
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            indexes[row] -= -indexes[row] >>> (Long.SIZE - 1);
+        }
+        return indexes;
     }
 
     double getTransmissibility(int variant) {
         return variantField == null ? 1 : all[variant].transmissibility;
     }
 
-    /** Returns the multiplier of the hazard of a signal of {@code variant}. */
-    double computeSusceptibility(Vertex person, int variant) {
-        return 1 - computeProtection(person, variant, false);
+    /** Multiplies {@code values}, by row, by the share of the hazard of the first variant that immunity leaves. */
+    void applyImmunity(VertexBlock block, double[] values) {
+        applyProtection(block, block.createColumn(), false, values);
     }
 
-    /** Returns an upper bound on {@link #computeSusceptibility} over all variants. */
+    /** Multiplies {@code rates}, by position, by the share of each signal's hazard that immunity leaves. */
+    void applyImmunity(ReceivedSignals signals, double[] rates) {
+        double[] protections = new double[rates.length];
+        for (Immunity immunity : immunities) {
+            double[] shares = immunity.readShares(signals.recipients());
+            for (int position = 0; position < rates.length; position++) {
+                protections[position] = Math.max(
+                        protections[position],
+                        immunity.againstInfection()[signals.getVariant(position)] * shares[signals.getRow(position)]);
+            }
+        }
+        for (int position = 0; position < rates.length; position++) {
+            rates[position] *= 1 - protections[position];
+        }
+    }
+
+    /** Returns an upper bound on the share of a hazard that immunity leaves, over all variants. */
     double computeMaxSusceptibility(VertexState person, int tick) {
         double protection = 0;
         for (Immunity immunity : immunities) {
-            protection = Math.max(protection, immunity.minAgainstInfection() * immunity.getShare(person, tick));
+            protection = Math.max(
+                    protection,
+                    immunity.minAgainstInfection() * immunity.getShare(person.getLong(immunity.acquisition()), tick));
         }
         return 1 - protection;
     }
 
-    /** Returns the multipliers of the severe transitions from {@code states}. */
-    double[] computeSeverities(VertexBlock block, long[] states) {
-        double[] severities = block.createDoubleColumn();
-        for (int row = 0; row < block.getRowCount(); row++) {
-            severities[row] = severeStates.get((int) states[row]) ? computeSeverity(block.getVertex(row)) : 1;
+    /** Returns the multipliers of the severe transitions; null if there is no such transition. */
+    double @Nullable [] computeSeverities(VertexBlock block) {
+        if (!hasSevereTransitions) {
+            return null;
         }
+        long[] indexes = readVariants(block);
+        double[] severities = block.createDoubleColumn();
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            severities[row] = variantField == null ? 1 : all[(int) indexes[row]].severity;
+        }
+        applyProtection(block, indexes, true, severities);
         return severities;
-    }
-
-    private double computeSeverity(Vertex person) {
-        int variant = getVariant(person);
-        return (variantField == null ? 1 : all[variant].severity) * (1 - computeProtection(person, variant, true));
     }
 
     /** Begins or ends infections. Their immunity starts when they end, so it does not affect the infection itself. */
     void handleChanges(VertexBlock block, long[] states, long[] changes) {
-        for (int row = 0; variantField != null && row < block.getRowCount(); row++) {
-            handleChange(block.getVertex(row), variantField, (int) states[row], changes[row]);
+        if (variantField == null) {
+            return;
         }
+        long[] previousNumbers = block.readLongs(variantField);
+        long[] numbers = block.createColumn();
+        for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+            long number = StateChange.getVariantNumber(changes[row]);
+            // An infection without a variant gets the first.
+            numbers[row] =
+                    number | (infectedFlags[(int) states[row]] & Columns.maskEqual(number | previousNumbers[row], 0));
+        }
+        VertexBlock beginning = block.selectRows(numbers);
+        long[] rowNumbers = beginning.gatherColumn(numbers);
+        long[] rowStates = beginning.gatherColumn(states);
+        replaceVariants(beginning, variantField, rowNumbers);
+        for (int row = 0; row < beginning.getRowCount(); row++) {
+            if (infectedFlags[(int) rowStates[row]] != 0) {
+                counting.countEvent(beginning.getVertex(row), all[(int) rowNumbers[row] - 1].infections);
+            }
+        }
+        VertexBlock ending = Columns.selectFlagged(block, susceptibleFlags, states);
+        replaceVariants(ending, variantField, ending.createColumn());
     }
 
-    private void handleChange(Vertex person, Field variantField, int state, long change) {
-        int number = StateChange.getVariantNumber(change);
-        if (number == 0 && infectedStates.get(state) && person.getLong(variantField) == 0) {
-            number = 1;
+    private void replaceVariants(VertexBlock block, Field field, long[] numbers) {
+        long[] previousNumbers = block.readLongs(field);
+        for (int index = 0; index < all.length; index++) {
+            long[] conditions = block.createColumn();
+            for (int row = 0, rowCount = block.getRowCount(); row < rowCount; row++) {
+                conditions[row] = Columns.maskEqual(previousNumbers[row], index + 1L);
+            }
+            VertexBlock immunized = block.selectRows(conditions);
+            immunized.writeLongs(all[index].acquisition, Columns.createConstant(immunized, block.getTick() + 1L));
         }
-        if (number > 0) {
-            replaceVariant(person, variantField, number);
-            counting.countEvent(person, infectedStates.get(state) ? all[number - 1].infections : null);
-        }
-        if (susceptibleStates.get(state)) {
-            replaceVariant(person, variantField, 0);
-        }
+        block.writeLongs(field, numbers);
     }
 
-    private void replaceVariant(Vertex person, Field field, int number) {
-        int previousNumber = (int) person.getLong(field);
-        if (previousNumber > 0) {
-            person.setLong(all[previousNumber - 1].acquisition, person.getTick() + 1L);
-        }
-        person.setLong(field, number);
-    }
-
-    private double computeProtection(Vertex person, int variant, boolean isAgainstSeverity) {
-        double protection = 0;
+    private void applyProtection(VertexBlock block, long[] variants, boolean isAgainstSeverity, double[] values) {
+        double[] protections = block.createDoubleColumn();
+        int rowCount = block.getRowCount();
         for (Immunity immunity : immunities) {
-            double value = (isAgainstSeverity ? immunity.againstSeverity() : immunity.againstInfection())[variant]
-                    * immunity.getShare(person, person.getTick());
-            protection = value > protection ? value : protection;
+            double[] shares = immunity.readShares(block);
+            double[] initialValues = isAgainstSeverity ? immunity.againstSeverity() : immunity.againstInfection();
+            for (int row = 0; row < rowCount; row++) {
+                protections[row] = Math.max(protections[row], initialValues[(int) variants[row]] * shares[row]);
+            }
         }
-        return protection;
+        for (int row = 0; row < rowCount; row++) {
+            values[row] *= 1 - protections[row];
+        }
     }
 }
