@@ -1,8 +1,7 @@
 package io.tickgraph.engine.local;
 
-import java.util.ArrayList;
 import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
@@ -34,12 +33,17 @@ final class ShardPool implements AutoCloseable {
                 nextIndex.set(taskCount);
             }
         };
-        var workers = new ArrayList<ForkJoinTask<?>>();
-        while (workers.size() < Math.min(threadCount, taskCount) - 1) {
-            workers.add(pool.submit(worker));
+        // On a thread of another ForkJoinPool, a join would run that pool's tasks, which may wait for the caller.
+        var finishedWorkers = new Semaphore(0);
+        int pooledWorkerCount = Math.max(0, Math.min(threadCount, taskCount) - 1);
+        for (int index = 0; index < pooledWorkerCount; index++) {
+            pool.execute(() -> {
+                worker.run();
+                finishedWorkers.release();
+            });
         }
         worker.run();
-        workers.forEach(ForkJoinTask::join);
+        finishedWorkers.acquireUninterruptibly(pooledWorkerCount);
         if (firstFailure.get() instanceof RuntimeException exception) {
             throw exception;
         }
