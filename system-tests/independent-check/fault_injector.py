@@ -27,17 +27,18 @@ class FaultInjector:
         self.random = random.Random(seed)
 
     def inject_faults(self, duration_seconds: float) -> None:
+        """Continues beyond `duration_seconds` until each of the faults of the whole cluster has been injected."""
         global_faults = [
+            self._corrupt_histories,
+            self._stagger_restart,
             self._restart_cluster,
             self._remove_capacity,
             self._destroy_worker_disks,
             self._pause_coordinators,
-            self._corrupt_histories,
-            self._stagger_restart,
         ]
         deadline = time.monotonic() + duration_seconds
         round_count = 0
-        while time.monotonic() < deadline:
+        while time.monotonic() < deadline or round_count < 3 * len(global_faults):
             self._wait_for_commits()
             round_count += 1
             if round_count % 3 == 0:
@@ -107,20 +108,25 @@ class FaultInjector:
         self._restart_processes(names)
 
     def _corrupt_histories(self) -> None:
-        """Restarts each process in turn with a flipped bit in its copy of every blob that all coordinators hold."""
+        """Corrupts every copy of the blobs that all coordinators hold: on each coordinator in turn, then on workers."""
         directories = map(self.cluster.get_data_directory, self.cluster.coordinators)
         blob_names = set.intersection(*(set(list_blobs(directory)) for directory in directories))
-        for name in self.cluster.coordinators + self.cluster.workers:
-            self._corrupt_blobs(name, blob_names)
+        self.cluster.history.append_assertion("every coordinator holds the histories", bool(blob_names), None)
+        for name in self.cluster.coordinators:
+            self._corrupt_blobs([name], blob_names)
+        self._corrupt_blobs(self.cluster.workers, blob_names)
 
-    def _corrupt_blobs(self, name: str, blob_names: set[str]) -> None:
-        self._kill_processes([name])
-        paths = [path for path in list_blobs(self.cluster.get_data_directory(name)).values() if path.name in blob_names]
+    def _corrupt_blobs(self, names: list[str], blob_names: set[str]) -> None:
+        self._kill_processes(names)
+        directories = map(self.cluster.get_data_directory, names)
+        paths = [
+            path for directory in directories for path in list_blobs(directory).values() if path.name in blob_names
+        ]
         for path in paths:
             flip_bit(path)
-        self.cluster.history.append_record("fault", kind="corrupt_histories", targets=[name], blob_count=len(paths))
-        self._restart_processes([name])
-        wait_until(f"{name} to replace or delete its corrupt blobs", lambda: not any(map(is_corrupt, paths)))
+        self.cluster.history.append_record("fault", kind="corrupt_histories", targets=names, blob_count=len(paths))
+        self._restart_processes(names)
+        wait_until(f"{names} to replace or delete corrupt blobs", lambda: not any(map(is_corrupt, paths)))
 
     def _stagger_restart(self) -> None:
         """Kills all processes, and restarts all workers but one late. A stored snapshot must outlast that."""

@@ -69,12 +69,13 @@ def create_client_tasks(arguments: argparse.Namespace, clients: WorkloadClients)
     verified = create_workload("verified", audit_file, weighted_graph, 300, "verify=all", "model.history_words=3")
     heavy = create_workload("heavy", audit_file, graph, 100, "model.history_words=300")
     covid = create_workload("covid", EXAMPLES_DIRECTORY / "covid.toml", weighted_graph, 400)
-    retained = create_workload(RETAINED_RUN_NAME, EXAMPLES_DIRECTORY / "endemic.toml", weighted_graph, 500)
+    # Its tick summaries are large enough to be stored in a history blob.
+    retained = create_workload(RETAINED_RUN_NAME, EXAMPLES_DIRECTORY / "endemic.toml", graph, 2000)
     tick_override = f"model.irreproducible_tick={IRREPRODUCIBLE_TICK}"
     scenario_file = write_irreproducible_scenario(arguments)
     irreproducible = create_workload(IRREPRODUCIBLE_RUN_NAME, scenario_file, graph, 300, tick_override)
     return [
-        partial(clients.retain_run, retained),
+        partial(clients.retain_run, clients.complete_run(retained), retained),
         partial(clients.repeat_irreproducible_runs, irreproducible),
         partial(clients.repeat_runs, replace(covid, is_supported_by_release=False), "normal", 10),
         partial(clients.execute_long_run, audit),

@@ -61,9 +61,13 @@ class WorkloadClients:
         self._check_backup(run_id, last_tick - 1)
         self._download_results(run_id, replace(workload, tick_count=last_tick), [last_tick - 1])
 
-    def retain_run(self, workload: Workload) -> None:
-        """Completes a run early, and reads its results only after all faults."""
-        run_id = self._submit_run(workload, "high")
+    def complete_run(self, workload: Workload) -> int:
+        run_id = self._submit_run(workload, "normal")
+        self._wait_for_tick(run_id, workload.tick_count + 1)
+        return run_id
+
+    def retain_run(self, run_id: int, workload: Workload) -> None:
+        """Reads the results of a completed run only after all faults."""
         self.faults_ended.wait()
         self._finish_run(run_id, workload)
 
