@@ -57,7 +57,14 @@ Remembering 8,192 would take an estimated 2 MB of heap per shard. The window now
 Five dense runs on workers with a heap of 512 MiB, on a machine with a load above 100 on 32 cores, exhausted a worker's heap in three of
 three trials. We first suspected the second executor. But it had not started in the trial that logged it, and 0.2.0 failed its one trial too; one
 trial without the monitor passed. Two failed trials showed up to 217 MB queued for a slow peer, since each run could queue 32 MiB. That limit is now at most half
-of the run's share. Two of two trials then passed. One failed trial had logged no full queue, so another cause may remain.
+of the run's share. Two of two trials then passed. One failed trial had logged no full queue.
+
+A second cause did remain. In a trial that stopped the two workers in turn, for 350 ms of every 400, the live heap reached 403 MB with soft
+references cleared. Three heap dumps showed 125 to 171 MB in the send queue. The first guess, small frames that keep whole outboxes alive, was
+wrong: about 250 of the arrays were full checkpoint chunks. Bulk data waits behind the batches, the follower repeats each request after its timeout, and
+every repetition added a chunk, up to the transport's limit of a quarter of the heap per peer. Bulk data now has a limit of 24 MiB. In one further
+trial, the largest of 12 samples was 222 MB and the second 136 MB. Ignoring repeated requests was not built: a download that starts again would
+still add a chunk, and blobs are requested in the same way. The limits are per peer, so many slow peers can still add up.
 
 ## Tests
 

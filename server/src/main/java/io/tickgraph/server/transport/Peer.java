@@ -22,6 +22,13 @@ final class Peer {
     private static final long MIN_CONNECT_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
     private static final long MAX_QUEUED_BYTES =
             Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 4);
+
+    /**
+     * Bulk data waits behind all other traffic, while its readers repeat their requests, so a long queue consists of
+     * duplicates. This holds the request windows of a reader's blob fetches and of six runs' checkpoint downloads.
+     */
+    private static final long MAX_QUEUED_BULK_BYTES = Math.min(24L << 20, MAX_QUEUED_BYTES);
+
     private static final long MAX_STALLED_BYTES = 4 << 20;
     private static final long STALL_NANOS = SECONDS.toNanos(2);
     private static final int MAX_WRITE_BYTES = 256 << 10;
@@ -68,8 +75,9 @@ final class Peer {
     /** Returns whether a message of {@code priority}, of any size, is queued rather than dropped. */
     boolean hasCapacity(Priority priority) {
         long queuedBytes = queue.getQueuedBytes(priority);
+        long limitBytes = priority == Priority.BULK ? MAX_QUEUED_BULK_BYTES : MAX_QUEUED_BYTES;
         return queuedBytes < MAX_STALLED_BYTES
-                || (queuedBytes < MAX_QUEUED_BYTES && System.nanoTime() - progressNanos < STALL_NANOS);
+                || (queuedBytes < limitBytes && System.nanoTime() - progressNanos < STALL_NANOS);
     }
 
     void enqueueMessage(Priority priority, long runId, List<ByteBuffer> segments) {

@@ -162,6 +162,24 @@ class TransportTest {
         }
     }
 
+    /** One callback sends all chunks, so none is written meanwhile, as when other traffic fills the link. */
+    @Test
+    void boundsQueueOfRepeatedBulkData() throws Exception {
+        try (var sender = new RecordingNode(false);
+                var receiver = new RecordingNode(false)) {
+            exchangeMessage(sender, receiver);
+            var chunk = Payload.generate(Priority.BULK, 1, 512 << 10);
+            long queuedBytes = CompletableFuture.supplyAsync(
+                            () -> {
+                                IntStream.range(0, 300).forEach(_ -> sender.runtime.send(receiver.address, chunk));
+                                return sender.runtime.getQueuedBytes(receiver.address);
+                            },
+                            sender.runtime)
+                    .get();
+            assertTrue(queuedBytes > 0 && queuedBytes < 25L << 20, "queuedBytes=" + queuedBytes);
+        }
+    }
+
     private static void exchangeMessage(RecordingNode sender, RecordingNode receiver) throws InterruptedException {
         sender.sendMessage(receiver.address, 0);
         assertEquals(0, awaitNext(receiver.messages).sequence());
