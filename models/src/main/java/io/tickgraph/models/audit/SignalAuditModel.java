@@ -1,5 +1,6 @@
 package io.tickgraph.models.audit;
 
+import io.tickgraph.api.BlockProgram;
 import io.tickgraph.api.Combiner;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.Field;
@@ -12,6 +13,7 @@ import io.tickgraph.api.Reduction;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Timer;
 import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexBlock;
 import io.tickgraph.api.VertexProgram;
 import java.util.Arrays;
 
@@ -55,67 +57,94 @@ public final class SignalAuditModel implements Model {
             SignalType signal,
             Timer emission,
             Counter updated)
-            implements VertexProgram {
+            implements BlockProgram {
         @Override
-        public void initialize(Vertex vertex) {
-            long value = Hashing.mix64(Hashing.mix64(vertex.getId() + Hashing.GAMMA) + seed);
-            vertex.setLong(valueField, value);
+        public void initializeBlock(VertexBlock block) {
+            long[] values = block.readIds();
+            int rowCount = block.getRowCount();
+            for (int row = 0; row < rowCount; row++) {
+                values[row] = Hashing.mix64(Hashing.mix64(values[row] + Hashing.GAMMA) + seed);
+            }
+            block.writeLongs(valueField, values);
+            long[] words = block.createColumn();
             for (Field field : history) {
-                vertex.setLong(field, Hashing.mix64(value + field.index()));
-            }
-            sendValue(vertex, value, false);
-        }
-
-        @Override
-        public void update(Vertex vertex) {
-            long value = vertex.getLong(valueField);
-            int signalCount = vertex.getSignalCount(signal);
-            if (signalCount > 0) {
-                value = Hashing.mix64(Hashing.mix64(value + vertex.getTick()) + sumPayloads(vertex, signalCount));
-                vertex.setLong(valueField, value);
-                if (history.length > 0) {
-                    vertex.setLong(history[vertex.getTick() % history.length], value);
+                for (int row = 0; row < rowCount; row++) {
+                    words[row] = Hashing.mix64(values[row] + field.index());
                 }
-                vertex.addToCounter(updated, 1);
+                block.writeLongs(field, words);
             }
-            sendValue(
-                    vertex,
-                    value,
-                    signalCount > 0 && relayPermille > 0 && Long.remainderUnsigned(value, 1000) < relayPermille);
+            sendValues(block, values, block.createColumn());
         }
 
         @Override
-        public void adaptToFork(Vertex vertex) {
-            sendValue(vertex, vertex.getLong(valueField), false);
+        public void updateBlock(VertexBlock block) {
+            long[] values = block.readLongs(valueField);
+            VertexBlock recipients = block.selectRows(block.countSignals(signal));
+            long[] newValues = recipients.gatherColumn(values);
+            int rowCount = recipients.getRowCount();
+            mixValues(newValues, block.getTick(), sumPayloads(recipients), rowCount);
+            recipients.writeLongs(valueField, newValues);
+            if (history.length > 0) {
+                recipients.writeLongs(history[block.getTick() % history.length], newValues);
+            }
+            recipients.addToCounters(new Counter[] {updated}, recipients.createColumn(), 1);
+            recipients.scatterColumn(newValues, values);
+            long[] relayFlags = block.createColumn();
+            if (relayPermille > 0) {
+                for (int row = 0; row < rowCount; row++) {
+                    newValues[row] = (Long.remainderUnsigned(newValues[row], 1000) - relayPermille) >>> (Long.SIZE - 1);
+                }
+                recipients.scatterColumn(newValues, relayFlags);
+            }
+            sendValues(block, values, relayFlags);
         }
 
-        private long sumPayloads(Vertex vertex, int signalCount) {
+        @Override
+        public void adaptBlockToFork(VertexBlock block) {
+            sendValues(block, block.readLongs(valueField), block.createColumn());
+        }
+
+        private static void mixValues(long[] values, long tick, long[] sums, int rowCount) {
+            for (int row = 0; row < rowCount; row++) {
+                values[row] = Hashing.mix64(Hashing.mix64(values[row] + tick) + sums[row]);
+            }
+        }
+
+        private long[] sumPayloads(VertexBlock block) {
             if (signal.combined()) {
-                return vertex.getCombined(signal, 0);
+                return block.readCombined(signal, 0);
             }
-            long sum = 0;
-            for (int index = 0; index < signalCount; index++) {
-                sum += vertex.getSignalWord(signal, index, 0);
+            // Unlike readSignals, this copies no list of a hub.
+            long[] sums = block.createColumn();
+            for (int row = 0; row < block.getRowCount(); row++) {
+                Vertex vertex = block.getVertex(row);
+                long sum = 0;
+                for (int index = 0, count = vertex.getSignalCount(signal); index < count; index++) {
+                    sum += vertex.getSignalWord(signal, index, 0);
+                }
+                sums[row] = sum;
             }
-            return sum;
+            return sums;
         }
 
-        /** Broadcasts if the vertex relays or its periodic emission is due, and schedules the next emission. */
-        private void sendValue(Vertex vertex, long value, boolean relays) {
-            boolean sends = relays;
-            if (stride == 1 || vertex.getId() % stride == 0) {
-                int phase = vertex.getTick() % period;
-                sends |= phase == 0;
-                long nextTick = (long) vertex.getTick() - phase + period;
-                if (period == 1) {
-                    vertex.stayActive();
-                } else if (nextTick <= Integer.MAX_VALUE && nextTick != vertex.getTimer(emission)) {
-                    vertex.setTimer(emission, (int) nextTick);
+        /** Broadcasts from the rows that relay or whose periodic emission is due, and schedules the next emissions. */
+        private void sendValues(VertexBlock block, long[] values, long[] relayFlags) {
+            int phase = block.getTick() % period;
+            long nextTick = (long) block.getTick() - phase + period;
+            long[] ids = block.readIds();
+            for (int row = 0; row < block.getRowCount(); row++) {
+                if (stride == 1 || ids[row] % stride == 0) {
+                    relayFlags[row] |= phase == 0 ? 1 : 0;
+                    Vertex vertex = block.getVertex(row);
+                    if (period == 1) {
+                        vertex.stayActive();
+                    } else if (nextTick <= Integer.MAX_VALUE && nextTick != vertex.getTimer(emission)) {
+                        vertex.setTimer(emission, (int) nextTick);
+                    }
                 }
             }
-            if (sends) {
-                vertex.broadcast(signal, value);
-            }
+            VertexBlock senders = block.selectRows(relayFlags);
+            senders.broadcast(signal, senders.gatherColumn(values));
         }
     }
 }
