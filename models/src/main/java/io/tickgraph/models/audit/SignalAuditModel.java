@@ -1,6 +1,5 @@
 package io.tickgraph.models.audit;
 
-import io.tickgraph.api.BlockProgram;
 import io.tickgraph.api.Combiner;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.Field;
@@ -13,7 +12,6 @@ import io.tickgraph.api.Reduction;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Timer;
 import io.tickgraph.api.Vertex;
-import io.tickgraph.api.VertexBlock;
 import io.tickgraph.api.VertexProgram;
 import java.util.Arrays;
 
@@ -57,94 +55,67 @@ public final class SignalAuditModel implements Model {
             SignalType signal,
             Timer emission,
             Counter updated)
-            implements BlockProgram {
+            implements VertexProgram {
         @Override
-        public void initializeBlock(VertexBlock block) {
-            long[] values = block.readIds();
-            int rowCount = block.getRowCount();
-            for (int row = 0; row < rowCount; row++) {
-                values[row] = Hashing.mix64(Hashing.mix64(values[row] + Hashing.GAMMA) + seed);
-            }
-            block.writeLongs(valueField, values);
-            long[] words = block.createColumn();
+        public void initialize(Vertex vertex) {
+            long value = Hashing.mix64(Hashing.mix64(vertex.getId() + Hashing.GAMMA) + seed);
+            vertex.setLong(valueField, value);
             for (Field field : history) {
-                for (int row = 0; row < rowCount; row++) {
-                    words[row] = Hashing.mix64(values[row] + field.index());
-                }
-                block.writeLongs(field, words);
+                vertex.setLong(field, Hashing.mix64(value + field.index()));
             }
-            sendValues(block, values, block.createColumn());
+            sendValue(vertex, value, false);
         }
 
         @Override
-        public void updateBlock(VertexBlock block) {
-            long[] values = block.readLongs(valueField);
-            VertexBlock recipients = block.selectRows(block.countSignals(signal));
-            long[] newValues = recipients.gatherColumn(values);
-            int rowCount = recipients.getRowCount();
-            mixValues(newValues, block.getTick(), sumPayloads(recipients), rowCount);
-            recipients.writeLongs(valueField, newValues);
-            if (history.length > 0) {
-                recipients.writeLongs(history[block.getTick() % history.length], newValues);
-            }
-            recipients.addToCounters(new Counter[] {updated}, recipients.createColumn(), 1);
-            recipients.scatterColumn(newValues, values);
-            long[] relayFlags = block.createColumn();
-            if (relayPermille > 0) {
-                for (int row = 0; row < rowCount; row++) {
-                    newValues[row] = (Long.remainderUnsigned(newValues[row], 1000) - relayPermille) >>> (Long.SIZE - 1);
+        public void update(Vertex vertex) {
+            long value = vertex.getLong(valueField);
+            int signalCount = vertex.getSignalCount(signal);
+            if (signalCount > 0) {
+                value = Hashing.mix64(Hashing.mix64(value + vertex.getTick()) + sumPayloads(vertex, signalCount));
+                vertex.setLong(valueField, value);
+                if (history.length > 0) {
+                    vertex.setLong(history[vertex.getTick() % history.length], value);
                 }
-                recipients.scatterColumn(newValues, relayFlags);
+                vertex.addToCounter(updated, 1);
             }
-            sendValues(block, values, relayFlags);
+            sendValue(
+                    vertex,
+                    value,
+                    signalCount > 0 && relayPermille > 0 && Long.remainderUnsigned(value, 1000) < relayPermille);
         }
 
         @Override
-        public void adaptBlockToFork(VertexBlock block) {
-            sendValues(block, block.readLongs(valueField), block.createColumn());
+        public void adaptToFork(Vertex vertex) {
+            sendValue(vertex, vertex.getLong(valueField), false);
         }
 
-        private static void mixValues(long[] values, long tick, long[] sums, int rowCount) {
-            for (int row = 0; row < rowCount; row++) {
-                values[row] = Hashing.mix64(Hashing.mix64(values[row] + tick) + sums[row]);
-            }
-        }
-
-        private long[] sumPayloads(VertexBlock block) {
+        private long sumPayloads(Vertex vertex, int signalCount) {
             if (signal.combined()) {
-                return block.readCombined(signal, 0);
+                return vertex.getCombined(signal, 0);
             }
-            // Unlike readSignals, this copies no list of a hub.
-            long[] sums = block.createColumn();
-            for (int row = 0; row < block.getRowCount(); row++) {
-                Vertex vertex = block.getVertex(row);
-                long sum = 0;
-                for (int index = 0, count = vertex.getSignalCount(signal); index < count; index++) {
-                    sum += vertex.getSignalWord(signal, index, 0);
-                }
-                sums[row] = sum;
+            long sum = 0;
+            for (int index = 0; index < signalCount; index++) {
+                sum += vertex.getSignalWord(signal, index, 0);
             }
-            return sums;
+            return sum;
         }
 
-        /** Broadcasts from the rows that relay or whose periodic emission is due, and schedules the next emissions. */
-        private void sendValues(VertexBlock block, long[] values, long[] relayFlags) {
-            int phase = block.getTick() % period;
-            long nextTick = (long) block.getTick() - phase + period;
-            long[] ids = block.readIds();
-            for (int row = 0; row < block.getRowCount(); row++) {
-                if (stride == 1 || ids[row] % stride == 0) {
-                    relayFlags[row] |= phase == 0 ? 1 : 0;
-                    Vertex vertex = block.getVertex(row);
-                    if (period == 1) {
-                        vertex.stayActive();
-                    } else if (nextTick <= Integer.MAX_VALUE && nextTick != vertex.getTimer(emission)) {
-                        vertex.setTimer(emission, (int) nextTick);
-                    }
+        /** Broadcasts if the vertex relays or its periodic emission is due, and schedules the next emission. */
+        private void sendValue(Vertex vertex, long value, boolean relays) {
+            boolean sends = relays;
+            if (stride == 1 || vertex.getId() % stride == 0) {
+                int phase = vertex.getTick() % period;
+                sends |= phase == 0;
+                long nextTick = (long) vertex.getTick() - phase + period;
+                if (period == 1) {
+                    vertex.stayActive();
+                } else if (nextTick <= Integer.MAX_VALUE && nextTick != vertex.getTimer(emission)) {
+                    vertex.setTimer(emission, (int) nextTick);
                 }
             }
-            VertexBlock senders = block.selectRows(relayFlags);
-            senders.broadcast(signal, senders.gatherColumn(values));
+            if (sends) {
+                vertex.broadcast(signal, value);
+            }
         }
     }
 }
