@@ -13,9 +13,11 @@ import org.agrona.UnsafeApi;
  */
 public class RowBatch {
     private static final int LOCAL_BLOCK_LENGTH = 8;
-    private static final int BOUNDARY_BLOCK_LENGTH = 4;
     private static final int INCOMING_BLOCK_LENGTH = 2;
-    private static final long RECORD_PAIR_BYTES = 2 * GraphShard.VERTEX_RECORD_BYTES;
+
+    /** A vertex record and the first local edge of the next one. */
+    private static final int LOCAL_RECORD_BYTES = (int) GraphShard.VERTEX_RECORD_BYTES + Integer.BYTES;
+
     private static final int TARGET_MASK = GraphShard.MAX_VERTEX_COUNT - 1;
     private static final long INT_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(int[].class);
 
@@ -26,9 +28,6 @@ public class RowBatch {
     public int[] sources = new int[0];
 
     public int[] firstEdges = new int[0];
-
-    /** The out-degree of each source. Only {@link #loadBoundaryEntries} sets it. */
-    public int[] outDegrees = new int[0];
 
     /** The position of each row's first target, followed by {@link #targetCount}. */
     public int[] rowStarts = new int[1];
@@ -41,7 +40,7 @@ public class RowBatch {
 
     public int[] targets = new int[0];
 
-    /** The row of each target. Only {@link #loadIncomingEdges} and {@link #loadBoundaryEntries} set it. */
+    /** The row of each target. Only {@link #loadIncomingEdges} sets it. */
     public int[] targetRows = new int[0];
 
     private int[] lastEdges = new int[0];
@@ -52,7 +51,6 @@ public class RowBatch {
             sources = new int[rowCapacity];
             firstEdges = new int[rowCapacity];
             lastEdges = new int[rowCapacity];
-            outDegrees = new int[rowCapacity];
             rowStarts = new int[rowCapacity + 1];
             rowAddresses = new long[rowCapacity];
         }
@@ -75,12 +73,14 @@ public class RowBatch {
 
     /** Like {@link #loadLocalEdges}, but only prefetches the 24-bit targets at {@link #rowAddresses}, with {@code surplusBytes} after each row. */
     public final void locateLocalEdges(GraphShard shard, int surplusBytes) {
-        locateRecords(shard);
+        shard.locateRecords(sources, 0, rowCount, rowAddresses);
+        Prefetcher.getCurrent().touchShortRanges(rowAddresses, countScatteredRows(), LOCAL_RECORD_BYTES);
         long position = 0;
         for (int row = 0; row < rowCount; row++) {
             long record = rowAddresses[row];
             int firstEdge = UnsafeApi.getInt(record);
-            long length = getRecordDifference(record, 0);
+            // The length is unsigned, so a decreasing counter fails the check in setRow.
+            long length = Integer.toUnsignedLong(UnsafeApi.getInt(record + GraphShard.VERTEX_RECORD_BYTES) - firstEdge);
             position += length;
             firstEdges[row] = firstEdge;
             long offset =
@@ -131,42 +131,6 @@ public class RowBatch {
                 putTwice(targetRows, offset, row);
                 source += INCOMING_BLOCK_LENGTH * GraphShard.TARGET_BYTES;
                 offset += INCOMING_BLOCK_LENGTH * Integer.BYTES;
-            } while (isBefore(offset, endOffset));
-        }
-    }
-
-    /** Loads the boundary entries of the sources, which are vertices, instead of targets. */
-    public final void loadBoundaryEntries(GraphShard shard) {
-        locateRecords(shard);
-        long position = 0;
-        for (int row = 0; row < rowCount; row++) {
-            long record = rowAddresses[row];
-            long entryCount = getRecordDifference(record, GraphShard.ENTRY_START_OFFSET);
-            position += entryCount;
-            outDegrees[row] = (int)
-                    (getRecordDifference(record, 0) + getRecordDifference(record, GraphShard.OUTGOING_START_OFFSET));
-            long offset = GraphShard.computeRowOffset(
-                    UnsafeApi.getInt(record + GraphShard.VERTEX_RECORD_BYTES),
-                    UnsafeApi.getInt(record + GraphShard.ENTRY_START_OFFSET));
-            // An empty row gets offset 0, which spares its cache miss.
-            offset &= -entryCount >> (Long.SIZE - 1);
-            setRow(row, shard.rows, offset, entryCount * GraphShard.BOUNDARY_ENTRY_BYTES, position);
-        }
-        int blockBytes = BOUNDARY_BLOCK_LENGTH * GraphShard.BOUNDARY_ENTRY_BYTES;
-        setTargetCount(shard.rows, position);
-        reserveTargets(targetCount);
-        Prefetcher.getCurrent().touchShortRanges(rowAddresses, countScatteredRows(), blockBytes);
-        for (int row = 0; row < rowCount; row++) {
-            long source = rowAddresses[row];
-            long offset = getElementOffset(rowStarts[row]);
-            long endOffset = getElementOffset(rowStarts[row + 1]);
-            do {
-                UnsafeApi.putLong(targets, offset, UnsafeApi.getLong(source));
-                UnsafeApi.putLong(targets, offset + Long.BYTES, UnsafeApi.getLong(source + Long.BYTES));
-                putTwice(targetRows, offset, row);
-                putTwice(targetRows, offset + Long.BYTES, row);
-                source += blockBytes;
-                offset += blockBytes;
             } while (isBefore(offset, endOffset));
         }
     }
@@ -250,18 +214,6 @@ public class RowBatch {
             rowAddresses[row] =
                     section.getAddress(Integer.toUnsignedLong(sources[row]) * strideBytes + spanBytes) - spanBytes;
         }
-    }
-
-    /** Locates and prefetches the vertex record of each source and the next record. */
-    private void locateRecords(GraphShard shard) {
-        locateElements(shard.vertexRecords, GraphShard.VERTEX_RECORD_BYTES, RECORD_PAIR_BYTES);
-        Prefetcher.getCurrent().touchShortRanges(rowAddresses, countScatteredRows(), (int) RECORD_PAIR_BYTES);
-    }
-
-    /** Returns the increase of a counter to the next record. It is unsigned, so a decrease fails {@link #setRow}. */
-    private static long getRecordDifference(long record, int counterOffset) {
-        return Integer.toUnsignedLong(UnsafeApi.getInt(record + counterOffset + GraphShard.VERTEX_RECORD_BYTES)
-                - UnsafeApi.getInt(record + counterOffset));
     }
 
     private void setRow(int row, Section section, long offset, long sizeBytes, long endPosition) {

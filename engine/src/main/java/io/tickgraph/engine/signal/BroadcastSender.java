@@ -102,14 +102,16 @@ public final class BroadcastSender implements Sender {
 
     public void setBroadcast(int vertex, boolean repeating, long payload) {
         format.checkPayload(payload);
-        int position = calls.appendCall(vertex, (repeating ? IS_MEMBER : ONCE) | HAS_PAYLOAD);
-        calls.getWords()[position] = payload;
+        calls.appendCall(vertex, (repeating ? IS_MEMBER : ONCE) | HAS_PAYLOAD);
+        calls.setLastPayload(0, payload);
     }
 
     public void setBroadcast(int vertex, boolean repeating, long[] payload) {
         format.checkPayload(payload);
-        int position = calls.appendCall(vertex, (repeating ? IS_MEMBER : ONCE) | payloadFlag);
-        System.arraycopy(payload, 0, calls.getWords(), position, payload.length);
+        calls.appendCall(vertex, (repeating ? IS_MEMBER : ONCE) | payloadFlag);
+        for (int word = 0; word < payload.length; word++) {
+            calls.setLastPayload(word, payload[word]);
+        }
     }
 
     public void stopBroadcast(int vertex) {

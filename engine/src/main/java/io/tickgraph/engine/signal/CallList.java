@@ -98,11 +98,19 @@ final class CallList {
         return words;
     }
 
-    /** Appends a call, and returns the index of its payload in {@link #getWords}. */
-    int appendCall(int vertex, int flags) {
-        extendRange(vertex, vertex);
+    void appendCall(int vertex, int flags) {
+        if (vertex > maxVertex) {
+            maxVertex = vertex;
+        } else {
+            ascending = false;
+        }
         calls.append((vertex << FLAG_BITS) | flags);
-        return (getSize() - 1) * wordCount;
+    }
+
+    /** Sets a payload word of the last call. */
+    void setLastPayload(int word, long value) {
+        int position = (getSize() - 1) * wordCount + word;
+        (position < words.length ? words : getWords())[position] = value;
     }
 
     /** Appends a call for each of the first {@code count} of the ascending {@code vertices}. */
@@ -225,13 +233,17 @@ final class CallList {
         }
         int[] values = calls.getValues();
         long[] payloads = getWords();
-        int size = 0;
-        for (int index = 0; index < getSize(); index++) {
-            int call = values[index];
-            values[size] = call;
-            for (int word = 0; word < wordCount; word++) {
-                payloads[size * wordCount + word] = payloads[index * wordCount + word];
+        int count = getSize();
+        for (int word = 0; word < wordCount; word++) {
+            for (int index = 0, position = word; index < count; index++) {
+                payloads[position] = payloads[index * wordCount + word];
+                position += wordCount & -((selector >>> values[index]) & 1);
             }
+        }
+        int size = 0;
+        for (int index = 0; index < count; index++) {
+            int call = values[index];
+            setElement(values, size, call);
             size += (selector >>> call) & 1;
         }
         calls.resize(size);
@@ -340,13 +352,9 @@ final class CallList {
     private void extendRange(int first) {
         if (first < getSize()) {
             int[] values = calls.getValues();
-            extendRange(values[first] >>> FLAG_BITS, values[getSize() - 1] >>> FLAG_BITS);
+            ascending &= values[first] >>> FLAG_BITS > maxVertex;
+            maxVertex = Math.max(maxVertex, values[getSize() - 1] >>> FLAG_BITS);
         }
-    }
-
-    private void extendRange(int firstVertex, int lastVertex) {
-        ascending &= firstVertex > maxVertex;
-        maxVertex = Math.max(maxVertex, lastVertex);
     }
 
     /** Returns a bitmap as large as {@code set}, with the bits of those of {@code vertices} that have a call. */
