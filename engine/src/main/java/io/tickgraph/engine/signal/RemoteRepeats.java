@@ -28,6 +28,7 @@ final class RemoteRepeats {
         private final IndexList added = new IndexList();
         private final IndexList removedTargets = new IndexList();
         private final IndexList addedTargets = new IndexList();
+        private final GroupTargets.Buffers lookups = new GroupTargets.Buffers();
     }
 
     private final GraphShard graph;
@@ -141,8 +142,8 @@ final class RemoteRepeats {
         if (groupTargets != null && inbox instanceof PushInbox counter) {
             // The lookups would evict the counts from the cache, so they all come first.
             toggleBlock(toggles, 0, toggles.getSize());
-            groupTargets.listTargets(buffers.removed, buffers.removedTargets, workspace.edges);
-            groupTargets.listTargets(buffers.added, buffers.addedTargets, workspace.edges);
+            groupTargets.listTargets(buffers.removed, buffers.removedTargets, buffers.lookups, workspace.edges);
+            groupTargets.listTargets(buffers.added, buffers.addedTargets, buffers.lookups, workspace.edges);
             counter.prefetchRecipients(toggles.getSize());
             counter.addToCounts(buffers.removedTargets, -1);
             counter.addToCounts(buffers.addedTargets, 1);

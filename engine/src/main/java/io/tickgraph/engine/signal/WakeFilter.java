@@ -55,7 +55,7 @@ final class WakeFilter {
     /** Draws before the counts are final. {@link #addCandidates} must then get each vertex whose count increases. */
     void prepareDraws(int tick, long signalCount) {
         discardDraws();
-        listVertices(tick, signalCount, candidates.getSources());
+        listVertices(tick, signalCount, false, candidates.getSources());
         candidates.addToChecksum(0);
         preparedTick.set(tick);
     }
@@ -85,7 +85,7 @@ final class WakeFilter {
             candidates.appendSourcesTo(output);
             retainSuccesses(computeTickKey(tick), output);
         } else {
-            listVertices(tick, signalCount, output);
+            listVertices(tick, signalCount, true, output);
         }
         discardDraws();
     }
@@ -99,7 +99,8 @@ final class WakeFilter {
         return RandomStream.drawWithKey(tickKey, graph.getVertexId(vertex)) >>> (Long.SIZE - RandomWake.UNIT_BITS);
     }
 
-    private void listVertices(int tick, long signalCount, IndexList output) {
+    /** Appends the vertices of {@code tick}. Unless {@code exact}, a few whose draw fails narrowly may be among them. */
+    private void listVertices(int tick, long signalCount, boolean exact, IndexList output) {
         long tickKey = computeTickKey(tick);
         boolean drawsInBulk = prefersBulkDraws(signalCount);
         int wordCount = nonWaking.getWordCount();
@@ -119,7 +120,9 @@ final class WakeFilter {
             } else {
                 listRecipients(word, endWord, block);
             }
-            retainSuccesses(tickKey, block);
+            if (exact || !drawsInBulk) {
+                retainSuccesses(tickKey, block);
+            }
             output.appendAll(block.getValues(), block.getSize());
         }
     }
