@@ -37,6 +37,11 @@ public final class IndexSet implements CheckedState {
         return getBit(index) != 0;
     }
 
+    /** Like {@link #contains}, and faster if the set is nearly empty and not in the cache. */
+    public boolean containsRare(int index) {
+        return (summary[index >>> REGION_SHIFT] >>> (index >>> WORD_SHIFT) & 1) != 0 && contains(index);
+    }
+
     /** Returns 1 for a member and 0 otherwise. */
     public int getBit(int index) {
         return (int) (words[index >>> WORD_SHIFT] >>> index) & 1;
@@ -165,9 +170,9 @@ public final class IndexSet implements CheckedState {
         int firstWord = region << WORD_SHIFT;
         long difference = 0;
         long summaryBits = 0;
-        for (int offset = count - 1; offset >= 0; offset--) {
+        for (int offset = 0; offset < count; offset++) {
             difference += setBits(words, firstWord + offset, bits[offset]);
-            summaryBits = 2 * summaryBits + testNonZero(bits[offset]);
+            summaryBits |= testNonZero(bits[offset]) << offset;
         }
         checksum += difference + setBits(summary, region, summaryBits);
     }

@@ -208,9 +208,8 @@ final class WakeFilter {
     /** Subtracts the units of all but the low byte of each vertex's count from its draw. */
     private void subtractCarries(int[] vertices, int count, long[] draws) {
         IndexSet carriers = counts.getCarriers();
-        carriers.prefetchIfDense(count);
         for (int index = 0; index < count; index++) {
-            if (carriers.contains(vertices[index])) {
+            if (carriers.containsRare(vertices[index])) {
                 draws[index] -= (counts.getTargetCount(vertices[index]) & ~0xFFL) * unitsPerCount;
             }
         }

@@ -85,6 +85,7 @@ public final class TimerIndex implements CheckedState {
             return; // No element can hold the tick.
         }
         TimerMatcher matcher = MATCHER.get();
+        dueVertices.prefetchIfDense(denseRegions.countMembers() * MIN_DENSE_DUE_COUNT);
         for (int region = 0; region < regionBounds.length; region++) {
             if (regionBounds[region] <= tick) {
                 fireRegion(region, tick, matcher, dueVertices);
