@@ -29,7 +29,7 @@ Main job with pauses on 32 machines, one run each; the second also has the chang
 | Tick without a new primary, mean | 27.1 | 27.9 |
 
 The median worker gained and the tick did not. The last worker's tasks take 1.7 times as long as the mean worker's in that
-tick, so it has no idle time into which work could move.
+tick, so it has no idle time into which work could move. The third task was therefore deleted (`early-work.md`).
 
 ## Size
 

@@ -121,7 +121,7 @@ final class WakeFilter {
                 listRecipients(word, endWord, block);
             }
             if (exact || !drawsInBulk) {
-                retainSuccesses(tickKey, block);
+                retainSuccesses(tickKey, block, counts.getCarriers().findNextWord(word) < endWord);
             }
             output.appendAll(block.getValues(), block.getSize());
         }
@@ -193,13 +193,17 @@ final class WakeFilter {
 
     /** Removes the vertices whose draw fails. */
     private void retainSuccesses(long tickKey, IndexList vertices) {
+        retainSuccesses(tickKey, vertices, !counts.getCarriers().isEmpty());
+    }
+
+    private void retainSuccesses(long tickKey, IndexList vertices, boolean mayHaveCarriers) {
         int[] values = vertices.getValues();
         int count = vertices.getSize();
         if (count == 0) {
             return;
         }
         long[] draws = Workspace.getCurrent().wakeDraws.drawExactly(graph, tickKey, values, count);
-        if (!counts.getCarriers().isEmpty()) {
+        if (mayHaveCarriers) {
             subtractCarries(values, count, draws);
         }
         vertices.resize(retainBelowLowBytes(counts.getAddress(0), unitsPerCount, values, count, draws));
