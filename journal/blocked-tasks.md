@@ -32,6 +32,10 @@ has yet to execute tick 29. So queued tasks that do not belong to the blocked ti
 threads for all queued tasks was rejected, because a spinning model would end with one thread per shard. By reading, the same
 rule ends a remaining cycle of the heap's back-pressure, in which all threads wait for heap that a queued verification would free.
 
+At first, replays were moved to the same threads as tick work. A tick that one shard has executed counts as unblocked, but may
+block other shards. Two of those then took both background threads, and the replay of the tick before never ran. Seed 19 of
+`BlockedTickTest` found this after a change of timing. Replays and verifications now move to the disk threads.
+
 Early work also ran after the final tick, so a model that blocks in tick 30 could stop a run of 29 ticks. It no longer does.
 
 ## A paused process

@@ -48,14 +48,15 @@ final class PendingTask<T> {
                 });
     }
 
-    /** Queues the task for the background threads too, unless it has started or is queued there. */
+    /** Queues the task on a second lane too, unless it has started or is queued there. */
     boolean tryMove(Environment environment) {
         if (isMoved || isTaken.get()) {
             return false;
         }
         isMoved = true;
-        startTask((work, success, failure) ->
-                environment.submit(Environment.Lane.BACKGROUND_COMPUTE, work, success, failure));
+        // A tick that one shard has executed may block another, so tick work could take all threads from the replays.
+        Environment.Lane lane = isTickWork ? Environment.Lane.BACKGROUND_COMPUTE : Environment.Lane.DISK;
+        startTask((work, success, failure) -> environment.submit(lane, work, success, failure));
         return true;
     }
 }
