@@ -24,7 +24,10 @@ final class TrackingEngine implements Engine {
     /** The shard whose next tick, on any executor, gets a wrong digest as from a faulty CPU; or -1. */
     int miscalculatingShard = -1;
 
-    /** The shard whose next tick or setup round reports a wrong first count, as after a bit flip; or -1. */
+    /** Whether that tick gets a wrong first count instead. A checkpoint of the tick reveals a wrong digest as corruption. */
+    boolean miscalculatesCount;
+
+    /** The shard whose next new tick or setup round reports a wrong first count, as after a bit flip; or -1. */
     int miscountingShard = -1;
 
     /** The tick that has reported the wrong count. */
@@ -118,6 +121,7 @@ final class TrackingEngine implements Engine {
             } else if (methodName.equals("prepareNextTick") && blocksEarlyWork) {
                 hasBlockedCall |= lastTick.get() + 1 == blockedTick && isShardBlocked.test(shard);
             }
+            boolean isNewTick = !programsByShardTick.containsKey(List.of(shard, lastTick.get()));
             if (result instanceof TickResult tick) {
                 programsByShardTick
                         .computeIfAbsent(List.of(shard, lastTick.get()), _ -> new BitSet())
@@ -131,14 +135,14 @@ final class TrackingEngine implements Engine {
                 closers.remove(open.closer());
             } else if (result instanceof TickResult tick && shard == miscalculatingShard) {
                 miscalculatingShard = -1;
-                return copyResult(tick, tick.digest() ^ 1, tick.contributions());
-            } else if (result instanceof TickResult tick && shard == miscountingShard) {
+                return miscalculatesCount
+                        ? incrementFirstCount(tick)
+                        : copyResult(tick, tick.digest() ^ 1, tick.contributions());
+            } else if (result instanceof TickResult tick && shard == miscountingShard && isNewTick) {
                 miscountingShard = -1;
                 miscountingExecutor = executor;
                 miscountedTick = lastTick.get();
-                long[] contributions = tick.contributions().clone();
-                contributions[0]++;
-                return copyResult(tick, tick.digest(), contributions);
+                return incrementFirstCount(tick);
             } else if (methodName.equals("computeSetup") && shard == miscountingShard) {
                 miscountingShard = -1;
                 miscountingExecutor = executor;
@@ -149,6 +153,12 @@ final class TrackingEngine implements Engine {
             }
             return result;
         });
+    }
+
+    private static TickResult incrementFirstCount(TickResult tick) {
+        long[] contributions = tick.contributions().clone();
+        contributions[0]++;
+        return copyResult(tick, tick.digest(), contributions);
     }
 
     private static TickResult copyResult(TickResult tick, long digest, long[] contributions) {

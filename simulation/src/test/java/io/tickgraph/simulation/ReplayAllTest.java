@@ -63,6 +63,7 @@ class ReplayAllTest {
             try (var script = startRun(machineCount, shardsPerWorker)) {
                 script.runUntilTick(tick - 1);
                 script.cluster.engine.miscalculatingShard = 1;
+                script.cluster.engine.miscalculatesCount = true;
 
                 RunRecord run = waitForFailure(script);
 
