@@ -23,6 +23,7 @@ final class PlanScheduler {
     private final ObjLongConsumer<PlacementDriver.Round> applyPlan;
     private @Nullable TaskScope computation;
     private boolean isScheduled;
+    private boolean isUrgentPlanDue;
     private long lastPlanNanos;
 
     /** {@code applyPlan} also takes the time that the plan has taken of the event loop. */
@@ -44,8 +45,13 @@ final class PlanScheduler {
         return computation != null;
     }
 
-    /** Abandons a plan that is being computed, and starts another once the pending events are handled. */
-    void requestPlan() {
+    /**
+     * Abandons a plan that is being computed, and starts another once the pending events are handled.
+     *
+     * @param isUrgent whether the event loop should compute it even while a tick is open
+     */
+    void requestPlan(boolean isUrgent) {
+        isUrgentPlanDue |= isUrgent;
         endComputation();
         schedulePlan(0);
     }
@@ -76,14 +82,15 @@ final class PlanScheduler {
     }
 
     private void startPlan() {
-        boolean isThreadOverdue = isComputing();
+        boolean usesEventLoop = isUrgentPlanDue || isComputing() || !isTickRunning.getAsBoolean();
+        isUrgentPlanDue = false;
         endComputation();
         lastPlanNanos = environment.getNanos();
         PlacementDriver.Request request = createRequest.get().orElse(null);
         if (request == null) {
             return;
         }
-        if (isThreadOverdue || !isTickRunning.getAsBoolean()) {
+        if (usesEventLoop) {
             applyPlan.accept(request.computeRound(), environment.getNanos() - lastPlanNanos);
             return;
         }

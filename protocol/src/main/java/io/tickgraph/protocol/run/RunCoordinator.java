@@ -312,7 +312,8 @@ public final class RunCoordinator {
 
     private void requestPlan(boolean blocksRun) {
         phase = blocksRun && phase == RunPhase.OPERATIONAL ? RunPhase.BLOCKED : phase;
-        plans.requestPlan();
+        // The barrier waits for a suspect worker, and the replays of its takeover start with the plan.
+        plans.requestPlan(detector.hasSuspect());
     }
 
     private Optional<PlacementDriver.Request> createPlanRequest() {

@@ -31,6 +31,7 @@ public final class FakeServices implements TestEnvironment, CommitLog<ClusterSta
     public final List<Command> proposals = new ArrayList<>();
     public final List<Map.Entry<String, Message>> messages = new ArrayList<>();
     public long nowNanos;
+    public boolean dropsTasks;
     private final TreeMap<Long, List<Runnable>> timers = new TreeMap<>();
     private final NodeDirectory directory = new NodeDirectory(this, StateFixture.COORDINATOR);
 
@@ -90,7 +91,9 @@ public final class FakeServices implements TestEnvironment, CommitLog<ClusterSta
 
     @Override
     public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-        schedule(0, () -> onSuccess.accept(assertDoesNotThrow(task::call)));
+        if (!dropsTasks) {
+            schedule(0, () -> onSuccess.accept(assertDoesNotThrow(task::call)));
+        }
     }
 
     @Override

@@ -6,15 +6,19 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.message.Order;
+import io.tickgraph.protocol.run.placement.ReplicaRole;
 import io.tickgraph.protocol.state.Activity;
 import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Stall;
 import io.tickgraph.protocol.state.StateFixture;
 import io.tickgraph.storage.BlobRef;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -78,6 +82,29 @@ class RunCoordinatorTest {
                 "Tick 1 has waited 10 s for shard 0 on "
                         + activity.shards().getFirst().worker() + ".",
                 activity.waitReason());
+    }
+
+    @Test
+    void startsCandidateForSuspectPrimaryWithoutComputeThread() {
+        String primaryName = services.messages.stream()
+                .filter(entry -> entry.getValue() instanceof Order.Release)
+                .findFirst()
+                .orElseThrow()
+                .getKey();
+        WORKER_NAMES.forEach(name -> sendStatus(name, 1, 0));
+        coordinator.handleReport(TestReports.createStatus(
+                primaryName, ++pollId, 1, List.of(TestReports.createReplica(0, true)), 0, List.of()));
+        var result = new Frontier.Shard(TestReports.getPosition(1), 0, 2, new BitSet());
+        coordinator.handleReport(
+                TestReports.createTickReport(primaryName, TestReports.createShardReport(0, result, 0, new long[] {1})));
+        services.dropsTasks = true;
+        services.messages.clear();
+
+        for (int step = 0; step < 20 && !hasSentCandidate(); step++) {
+            WORKER_NAMES.stream().filter(name -> !name.equals(primaryName)).forEach(name -> sendStatus(name, 1, 0));
+            services.runFor(10 * MILLISECOND_NANOS);
+        }
+        assertTrue(hasSentCandidate());
     }
 
     @Test
@@ -150,6 +177,13 @@ class RunCoordinatorTest {
     private void sendStatus(String name, int placementVersion, int tick) {
         coordinator.handleReport(TestReports.createStatus(
                 name, ++pollId, placementVersion, List.of(TestReports.createReplica(tick, false)), 0, List.of()));
+    }
+
+    private boolean hasSentCandidate() {
+        return services.messages.stream()
+                .anyMatch(entry -> entry.getValue() instanceof Order.PlacementChange change
+                        && change.shards().getFirst().members().stream()
+                                .anyMatch(member -> member.role() == ReplicaRole.CANDIDATE.getWorkerRole()));
     }
 
     private int awaitCommittedTick() {

@@ -69,6 +69,10 @@ public final class FailureDetector {
         return getEntry(name).health;
     }
 
+    public boolean hasSuspect() {
+        return entries.values().stream().anyMatch(entry -> entry.health.isSuspect());
+    }
+
     /** Returns for how long a poll may be unanswered before its worker counts as failed. */
     public long getTimeoutNanos() {
         return Math.max(Math.clamp(retransmissionNanos, timing.minTimeoutNanos(), 2 * timing.maxResponseNanos()), (long)
