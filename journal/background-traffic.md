@@ -40,3 +40,8 @@ These are estimates from 20 ms of CPU time per MB and 0.1 ms per packet.
 of 13.7 MB shrank to 28% with deflate at level 1 (11 ns per byte), to 38% with Huffman coding alone (12 ns), to 37% with LZ4 and
 to 28% with Zstandard. Sending a byte twice costs about 40 ns, so parts now use the JDK's gzip. The effect on the tick time was not
 measured alone.
+
+## Measured alone
+
+Later, turns and the deferral of chunks gained nothing by themselves and were deleted in 17485fb. Deferring records gains 3%. See
+[worker-overhead.md](worker-overhead.md).
