@@ -52,3 +52,16 @@ between faults. The size counts the rows that are unsealed now, so checkpoints t
 410 ms and under a third of those bytes for the main job. This trades the goal for the commit gap against the wall time.
 
 Leaving the rows out of checkpoints was not built. A checkpoint could then replace the log only after the next seal.
+
+## The plan at a suspicion
+
+In a trace of four pauses, the plan that starts the candidates took 16 to 81 ms on the compute thread, and the plan after the failure 5 to 7 ms on
+the event loop. The first now uses the event loop too. It was measured only together with the changes of [worker-overhead.md](worker-overhead.md):
+3,000 ticks with nine pauses, alternately, on new processes.
+
+| | Wall time, s | Median gap, s | Worst gap, s |
+|---|---|---|---|
+| Before | 104.7, 108.6, 107.3 | 0.36, 0.44, 0.32 | 1.17, 0.93, 0.79 |
+| After | 104.5, 106.6, 111.6 | 0.31, 0.26, 0.25 | 1.33, 0.76, 0.90 |
+
+The wall time and the worst gap did not change. Three gaps of a second or more had replays of 125 to 255 ticks, with two shards on some workers.
