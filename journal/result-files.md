@@ -1,5 +1,7 @@
 # Result files
 
+[Streaming](result-streaming.md) has since replaced this design.
+
 **Problem.** The reference and the cluster must write identical bytes, although the cluster's output arrives in parts,
 in any order, split by shard. A transition list can exceed memory.
 
