@@ -1,24 +1,14 @@
 package io.tickgraph.graph;
 
-import java.util.Objects;
 import org.agrona.UnsafeApi;
 
 /** A read-only array of 64-bit values, each stored as {@code base + (packed << shift)} in {@code bitWidth} bits. */
 public final class Column {
-    /** The number of elements that {@link #unpackRows} may write after the last row. */
-    public static final int UNPACKED_SURPLUS = 8;
-
-    private static final long LOW_LANE_BITS = 0x0001_0001_0001_0001L;
-    private static final long CHAR_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(char[].class);
-
     private final Section data;
     private final long base;
     private final int bitWidth;
     private final int shift;
     private final long mask;
-
-    /** {@link #mask} in the first and third of four 16-bit lanes. */
-    private final long evenLaneMask;
 
     Column(Section data, long base, int bitWidth, int shift) {
         this.data = data;
@@ -26,13 +16,11 @@ public final class Column {
         this.bitWidth = bitWidth;
         this.shift = shift;
         this.mask = bitWidth == Long.SIZE ? -1L : (1L << bitWidth) - 1;
-        evenLaneMask = mask | (mask << Integer.SIZE);
     }
 
     /** Returns an integer, a category code or the bits of a floating-point value. {@code index} must be valid. */
     public long getLong(int index) {
-        long bitOffset = (long) index * bitWidth;
-        return base + (((data.getLong(bitOffset >>> 3) >>> (bitOffset & 7)) & mask) << shift);
+        return base + ((getPackedValues(index) & mask) << shift);
     }
 
     /** Stores the values at {@code indexes[0..count)} in {@code output}, from {@code outputStart}. */
@@ -91,30 +79,16 @@ public final class Column {
         return bitWidth;
     }
 
-    /** Stores the packed value, of at most 14 bits, of each edge of {@code batch}, plus one of {@code offsets} per row. */
-    public void unpackRows(RowBatch batch, int[] offsets, char[] output) {
-        Objects.checkFromIndexSize(batch.targetCount, UNPACKED_SURPLUS, output.length);
-        for (int row = 0; row < batch.rowCount; row++) {
-            long bitOffset = Integer.toUnsignedLong(batch.firstEdges[row]) * bitWidth;
-            long laneOffsets = offsets[row] * LOW_LANE_BITS;
-            long outputOffset = CHAR_ARRAY_OFFSET + (long) batch.rowStarts[row] * Character.BYTES;
-            long endOffset = CHAR_ARRAY_OFFSET + (long) batch.rowStarts[row + 1] * Character.BYTES;
-            do {
-                UnsafeApi.putLong(output, outputOffset, laneOffsets + unpackFour(bitOffset));
-                UnsafeApi.putLong(
-                        output, outputOffset + Long.BYTES, laneOffsets + unpackFour(bitOffset + 4L * bitWidth));
-                bitOffset += (long) UNPACKED_SURPLUS * bitWidth;
-                outputOffset += UNPACKED_SURPLUS * Character.BYTES;
-            } while (RowBatch.isBefore(outputOffset, endOffset));
+    /** Stores at least 57 bits of the packed values from each of {@code indexes[0..count)}, the first in the lowest bits. */
+    public void gatherPackedValues(int[] indexes, int count, long[] output) {
+        for (int position = 0; position < count; position++) {
+            output[position] = getPackedValues(indexes[position]);
         }
     }
 
-    /** Returns four packed values in 16-bit lanes. */
-    private long unpackFour(long bitOffset) {
-        // A surplus block may start after the end of the column.
-        long bits = UnsafeApi.getLong(data.address() + Math.min(data.maxOffset(), bitOffset >>> 3)) >>> (bitOffset & 7);
-        long pairs = Integer.toUnsignedLong((int) bits) | (bits >>> (2 * bitWidth) << Integer.SIZE);
-        return (pairs & evenLaneMask) | (((pairs >>> bitWidth) & evenLaneMask) << Character.SIZE);
+    private long getPackedValues(int index) {
+        long bitOffset = (long) index * bitWidth;
+        return data.getLong(bitOffset >>> 3) >>> (bitOffset & 7);
     }
 
     boolean isConstant() {

@@ -14,7 +14,7 @@ import javax.management.JMRuntimeException;
 import javax.management.ObjectName;
 
 /**
- * Makes HotSpot inline a model into the cloned update loops, where its parameters are constants. By default, C2 compiles
+ * Makes HotSpot inline a model into the cloned update and edge loops, where its parameters are constants. By default, C2 compiles
  * the model's methods first and then finds them too large to inline (journal/column-cache.md). Thread-safe.
  */
 final class InliningDirective {
@@ -24,6 +24,9 @@ final class InliningDirective {
 
     /** After an unrepresentative profile, these would otherwise remain calls in the engine's loops. */
     private static final String MEMORY_ACCESS_PATTERN = "\"+org/agrona/UnsafeApi.*\"";
+
+    private static final String CURSOR_PATTERNS =
+            "\"+*/SignalCursor.*\", \"+*/WakeLevelCursor.*\", \"+*/ShardEdge.*\", \"+*/Levels.*\"";
 
     /** The prefixes of the names of the inlined classes. Only the newest directive applies, so it lists all of them. */
     private static final Set<String> CLASS_PREFIXES =
@@ -45,8 +48,9 @@ final class InliningDirective {
             // A loop that is inlined into its caller would lose its own directive.
             installDirective("""
                     [{match: "*UpdateLoopTemplate+*.updateVertices", c2: {inline: [%1$s, %2$s, %3$s]}},
-                     {match: "io/tickgraph/*.*", inline: ["-*.updateVertices", %3$s]}]
-                    """.formatted(EXCLUDED_PATTERNS, patterns, MEMORY_ACCESS_PATTERN));
+                     {match: "*EdgeLoopTemplate+*.*", c2: {inline: [%1$s, %2$s, %3$s, %4$s]}},
+                     {match: "io/tickgraph/*.*", inline: ["-*.updateVertices", "-*EdgeLoopTemplate+*.evaluateEdges", "-*EdgeLoopTemplate+*.computeLevels", %3$s]}]
+                    """.formatted(EXCLUDED_PATTERNS, patterns, MEMORY_ACCESS_PATTERN, CURSOR_PATTERNS));
         } catch (IOException | JMException | JMRuntimeException exception) {
             System.getLogger(InliningDirective.class.getName())
                     .log(System.Logger.Level.DEBUG, "Cannot add a compiler directive", exception);

@@ -9,6 +9,9 @@ import java.lang.invoke.MethodHandles;
 record ProgramLoops(UpdateLoop initialize, UpdateLoop update, UpdateLoop adaptToFork) {
     /** If {@code specialized}, a per-vertex program is inlined into a loop of its own. */
     static ProgramLoops createLoops(VertexProgram program, boolean specialized) {
+        if (specialized) {
+            InliningDirective.addProgram(program.getClass()); // Also for the edge functions in its package.
+        }
         if (program instanceof BlockProgram blocks) {
             return new ProgramLoops(
                     UpdateLoop.visitBlock(blocks::initializeBlock),
@@ -22,7 +25,6 @@ record ProgramLoops(UpdateLoop initialize, UpdateLoop update, UpdateLoop adaptTo
     }
 
     private static UpdateLoop specializeUpdates(VertexProgram program) {
-        InliningDirective.addProgram(program.getClass());
         return (UpdateLoop) Specializer.createClone(MethodHandles.lookup(), UpdateLoopTemplate.class, program);
     }
 }

@@ -20,8 +20,8 @@ final class EdgeBatch extends RowBatch {
     /** Whether the sources are groups of incoming cut edges instead of local vertices. */
     boolean remote;
 
-    /** Whether a row has at most one edge. {@link #rowStarts} and {@link #firstEdges} are then unset. */
-    boolean singleEdgeRows;
+    /** Whether most rows have one edge. {@link #rowStarts} and {@link #firstEdges} may then be unset. */
+    boolean shortRows;
 
     /** The words of all rows, row by row. */
     long[] words = new long[0];
@@ -31,7 +31,7 @@ final class EdgeBatch extends RowBatch {
     /** Removes all rows and ensures capacity for {@code rowCapacity} rows of {@code wordCount} words. */
     void resetRows(boolean remoteSources, int rowCapacity, int wordCount) {
         remote = remoteSources;
-        singleEdgeRows = false;
+        shortRows = false;
         hasTargetRows = false;
         rowCount = 0;
         targetCount = 0;
@@ -47,7 +47,7 @@ final class EdgeBatch extends RowBatch {
         targetRows[row] = row;
         rowCount = row + 1;
         targetCount = row + 1;
-        singleEdgeRows = true;
+        shortRows = true;
         return row;
     }
 
@@ -89,7 +89,7 @@ final class EdgeBatch extends RowBatch {
 
     /** Returns whether a loop per row would cost more than its few edges. {@link #targetRows} is then set. */
     boolean hasShortRows() {
-        return singleEdgeRows || remote;
+        return shortRows || remote;
     }
 
     /** Returns the row of each target. */

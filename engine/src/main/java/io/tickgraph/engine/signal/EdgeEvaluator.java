@@ -38,7 +38,9 @@ final class EdgeEvaluator {
     // What each function has read before, as in ShardEdge.readAttributes.
     private long edgeFunctionAttributes;
     private long wakeFunctionAttributes;
-    private boolean wakeFunctionReadsEdge;
+
+    /** False once the wake function has read its edge or has failed. */
+    private boolean hasRowLevels = true;
 
     /** The first stream from which the edge function has drawn. */
     private @Nullable RandomStream usedStream;
@@ -68,16 +70,41 @@ final class EdgeEvaluator {
         return Objects.requireNonNull(sendingTick);
     }
 
-    /** Like {@link #computeLevels} with one level per row. Returns false if the wake function depends on the edge. */
+    /** Like {@link #computeLevels} with one level per row. Returns false if the wake function depends on the edge or fails. */
     boolean computeRowLevels(EdgeBatch batch, int sign, int[] levels) {
-        wakeFunctionReadsEdge = wakeFunctionReadsEdge || !loop.computeRowLevels(this, batch, sign, levels);
-        return !wakeFunctionReadsEdge;
+        if (hasRowLevels && !loop.computeRowLevels(this, batch, sign, levels)) {
+            hasRowLevels = false;
+        }
+        return hasRowLevels;
     }
 
-    /** Stores {@code sign} times the level of each edge of {@code batch}. Returns all that the function has ever read. */
-    long computeLevels(EdgeBatch batch, int sign, int[] levels) {
+    /** Returns whether every level so far has depended on nothing but a payload. */
+    boolean hasRowLevels() {
+        return hasRowLevels && wakeFunctionAttributes == 0;
+    }
+
+    void disableRowLevels() {
+        hasRowLevels = false;
+    }
+
+    /** Returns the wake probability of {@code payload} if the edge function accepts it on any edge; otherwise NaN. */
+    double evaluateForAnyEdge(long[] payload) {
+        var signal = new UnknownSignal(this, payload);
+        try {
+            return loop.evaluateSignal(signal) && !signal.wasRead() ? signal.getWakeProbability() : Double.NaN;
+        } catch (Throwable _) {
+            return Double.NaN; // The pull reports a failure if it counts.
+        }
+    }
+
+    /** Stores {@code sign} times the level of each edge of {@code batch}. */
+    void computeLevels(EdgeBatch batch, int sign, int[] levels) {
         batch.touchEdgeValues(graph, wakeFunctionAttributes);
         wakeFunctionAttributes |= loop.computeLevels(this, batch, sign, levels);
+    }
+
+    /** Returns all that the wake function has read in {@link #computeLevels}, as in {@link ShardEdge#readAttributes}. */
+    long getWakeFunctionAttributes() {
         return wakeFunctionAttributes;
     }
 
@@ -98,7 +125,7 @@ final class EdgeEvaluator {
         SignalCursor.Buffers buffers = workspace.cursorBuffers;
         EdgeBatch output = buffers.output();
         output.resetRows(batch.remote, SignalCursor.MAX_EDGE_COUNT, bounds.length);
-        output.singleEdgeRows = true;
+        output.shortRows = true;
         var cursor = new SignalCursor(this, batch, buffers);
         for (int start = 0; start < count; start += output.rowCount) {
             output.rowCount = Math.min(SignalCursor.MAX_EDGE_COUNT, count - start);
@@ -108,6 +135,7 @@ final class EdgeEvaluator {
                 System.arraycopy(workspace.positions.getValues(), start, buffers.positions(), 0, output.rowCount);
             }
             presetRows(output, buffers.wakeUnits());
+            cursor.loadAttributes(edgeFunctionAttributes, output.rowCount);
             if (usedStream != null) {
                 cursor.prepareDraws(usedStream, output.rowCount);
             }

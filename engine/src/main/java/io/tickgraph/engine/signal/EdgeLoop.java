@@ -1,5 +1,7 @@
 package io.tickgraph.engine.signal;
 
+import io.tickgraph.api.EdgeSignal;
+
 /** Calls the functions of one signal type for the edges of a batch. */
 interface EdgeLoop {
     /** Evaluates the first {@code count} edges of {@code cursor}, and stores 1 for each accepted signal, otherwise 0. */
@@ -7,6 +9,9 @@ interface EdgeLoop {
 
     /** Stores {@code sign} times the level of each edge of {@code batch}, and returns {@link ShardEdge#readAttributes}. */
     long computeLevels(EdgeEvaluator evaluator, EdgeBatch batch, int sign, int[] levels);
+
+    /** Returns whether the edge function accepts {@code signal}. */
+    boolean evaluateSignal(EdgeSignal signal);
 
     /** Stores {@code sign} times the level of each row, or returns false if the wake function reads its edge. */
     boolean computeRowLevels(EdgeEvaluator evaluator, EdgeBatch batch, int sign, int[] levels);

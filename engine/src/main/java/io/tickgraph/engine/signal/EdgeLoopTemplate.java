@@ -2,6 +2,7 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.api.Edge;
 import io.tickgraph.api.EdgeFunction;
+import io.tickgraph.api.EdgeSignal;
 import io.tickgraph.api.StaticWakeEdgeFunction;
 import io.tickgraph.api.WakeFunction;
 import io.tickgraph.engine.jit.Specializer;
@@ -43,7 +44,7 @@ final class EdgeLoopTemplate implements EdgeLoop {
             int end = batch.rowStarts[row + 1];
             for (; RowBatch.isBefore(position, end); position++) {
                 cursor.moveTo(row, position, edgeOffset + position);
-                levels[position] = computeLevel(cursor, payload, sign);
+                levels[position] = computeLevel(evaluator, cursor, payload, sign);
             }
         }
         return cursor.readAttributes;
@@ -54,19 +55,25 @@ final class EdgeLoopTemplate implements EdgeLoop {
         var edge = new UnknownEdge();
         int wordCount = evaluator.payloadWordCount;
         for (int row = 0; row < batch.rowCount && !edge.wasRead(); row++) {
-            levels[row] = computeLevel(edge, wordCount == 0 ? 0 : batch.words[row * wordCount], sign);
+            levels[row] = computeLevel(evaluator, edge, wordCount == 0 ? 0 : batch.words[row * wordCount], sign);
         }
         return !edge.wasRead();
     }
 
-    private int computeLevel(Edge cursor, long payload, int sign) {
+    @Override
+    public boolean evaluateSignal(EdgeSignal signal) {
+        return function.apply(signal);
+    }
+
+    private int computeLevel(EdgeEvaluator evaluator, Edge cursor, long payload, int sign) {
         WakeFunction wakeFunction = ((StaticWakeEdgeFunction) (CONSTANT == null ? function : CONSTANT)).wakeFunction();
         try {
-            return sign * PullInbox.convertToLevel(wakeFunction.computeProbability(cursor, payload));
+            return sign * Levels.convertToLevel(wakeFunction.computeProbability(cursor, payload));
         } catch (Throwable _) {
+            evaluator.disableRowLevels();
             // The pull reports the failure if it counts. It may also be a lack of memory, which would not recur when
             // the signal is removed. Subtracting nothing keeps the sum an upper bound in either case.
-            return sign > 0 ? PullInbox.MAX_LEVEL : 0;
+            return sign > 0 ? Levels.MAX_LEVEL : 0;
         }
     }
 }

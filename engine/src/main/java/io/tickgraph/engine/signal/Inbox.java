@@ -30,7 +30,7 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
     final SignalCounts counts;
 
     final CombinedWords words;
-    final SignalLists lists;
+    final SignalMessages messages;
 
     /** Includes the signals that an edge function or a wake flag drops. */
     final CheckedLong signalCount;
@@ -51,7 +51,7 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
         flags = new WakeFlags(vertexCount, parts);
         counts = parts.addPart(new SignalCounts(vertexCount, arena, parts));
         words = parts.addPart(new CombinedWords(type.combiners(), topology.getMaxDegree(), counts, arena));
-        lists = new SignalLists(graph, type, arena);
+        messages = new SignalMessages(type);
         signalCount = parts.addPart(new CheckedLong());
         wakeFilter = type.randomWake() == null
                 ? null
@@ -129,20 +129,7 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
     }
 
     public final BlockSignals readSignals(int[] vertices, int count) {
-        int[] starts = new int[count + 1];
-        for (int row = 0; row < count; row++) {
-            starts[row + 1] = Math.addExact(starts[row], getSignalCount(vertices[row]));
-        }
-        var signals = new BlockSignals(starts, new long[starts[count]], new long[type.wordCount()][starts[count]]);
-        for (int row = 0; row < count; row++) {
-            for (int position = starts[row]; position < starts[row + 1]; position++) {
-                signals.sourceIds()[position] = getSignalSourceId(vertices[row], position - starts[row]);
-                for (int word = 0; word < type.wordCount(); word++) {
-                    signals.words()[word][position] = getSignalWord(vertices[row], position - starts[row], word);
-                }
-            }
-        }
-        return signals;
+        return messages.readSignals(this, vertices, count);
     }
 
     /** Returns the number of signals of a vertex that may read them. */
@@ -150,6 +137,17 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
 
     /** Returns the slot of a vertex for which {@link #countSignals} has returned a positive number. */
     abstract int getSlot(int vertex);
+
+    /**
+     * Stores the messages of a vertex in {@code output[start..end)}, whose length is its positive signal count. Returns
+     * whether they are known to be sorted.
+     */
+    final boolean listMessages(int vertex, int[] output, int start, int end) {
+        checkCombined(false);
+        return listSlotMessages(getSlot(vertex), output, start, end);
+    }
+
+    abstract boolean listSlotMessages(int slot, int[] output, int start, int end);
 
     /** Sets the tick that an edge function sees. */
     abstract void setSendingTick(TickView sendingTick);
@@ -180,7 +178,7 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
     }
 
     /** Like {@link #deliverEdges}, for broadcasts whose edges are not loaded yet. */
-    final void deliverRows(int sign, Workspace workspace) {
+    void deliverRows(int sign, Workspace workspace) {
         EdgeBatch batch = workspace.edges;
         int[] addends = workspace.positions.resize(batch.rowCount);
         if (batch.remote || !counts.isDense() || !computeRowAddends(batch, sign, addends)) {
@@ -222,6 +220,11 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
         deliverRows(1, workspace);
     }
 
+    /** Must follow the last change of a tick's delivery. Returns the number of signals. */
+    long finishDelivery(Workspace workspace) {
+        return signalCount.get();
+    }
+
     /** Removes all signals. It runs just before a delivery, which then finds the memory in the cache. */
     void clearSignals(Workspace workspace) {
         counts.clearCounts();
@@ -235,7 +238,7 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
     final void wakeRecipients(int tick, IndexSet activeVertices, Workspace workspace) {
         if (signalCount.get() > 0) {
             open = true;
-            lists.selectVertex(-1, NO_SLOT, 0); // A vertex may have looked for its signals in adaptToFork.
+            messages.clearSelection(); // A vertex may have looked for its signals in adaptToFork.
             counts.markRead();
             addWokenVertices(tick, activeVertices, workspace);
         }
@@ -250,7 +253,7 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
     /** Ends the visibility of the signals and applies the tick's changes of wake flags. */
     void finishTick() {
         closeInbox();
-        lists.clear();
+        messages.clear();
         flags.applyChanges();
     }
 
@@ -280,16 +283,15 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
     }
 
     private long getElement(int vertex, int signalIndex, int elementIndex) {
-        if (!lists.isSelected(vertex)) {
+        if (!messages.isSelected(vertex)) {
             selectVertex(vertex);
         }
-        return lists.getElement(signalIndex, elementIndex);
+        return messages.getElement(signalIndex, elementIndex);
     }
 
     private void selectVertex(int vertex) {
         checkCombined(false);
-        int count = getSignalCount(vertex);
-        lists.selectVertex(vertex, count > 0 ? getSlot(vertex) : NO_SLOT, count);
+        messages.selectVertex(this, vertex);
     }
 
     private void checkCombined(boolean expected) {

@@ -1,25 +1,38 @@
 package io.tickgraph.engine.signal;
 
 import io.tickgraph.engine.memory.IndexList;
+import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.graph.GraphShard;
+import io.tickgraph.graph.RowBatch;
+import java.util.Objects;
+import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the edges along which given vertices receive broadcasts. All signal types of a shard share it. */
+/**
+ * Finds the edges along which given vertices receive broadcasts. It fills {@code workspace.edges} in the order of
+ * targets, then of sources; a row has the parallel edges of one pair. All signal types of a shard share it.
+ */
 final class IncomingEdges {
+    // A match has, from its highest bits, the index of a recipient in its block, an edge and the edge's source.
+    private static final int EDGE_SHIFT = GraphShard.TARGET_BYTES * Byte.SIZE;
+    private static final int RECIPIENT_SHIFT = EDGE_SHIFT + 30;
+    private static final int SOURCE_MASK = (1 << EDGE_SHIFT) - 1;
+    private static final long NEXT_EDGE = 1L << EDGE_SHIFT;
+    private static final long EDGE_BITS = (1L << RECIPIENT_SHIFT) - (1L << EDGE_SHIFT);
+
     private final ShardTopology topology;
     private final GraphShard graph;
 
-    /** Unused in an undirected graph, where a vertex's row has the same edges, in the same order of parallel ones. */
-    private final ReverseIndex localIndex;
-
-    private final ReverseIndex remoteIndex;
+    /** Null in an undirected graph, where a vertex's row has the same edges, in the same order of parallel ones. */
+    private final @Nullable ReverseIndex reverseIndex;
 
     IncomingEdges(ShardTopology topology, ShardState state, NativeArena arena) {
         this.topology = topology;
         graph = topology.getGraph();
-        localIndex = new ReverseIndex(graph, false, state, arena);
-        remoteIndex = new ReverseIndex(graph, true, state, arena);
+        reverseIndex = topology.isDirected() ? new ReverseIndex(graph, state, arena) : null;
     }
 
     ShardTopology getTopology() {
@@ -27,57 +40,156 @@ final class IncomingEdges {
     }
 
     /**
-     * Fills {@code workspace.edges} with the edges from {@code broadcasts} to the next block of {@code recipients} from
-     * {@code first}. A row has the parallel edges of one pair. Returns each edge's index into {@code recipients}.
+     * Finds the local edges from {@code broadcasts} to the next block of {@code recipients} from {@code first}. Returns
+     * each edge's index into {@code recipients}.
      */
-    int[] findSignals(Broadcasts broadcasts, IndexList recipients, int first, Workspace workspace) {
+    int[] findLocalSignals(Broadcasts broadcasts, IndexList recipients, int first, Workspace workspace) {
         EdgeBatch neighbors = workspace.neighbors;
         neighbors.selectSources(false, recipients, first, EdgeBatch.NO_PAYLOADS);
-        ReverseIndex index = broadcasts.remote() ? remoteIndex : topology.isDirected() ? localIndex : null;
-        if (index == null) {
-            neighbors.loadEdges(graph);
+        if (reverseIndex == null) {
+            neighbors.locateLocalEdges(graph, 0);
         } else {
-            index.loadSources(neighbors, workspace);
+            reverseIndex.loadSources(neighbors, workspace);
         }
-        int count = neighbors.selectTargets(broadcasts.sources(), 1, workspace.positions);
+        long[] matches = workspace.reserveLongs(neighbors.targetCount + 1);
+        int count = reverseIndex == null
+                ? matchRows(neighbors, broadcasts.sources().getWords(), matches)
+                : matchLoadedRows(neighbors, broadcasts.sources(), matches);
         EdgeBatch signals = workspace.edges;
-        signals.resetRows(broadcasts.remote(), count, broadcasts.payloads().length);
         int[] recipientIndexes = workspace.sources.resize(count);
-        reverseEdges(neighbors, workspace.positions, signals, first, recipientIndexes);
-        if (index != null) {
-            index.findFirstEdges(signals);
+        signals.resetRows(false, count, broadcasts.payloads().length);
+        listMatches(matches, count, neighbors.sources, first, signals, recipientIndexes);
+        if (reverseIndex != null) {
+            findFirstEdges(signals);
         }
         signals.loadPayloads(broadcasts.payloads());
         return recipientIndexes;
     }
 
-    /** Fills {@code signals} with the opposite direction of the edges at {@code positions} of {@code neighbors}. */
-    private static void reverseEdges(
-            EdgeBatch neighbors, IndexList positions, EdgeBatch signals, int firstRecipient, int[] recipientIndexes) {
-        int[] values = positions.getValues();
-        int recipient = 0;
+    /** Finds the cut edges of the ascending {@code entries[0..count)} of {@link RemoteSignals}, without payloads. */
+    void findRemoteSignals(long[] entries, int count, int payloadWordCount, EdgeBatch signals) {
+        signals.resetRows(true, count, payloadWordCount);
         int rowCount = 0;
-        long previousPair = -1;
-        for (int edge = 0; edge < positions.getSize(); edge++) {
-            int position = values[edge];
-            while (neighbors.rowStarts[recipient + 1] <= position) {
-                recipient++;
+        for (int position = 0; position < count; position++) {
+            int target = RemoteSignals.getTarget(entries[position]);
+            int group = RemoteSignals.getGroup(entries[position]);
+            if (position == 0 || group != signals.sources[rowCount - 1] || target != signals.targets[position - 1]) {
+                signals.sources[rowCount++] = Objects.checkIndex(group, graph.getGroupCount());
             }
-            int source = neighbors.targets[position];
-            long pair = ((long) recipient << Integer.SIZE) | source;
-            if (pair != previousPair) {
-                previousPair = pair;
-                signals.sources[rowCount] = source;
-                signals.firstEdges[rowCount] =
-                        neighbors.firstEdges[recipient] + position - neighbors.rowStarts[recipient];
-                rowCount++;
-            }
-            signals.rowStarts[rowCount] = edge + 1;
-            signals.targetRows[edge] = rowCount - 1;
-            signals.targets[edge] = neighbors.sources[recipient];
-            recipientIndexes[edge] = firstRecipient + recipient;
+            signals.rowStarts[rowCount] = position + 1;
+            signals.targetRows[position] = rowCount - 1;
+            signals.targets[position] = target;
         }
         signals.rowCount = rowCount;
-        signals.targetCount = positions.getSize();
+        signals.targetCount = count;
+        findFirstEdges(signals);
+    }
+
+    /** Stores a match for each target of the located rows that has a bit in {@code senders}. Returns their number. */
+    private static int matchRows(EdgeBatch neighbors, long[] senders, long[] matches) {
+        long offset = NativeMemory.LONG_ARRAY_OFFSET;
+        for (int row = 0; row < neighbors.rowCount; row++) {
+            long prefix = encodePrefix(row, neighbors.firstEdges[row]);
+            offset = matchRow(
+                    neighbors.rowAddresses[row], neighbors.getRowLength(row), prefix, senders, matches, offset);
+        }
+        return (int) ((offset - NativeMemory.LONG_ARRAY_OFFSET) / Long.BYTES);
+    }
+
+    /** Stores the matches of one row from the byte offset {@code start}, and returns their end. */
+    private static long matchRow(
+            long rowAddress, int length, long rowPrefix, long[] senders, long[] matches, long start) {
+        long offset = start;
+        long prefix = rowPrefix;
+        long address = rowAddress;
+        long end = rowAddress + (length & -4L) * GraphShard.TARGET_BYTES;
+        for (; RowBatch.isBefore(address, end); address += 4 * GraphShard.TARGET_BYTES, prefix += 4 * NEXT_EDGE) {
+            offset += matchSource(UnsafeApi.getInt(address), prefix, senders, matches, offset);
+            offset += matchSource(UnsafeApi.getInt(address + 3), prefix + NEXT_EDGE, senders, matches, offset);
+            offset += matchSource(UnsafeApi.getInt(address + 6), prefix + 2 * NEXT_EDGE, senders, matches, offset);
+            offset += matchSource(UnsafeApi.getInt(address + 9), prefix + 3 * NEXT_EDGE, senders, matches, offset);
+        }
+        // Masking the targets past the end is cheaper than a branch that cannot be predicted.
+        for (int lane = 0; lane < 3; lane++) {
+            int mask = (lane - (length & 3)) >> (Integer.SIZE - 1);
+            int word = UnsafeApi.getInt(address + (long) lane * GraphShard.TARGET_BYTES) & mask;
+            offset += matchSource(word, prefix + lane * NEXT_EDGE, senders, matches, offset) & mask;
+        }
+        return offset;
+    }
+
+    /** Stores a match for the source in the low bits of {@code word}. Returns its size if it is a sender, otherwise 0. */
+    private static long matchSource(int word, long prefix, long[] senders, long[] matches, long offset) {
+        int source = word & SOURCE_MASK;
+        UnsafeApi.putLong(matches, offset, prefix + source);
+        return ((senders[source >>> IndexSet.WORD_SHIFT] >>> source) & 1) * Long.BYTES;
+    }
+
+    /** Like {@link #matchRows}. The matches have no edges. */
+    private static int matchLoadedRows(EdgeBatch neighbors, IndexSet senders, long[] matches) {
+        int[] rows = neighbors.findTargetRows();
+        int count = 0;
+        for (int position = 0; position < neighbors.targetCount; position++) {
+            matches[count] = encodePrefix(rows[position], 0) + neighbors.targets[position];
+            count += senders.getBit(neighbors.targets[position]);
+        }
+        return count;
+    }
+
+    private static long encodePrefix(int recipient, int edge) {
+        return ((long) recipient << RECIPIENT_SHIFT) | ((long) edge << EDGE_SHIFT);
+    }
+
+    private static void listMatches(
+            long[] matches, int count, int[] recipients, int first, EdgeBatch signals, int[] recipientIndexes) {
+        int rowCount = 0;
+        long previousPair = -1;
+        for (int position = 0; position < count; position++) {
+            long match = matches[position];
+            if ((match & ~EDGE_BITS) != previousPair) {
+                previousPair = match & ~EDGE_BITS;
+                signals.sources[rowCount] = (int) match & SOURCE_MASK;
+                signals.firstEdges[rowCount++] = (int) ((match & EDGE_BITS) >>> EDGE_SHIFT);
+            }
+            int recipient = (int) (match >>> RECIPIENT_SHIFT);
+            signals.rowStarts[rowCount] = position + 1;
+            signals.targetRows[position] = rowCount - 1;
+            signals.targets[position] = recipients[recipient];
+            recipientIndexes[position] = first + recipient;
+        }
+        signals.rowCount = rowCount;
+        signals.targetCount = count;
+        signals.shortRows = true;
+    }
+
+    /** Sets the first edge of each row of {@code batch} by a binary search in the edges of its source. */
+    private void findFirstEdges(EdgeBatch batch) {
+        int[] firstEdges = batch.firstEdges;
+        for (int row = 0; row < batch.rowCount; row++) {
+            firstEdges[row] = getEdgeStart(batch.remote, batch.sources[row]);
+        }
+        for (int row = 0; row < batch.rowCount; row++) {
+            int source = batch.sources[row];
+            int low = firstEdges[row];
+            for (int high = getEdgeStart(batch.remote, source + 1) - 1; low < high; ) {
+                int middle = (low + high) >>> 1;
+                if (getTarget(batch.remote, source, middle) < batch.targets[batch.rowStarts[row]]) {
+                    low = middle + 1;
+                } else {
+                    high = middle;
+                }
+            }
+            firstEdges[row] = low;
+        }
+    }
+
+    private int getEdgeStart(boolean remote, int source) {
+        return remote ? graph.getIncomingEdgeStart(source) : graph.getLocalEdgeStart(source);
+    }
+
+    private int getTarget(boolean remote, int source, int edge) {
+        return remote
+                ? graph.getIncomingTarget(edge)
+                : graph.getLocalTarget(graph.getRowOffset(source), edge - graph.getLocalEdgeStart(source));
     }
 }

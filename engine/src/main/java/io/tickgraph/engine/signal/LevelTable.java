@@ -1,35 +1,30 @@
 package io.tickgraph.engine.signal;
 
 import io.tickgraph.engine.memory.CheckedState;
+import io.tickgraph.engine.memory.IndexList;
+import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.Column;
 import io.tickgraph.graph.GraphShard;
-import it.unimi.dsi.fastutil.chars.CharArrays;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.Objects;
+import org.agrona.UnsafeApi;
 
 /**
- * Memoizes a wake function that reads only attributes with few distinct values, such as a layer or a rounded weight, for
- * a few payloads. For any other function, the table disables itself.
+ * Memoizes a wake function that reads only attributes with few distinct values, such as a layer and a rounded
+ * weight, for a few payloads. For any other function, the table disables itself.
  */
 final class LevelTable implements CheckedState {
     // Together, these limit an index into the table to 16 bits.
     private static final int MAX_KEY_BITS = 12;
-    private static final int MAX_PAYLOAD_COUNT = 16;
+    private static final int MAX_PAYLOAD_COUNT = 15;
 
-    /** Per-edge values of the current batch. They belong to the thread's workspace. */
-    static final class Buffers {
-        private char[] keys = CharArrays.EMPTY_ARRAY;
-        private char[] values = CharArrays.EMPTY_ARRAY;
-
-        private void reserveEdges(int edgeCount) {
-            keys = CharArrays.grow(keys, edgeCount + Column.UNPACKED_SURPLUS, 0);
-            values = CharArrays.grow(values, edgeCount + Column.UNPACKED_SURPLUS, 0);
-        }
-    }
+    /** The level of an unknown key. It overflows every byte, so that one test finds both cases. */
+    private static final int UNKNOWN = Levels.MAX_LEVEL;
 
     private final GraphShard graph;
-    private final int payloadWordCount;
+    private final EdgeEvaluator evaluator;
+    private final SignalCounts counts;
     private final LongArrayList payloads = new LongArrayList();
 
     /** The attributes whose packed values form a key, as in {@link ShardEdge#readAttributes}. */
@@ -37,32 +32,62 @@ final class LevelTable implements CheckedState {
 
     private int keyBits;
 
-    /** By the index of the payload, then by key; 0 if unknown. */
-    private int[] levels = IntArrays.EMPTY_ARRAY;
+    /** By one plus the index of the payload, then by key. The zeros before the first payload are for padding. */
+    private int[] levels = new int[0];
 
     private long checksum;
     private boolean disabled;
     private boolean corrupt;
 
-    LevelTable(GraphShard graph, int payloadWordCount) {
-        this.graph = graph;
-        this.payloadWordCount = payloadWordCount;
+    LevelTable(EdgeEvaluator evaluator, SignalCounts counts) {
+        this.evaluator = evaluator;
+        this.counts = counts;
+        graph = evaluator.graph;
     }
 
-    /** Like {@link EdgeEvaluator#computeLevels}, which it calls unless it knows all levels of {@code batch}. */
-    void computeLevels(EdgeBatch batch, int sign, int[] output, EdgeEvaluator evaluator, Workspace workspace) {
-        // For short rows, finding each payload would cost as much as the function.
-        boolean hasKeys = !disabled && attributeMask != 0 && !batch.remote && computeKeys(batch, workspace);
-        char[] keys = workspace.levelBuffers.keys;
-        if (hasKeys && lookUpLevels(keys, batch.targetCount, sign, output)) {
-            return;
+    /**
+     * Adds {@code sign} times the levels of the local rows of {@code workspace.edges}, whose edges are not loaded, to the
+     * dense counts. Returns false, without a change, if the table does not apply.
+     */
+    boolean addRows(int sign, Workspace workspace) {
+        if (evaluator.getWakeFunctionAttributes() != attributeMask) {
+            resetTable(evaluator.getWakeFunctionAttributes());
         }
-        long readAttributes = evaluator.computeLevels(batch, sign, output);
-        if (readAttributes != attributeMask) {
-            resetTable(readAttributes);
-        } else if (hasKeys) {
-            recordLevels(keys, batch.targetCount, sign, output);
+        EdgeBatch batch = workspace.edges;
+        int[] rowOffsets = workspace.senderWeights.resize(batch.rowCount);
+        if (disabled || attributeMask == 0 || !findRowOffsets(batch, rowOffsets)) {
+            return false;
         }
+        batch.locateLocalEdges(graph, EdgeQuads.ROW_SURPLUS_BYTES);
+        batch.touchEdgeValues(graph, attributeMask);
+        EdgeQuads quads = workspace.quads;
+        quads.divideRows(batch, rowOffsets);
+        int shift = 0;
+        for (long bits = attributeMask; bits != 0; bits &= bits - 1) {
+            quads.addColumn(getColumn(bits), shift);
+            shift += getColumn(bits).getBitWidth();
+        }
+        int[] addends = workspace.positions.resize(quads.quadCount * EdgeQuads.LENGTH);
+        // The keys index the table without a bounds check.
+        Objects.checkIndex(((payloads.size() + 1) << shift) - 1, keyBits == shift ? levels.length : 0);
+        counts.addToChecksum(sign * quads.lookUpKeys(levels, addends));
+        for (int index = 0; sign < 0 && index < quads.quadCount * EdgeQuads.LENGTH; index++) {
+            addends[index] = -addends[index];
+        }
+        IndexList deferredQuads = workspace.deferredQuads;
+        deferredQuads.resize(0);
+        for (int quad = addUntilWrap(quads, 0, addends);
+                quad < quads.quadCount;
+                quad = addUntilWrap(quads, quad + 1, addends)) {
+            undoQuad(quads, quad, addends);
+            if (!addWithCarries(quads, quad, addends)) {
+                deferredQuads.append(quad);
+            }
+        }
+        if (deferredQuads.getSize() > 0) {
+            addDeferredQuads(sign, workspace);
+        }
+        return true;
     }
 
     @Override
@@ -88,76 +113,137 @@ final class LevelTable implements CheckedState {
             disabled = keyBits > MAX_KEY_BITS;
         }
         payloads.clear();
-        levels = IntArrays.EMPTY_ARRAY;
+        levels = new int[disabled ? 0 : 1 << keyBits];
         checksum = attributeMask + keyBits;
     }
 
-    /** Stores each edge's index into {@link #levels}, or returns false if there are too many payloads. */
-    private boolean computeKeys(EdgeBatch batch, Workspace workspace) {
-        int[] rowOffsets = workspace.senderWeights.resize(batch.rowCount);
-        for (int row = 0; row < batch.rowCount && !disabled; row++) {
-            rowOffsets[row] = findPayload(payloadWordCount == 0 ? 0 : batch.words[row * payloadWordCount]) << keyBits;
-        }
-        if (disabled) {
-            return false;
-        }
-        workspace.levelBuffers.reserveEdges(batch.targetCount);
-        char[] keys = workspace.levelBuffers.keys;
-        batch.touchEdgeValues(graph, attributeMask);
-        getColumn(attributeMask).unpackRows(batch, rowOffsets, keys);
-        int shift = getColumn(attributeMask).getBitWidth();
-        char[] values = workspace.levelBuffers.values;
-        Arrays.fill(rowOffsets, 0, batch.rowCount, 0);
-        for (long bits = attributeMask & (attributeMask - 1); bits != 0; bits &= bits - 1) {
-            getColumn(bits).unpackRows(batch, rowOffsets, values);
-            addShifted(values, shift, keys, batch.targetCount);
-            shift += getColumn(bits).getBitWidth();
+    /** Stores the start of each row's payload in {@link #levels}, or returns false if there are too many payloads. */
+    private boolean findRowOffsets(EdgeBatch batch, int[] rowOffsets) {
+        int wordCount = evaluator.payloadWordCount;
+        Arrays.fill(rowOffsets, 0, batch.rowCount, -1);
+        for (int index = 0, row = 0; row < batch.rowCount; index++) {
+            if (index == payloads.size() && !addPayload(wordCount == 0 ? 0 : batch.words[row * wordCount])) {
+                return false;
+            }
+            markRows(batch, payloads.getLong(index), (index + 1) << keyBits, rowOffsets);
+            while (row < batch.rowCount && rowOffsets[row] >= 0) {
+                row++;
+            }
         }
         return true;
     }
 
-    private static void addShifted(char[] values, int shift, char[] keys, int count) {
-        int factor = 1 << shift; // Unlike a variable shift, a 16-bit multiplication is vectorized.
-        for (int position = 0; position < count; position++) {
-            keys[position] = (char) (keys[position] + values[position] * factor);
+    /** Sets the offset of each row with {@code payload}. A search per row would mispredict a branch. */
+    private void markRows(EdgeBatch batch, long payload, int offset, int[] rowOffsets) {
+        int wordCount = evaluator.payloadWordCount;
+        for (int row = 0; row < batch.rowCount; row++) {
+            long difference = wordCount == 0 ? 0 : batch.words[row * wordCount] - payload;
+            rowOffsets[row] &= offset | (int) ((difference | -difference) >> (Long.SIZE - 1));
         }
     }
 
-    private int findPayload(long payload) {
-        int index = payloads.indexOf(payload);
-        if (index >= 0) {
-            return index;
+    private boolean addPayload(long payload) {
+        disabled = payloads.size() == MAX_PAYLOAD_COUNT;
+        if (!disabled) {
+            payloads.add(payload);
+            int oldLength = levels.length;
+            levels = Arrays.copyOf(levels, oldLength + (1 << keyBits));
+            Arrays.fill(levels, oldLength, levels.length, UNKNOWN);
+            checksum += payload + ((long) UNKNOWN << keyBits);
         }
-        payloads.add(payload);
-        checksum += payload;
-        levels = Arrays.copyOf(levels, payloads.size() << keyBits);
-        disabled = payloads.size() > MAX_PAYLOAD_COUNT;
-        return payloads.size() - 1;
+        return !disabled;
     }
 
-    /** Returns whether all levels are known. */
-    private boolean lookUpLevels(char[] keys, int count, int sign, int[] output) {
-        int[] table = levels;
-        for (int position = 0; position < count; position++) {
-            output[position] = table[keys[position]];
-        }
-        int unknownBits = 0;
-        for (int position = 0; position < count; position++) {
-            unknownBits |= output[position] - 1;
-            output[position] *= sign;
-        }
-        return unknownBits >= 0;
-    }
-
-    private void recordLevels(char[] keys, int count, int sign, int[] output) {
-        for (int position = 0; position < count; position++) {
-            int level = sign * output[position];
-            // The highest level may stand for an exception, which need not recur.
-            if (levels[keys[position]] == 0 && level < PullInbox.MAX_LEVEL) {
-                levels[keys[position]] = level;
-                checksum += level;
+    /** Adds the quads from {@code start} up to the first in which a byte wraps, and returns its index. */
+    private int addUntilWrap(EdgeQuads quads, int start, int[] addends) {
+        long[] addresses = quads.addresses;
+        long countsAddress = counts.getAddress(0);
+        long mask = counts.getTargetMask();
+        int end = quads.quadCount;
+        for (int quad = start; quad < end; quad++) {
+            long targets = addresses[quad];
+            long offset = NativeMemory.INT_ARRAY_OFFSET + (long) quad * EdgeQuads.LENGTH * Integer.BYTES;
+            int usedBits = addToByte(countsAddress, mask, targets, UnsafeApi.getInt(addends, offset))
+                    | addToByte(countsAddress, mask, targets + 3, UnsafeApi.getInt(addends, offset + 4))
+                    | addToByte(countsAddress, mask, targets + 6, UnsafeApi.getInt(addends, offset + 8))
+                    | addToByte(countsAddress, mask, targets + 9, UnsafeApi.getInt(addends, offset + 12));
+            if ((usedBits & ~0xFF) != 0) {
+                return quad;
             }
         }
+        return end;
+    }
+
+    private void undoQuad(EdgeQuads quads, int quad, int[] addends) {
+        for (int lane = 0; lane < EdgeQuads.LENGTH; lane++) {
+            int addend = -addends[quad * EdgeQuads.LENGTH + lane];
+            addToByte(counts.getAddress(0), counts.getTargetMask(), quads.getTargetAddress(quad, lane), addend);
+            counts.addToChecksum(addend);
+        }
+    }
+
+    /** Adds a quad in which a byte wraps. Returns false, without a change, if it has an unknown level. */
+    private boolean addWithCarries(EdgeQuads quads, int quad, int[] addends) {
+        int first = quad * EdgeQuads.LENGTH;
+        for (int lane = 0; lane < EdgeQuads.LENGTH; lane++) {
+            if (Math.abs(addends[first + lane]) == UNKNOWN) {
+                return false;
+            }
+        }
+        for (int lane = 0; lane < EdgeQuads.LENGTH && addends[first + lane] != 0; lane++) {
+            counts.addToAll(new int[] {quads.getTarget(quad, lane)}, 1, addends[first + lane]);
+        }
+        return true;
+    }
+
+    /** Adds to the low byte of a target's count, and returns the sum before it wraps. */
+    private static int addToByte(long countsAddress, long mask, long targetAddress, int addend) {
+        long element = countsAddress + (UnsafeApi.getLong(targetAddress) & mask);
+        int sum = (UnsafeApi.getByte(element) & 0xFF) + addend;
+        UnsafeApi.putByte(element, (byte) sum);
+        return sum;
+    }
+
+    /** Evaluates the wake function for the quads with an unknown level, adds their levels and records them. */
+    private void addDeferredQuads(int sign, Workspace workspace) {
+        EdgeBatch edges = workspace.neighbors;
+        int[] keys = listDeferredEdges(edges, workspace);
+        int[] addends = workspace.positions.resize(edges.targetCount);
+        evaluator.computeLevels(edges, sign, addends);
+        counts.addToEach(edges.targets, edges.targetCount, addends);
+        for (int edge = 0; edge < edges.targetCount && evaluator.getWakeFunctionAttributes() == attributeMask; edge++) {
+            int level = sign * addends[edge];
+            // Level 0 stands for an exception, which need not recur.
+            if (levels[keys[edge]] == UNKNOWN && level > 0) {
+                levels[keys[edge]] = level;
+                checksum += level - UNKNOWN;
+            }
+        }
+    }
+
+    /** Gives {@code output} a row for each edge of the deferred quads, and returns their keys. */
+    private int[] listDeferredEdges(EdgeBatch output, Workspace workspace) {
+        EdgeBatch batch = workspace.edges;
+        EdgeQuads quads = workspace.quads;
+        IndexList deferredQuads = workspace.deferredQuads;
+        int wordCount = evaluator.payloadWordCount;
+        int[] keys = workspace.senderWeights.resize(deferredQuads.getSize() * EdgeQuads.LENGTH);
+        output.resetRows(false, deferredQuads.getSize() * EdgeQuads.LENGTH, wordCount);
+        for (int index = 0, row = -1, endQuad = 0; index < deferredQuads.getSize(); index++) {
+            int quad = deferredQuads.getValues()[index];
+            while (endQuad <= quad) {
+                endQuad += EdgeQuads.countQuads(batch.getRowLength(++row));
+            }
+            int remainingCount = batch.firstEdges[row] + batch.getRowLength(row) - quads.firstEdges[quad];
+            for (int lane = 0; lane < Math.min(remainingCount, EdgeQuads.LENGTH); lane++) {
+                int edge = output.appendEdge(batch.sources[row], quads.getTarget(quad, lane));
+                output.firstEdges[edge] = quads.firstEdges[quad] + lane;
+                output.rowStarts[edge + 1] = edge + 1;
+                System.arraycopy(batch.words, row * wordCount, output.words, edge * wordCount, wordCount);
+                keys[edge] = quads.getKey(quad, lane);
+            }
+        }
+        return keys;
     }
 
     /** Returns the attribute of the lowest bit of {@code attributeBits}. */

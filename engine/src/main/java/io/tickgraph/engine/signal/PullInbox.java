@@ -2,71 +2,25 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.TickView;
+import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ModelException;
-import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An inbox that evaluates signals only for the vertices that need them. A delivered signal merely adds its
- * <b>level</b>, an upper bound of its wake probability, to its target's count. The signals of a vertex are pulled from
+ * {@linkplain Levels level} to its target's count. The signals of a vertex are pulled from
  * its neighbors if its draw is below that sum, or if it reads them.
  */
 final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
-    /** The level of probability 1. */
-    static final int MAX_LEVEL = 256;
-
-    /** The memory that is needed only within one tick, and therefore belongs to the thread's workspace. */
-    static final class Slots {
-        /** The slot of each vertex. An element is valid only if {@link #vertices} maps it back, so it is never cleared. */
-        private int[] slotsByVertex = IntArrays.EMPTY_ARRAY;
-
-        private final IndexList vertices = new IndexList();
-        private final IndexList signalCounts = new IndexList();
-        private final IndexList wakeUnits = new IndexList();
-
-        /** With a wake scale, the smallest sum of units that wakes each slot. */
-        private final IndexList minUnits = new IndexList();
-
-        private int findSlot(int vertex) {
-            int slot = slotsByVertex[vertex];
-            return Integer.compareUnsigned(slot, vertices.getSize()) < 0 && vertices.getValues()[slot] == vertex
-                    ? slot
-                    : NO_SLOT;
-        }
-
-        private void addVertex(int vertex) {
-            slotsByVertex[vertex] = vertices.getSize();
-            vertices.append(vertex);
-        }
-
-        /** Gives a slot to each distinct element of {@link #vertices}, and removes the duplicates. */
-        private void assignSlots(int vertexCount) {
-            slotsByVertex = IntArrays.grow(slotsByVertex, vertexCount, 0);
-            int[] values = vertices.getValues();
-            for (int index = 0; index < vertices.getSize(); index++) {
-                slotsByVertex[values[index]] = ~index;
-            }
-            int size = 0;
-            for (int index = 0; index < vertices.getSize(); index++) {
-                int vertex = values[index];
-                if (slotsByVertex[vertex] == ~index) {
-                    slotsByVertex[vertex] = size;
-                    values[size++] = vertex;
-                }
-            }
-            vertices.resize(size);
-        }
-    }
-
     private final EdgeEvaluator evaluator;
     private final LevelTable levelTable;
     private final IncomingEdges incomingEdges;
+    private final RemoteSignals remoteSignals;
+    private final UniformSignals uniformSignals;
     private final Broadcasts localBroadcasts;
     private final Broadcasts repeatingGroups;
     private final Broadcasts onceGroups;
@@ -78,11 +32,14 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
     /** The failure of one signal of each slot that has any. */
     private final Int2ObjectOpenHashMap<ModelException> failures = new Int2ObjectOpenHashMap<>();
 
-    /** The sum of the prefetched slots. Storing it keeps the compiler from removing the loads. */
-    int prefetchChecksum;
+    /** The level of every signal if the current tick has {@link UniformSignals}; otherwise 0. */
+    private int uniformLevel;
 
-    private Slots slots = new Slots();
+    private PullSlots slots = new PullSlots();
     private IndexSet activeVertices = new IndexSet(0);
+
+    /** Whether {@link PullSlots#remoteEntries} has the entries of all {@link #activeVertices}. */
+    private boolean hasActiveEntries;
 
     /** Creates an inbox of the given broadcasts, which must not change while model code runs. */
     PullInbox(
@@ -92,18 +49,15 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
             Broadcasts repeatingGroups,
             NativeArena arena,
             CheckedParts parts) {
-        super(plan, RandomWake.UNIT_COUNT / MAX_LEVEL, incomingEdges.getTopology(), arena, parts);
+        super(plan, Levels.UNITS_PER_LEVEL, incomingEdges.getTopology(), arena, parts);
         this.incomingEdges = incomingEdges;
         this.localBroadcasts = localBroadcasts;
         this.repeatingGroups = repeatingGroups;
         onceGroups = Broadcasts.createForGroups(type, graph, arena, parts);
-        levelTable = parts.addPart(new LevelTable(graph, type.getPayloadWordCount()));
+        remoteSignals = parts.addPart(new RemoteSignals(graph.getGroupCount(), arena, parts));
         evaluator = new EdgeEvaluator(plan, graph);
-    }
-
-    /** Returns a level of at least 1. An invalid probability gets the highest, so that its signal is evaluated. */
-    static int convertToLevel(double probability) {
-        return probability >= 0 && probability < 1 ? (int) (probability * MAX_LEVEL) + 1 : MAX_LEVEL;
+        uniformSignals = new UniformSignals(evaluator, parts);
+        levelTable = parts.addPart(new LevelTable(evaluator, counts));
     }
 
     void setScaleFilter(ScaleFilter filter) {
@@ -112,6 +66,9 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
 
     @Override
     int countSignals(int vertex) {
+        if (uniformLevel != 0) {
+            return (int) (counts.getCount(vertex) / uniformLevel);
+        }
         int slot = slots.findSlot(vertex);
         if (slot == NO_SLOT) {
             if (counts.getCount(vertex) == 0) {
@@ -120,12 +77,25 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
             slot = pullActiveVertices(vertex);
         }
         checkFailure(slot);
-        return slots.signalCounts.getValues()[slot];
+        return slots.countSignals(slot);
     }
 
     @Override
     int getSlot(int vertex) {
-        return slots.slotsByVertex[vertex];
+        int slot = slots.findSlot(vertex);
+        if (slot == NO_SLOT) {
+            slot = pullActiveVertices(vertex); // Uniform signals are counted without a slot.
+            checkFailure(slot);
+        }
+        return slot;
+    }
+
+    @Override
+    boolean listSlotMessages(int slot, int[] output, int start, int end) {
+        if (slots.countSignals(slot) != end - start) {
+            throw new CorruptStateException(graph.getShardIndex(), "signals " + type.name());
+        }
+        return slots.mergeRuns(slot, messages, output, start);
     }
 
     @Override
@@ -139,12 +109,43 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
     }
 
     @Override
+    void deliverRows(int sign, Workspace workspace) {
+        EdgeBatch batch = workspace.edges;
+        if (sign > 0) {
+            uniformSignals.recordPayloads(batch);
+        }
+        if (batch.remote && sign < 0) {
+            remoteSignals.markRemoved(batch.sources, batch.rowCount);
+        } else if (!batch.remote && counts.isDense() && levelTable.addRows(sign, workspace)) {
+            signalCount.add((long) sign * batch.targetCount); // Local signals precede the wake draws.
+        } else {
+            super.deliverRows(sign, workspace);
+        }
+    }
+
+    @Override
     void applyEdges(int sign, Workspace workspace) {
         EdgeBatch batch = workspace.edges;
         int[] levels = workspace.positions.resize(batch.targetCount);
-        levelTable.computeLevels(batch, sign, levels, evaluator, workspace);
+        evaluator.computeLevels(batch, sign, levels);
         counts.addToEach(batch.targets, batch.targetCount, levels);
         repeatDraws(batch.targets, batch.targetCount, sign);
+        if (batch.remote) {
+            remoteSignals.addEdges(batch, levels);
+        }
+    }
+
+    @Override
+    long finishDelivery(Workspace workspace) {
+        signalCount.add(-remoteSignals.applyRemovals(counts, workspace));
+        return super.finishDelivery(workspace);
+    }
+
+    @Override
+    void clearSignals(Workspace workspace) {
+        remoteSignals.clearEntries();
+        uniformSignals.clearPayloads();
+        super.clearSignals(workspace);
     }
 
     @Override
@@ -160,36 +161,30 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         slots = workspace.getTypeBuffers(type).slots();
         WakeFilter filter = Objects.requireNonNull(wakeFilter);
         filter.findVertices(tick, signalCount.get(), slots.vertices);
+        slots.sortVertices(graph.getVertexCount());
         RandomWake wake = Objects.requireNonNull(type.randomWake());
         if (scaleFilter != null) {
             scaleFilter.retainVertices(
                     wake,
                     tick,
                     slots.vertices,
-                    vertex -> counts.getCount(vertex) * (RandomWake.UNIT_COUNT / MAX_LEVEL),
+                    vertex -> counts.getCount(vertex) * Levels.UNITS_PER_LEVEL,
                     slots.minUnits);
         }
-        slots.assignSlots(graph.getVertexCount());
-        pullSignals(0, workspace);
-        long tickKey = filter.computeTickKey(tick);
-        int[] vertices = slots.vertices.getValues();
-        for (int slot = 0; slot < slots.vertices.getSize(); slot++) {
-            int units = slots.wakeUnits.getValues()[slot];
-            if ((scaleFilter == null || units >= slots.minUnits.getValues()[slot])
-                    && filter.drawUnits(tickKey, vertices[slot]) < units) {
-                checkFailure(slot);
-                active.add(vertices[slot]);
-            }
+        hasActiveEntries = false;
+        double uniformProbability = uniformSignals.findProbability();
+        uniformLevel = Double.isNaN(uniformProbability) ? 0 : Levels.convertToLevel(uniformProbability);
+        if (uniformLevel == 0) {
+            slots.assignSlots(0);
+            remoteSignals.selectEntries(slots.getVertexSet(), workspace.positions, slots.remoteEntries);
+            pullSignals(0, workspace);
+        } else {
+            sumUniformUnits(RandomWake.convertToUnits(uniformProbability));
         }
-    }
-
-    @Override
-    void prefetchVertices(int[] vertices, int start, int end) {
-        int sum = 0;
-        for (int index = start; index < end; index++) {
-            sum += slots.slotsByVertex[vertices[index]];
+        wakeSlots(filter, tick, active);
+        if (uniformLevel != 0) {
+            slots.vertices.resize(0);
         }
-        prefetchChecksum = sum;
     }
 
     @Override
@@ -199,16 +194,15 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
 
     @Override
     public void acceptSignals(EdgeBatch signals, long[] wakeUnits) {
-        int[] signalCounts = slots.signalCounts.getValues();
         int[] unitSums = slots.wakeUnits.getValues();
         for (int position = 0; position < signals.targetCount; position++) {
-            int slot = signals.targets[position];
-            signalCounts[slot]++;
-            addUnits(unitSums, slot, (int) wakeUnits[signals.targetRows[position]]);
+            addUnits(unitSums, signals.targets[position], (int) wakeUnits[signals.targetRows[position]]);
         }
-        words.combineBatch(signals, signals.words, 1);
-        if (!type.combined()) {
-            lists.appendBatch(signals);
+        slots.extendRuns(signals, messages.getMessageCount());
+        if (type.combined()) {
+            words.combineBatch(signals, signals.words, 1);
+        } else {
+            appendMessages(signals);
         }
     }
 
@@ -228,8 +222,38 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         }
     }
 
+    private void sumUniformUnits(int signalUnits) {
+        int[] vertices = slots.vertices.getValues();
+        int[] unitSums = slots.wakeUnits.resize(slots.vertices.getSize());
+        for (int slot = 0; slot < slots.vertices.getSize(); slot++) {
+            unitSums[slot] = (int) Math.min(RandomWake.UNIT_COUNT, (long) signalUnits * countSignals(vertices[slot]));
+        }
+    }
+
+    /** Adds the vertices whose draw is below their exact sum of units to {@code active}. */
+    private void wakeSlots(WakeFilter filter, int tick, IndexSet active) {
+        long tickKey = filter.computeTickKey(tick);
+        int[] vertices = slots.vertices.getValues();
+        for (int slot = 0; slot < slots.vertices.getSize(); slot++) {
+            int units = slots.wakeUnits.getValues()[slot];
+            if ((scaleFilter == null || units >= slots.minUnits.getValues()[slot])
+                    && filter.drawUnits(tickKey, vertices[slot]) < units) {
+                checkFailure(slot);
+                active.add(vertices[slot]);
+            }
+        }
+    }
+
     private static void addUnits(int[] unitSums, int slot, int units) {
         unitSums[slot] = Math.min(RandomWake.UNIT_COUNT, unitSums[slot] + units);
+    }
+
+    private void appendMessages(EdgeBatch signals) {
+        int firstMessage = messages.appendMessages(signals.targetCount);
+        for (int position = 0; position < signals.targetCount; position++) {
+            int row = signals.targetRows[position];
+            messages.setMessage(firstMessage + position, signals.getSourceId(graph, row), signals.words, row);
+        }
     }
 
     private void checkFailure(int slot) {
@@ -244,7 +268,7 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
      */
     private int pullActiveVertices(int reader) {
         int firstSlot = slots.vertices.getSize();
-        slots.addVertex(reader);
+        slots.vertices.append(reader);
         for (int word = reader >>> IndexSet.WORD_SHIFT;
                 word < activeVertices.getWordCount()
                         && slots.vertices.getSize() + Long.SIZE <= firstSlot + EdgeBatch.TARGET_ROW_COUNT;
@@ -253,41 +277,65 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
                     & (type.wakingOnly() ? ~flags.getNonWaking().getWord(word) : -1);
             for (; bits != 0; bits &= bits - 1) {
                 int vertex = (word << IndexSet.WORD_SHIFT) + Long.numberOfTrailingZeros(bits);
-                if (counts.getCount(vertex) > 0 && slots.findSlot(vertex) == NO_SLOT) {
-                    slots.addVertex(vertex);
+                if (vertex > reader && counts.getCount(vertex) > 0 && slots.findSlot(vertex) == NO_SLOT) {
+                    slots.vertices.append(vertex);
                 }
             }
         }
-        pullSignals(firstSlot, Workspace.getCurrent());
+        Workspace workspace = Workspace.getCurrent();
+        if (!hasActiveEntries) {
+            hasActiveEntries = true;
+            remoteSignals.selectEntries(activeVertices, workspace.positions, slots.remoteEntries);
+        }
+        slots.assignSlots(firstSlot);
+        pullSignals(firstSlot, workspace);
         return firstSlot;
     }
 
-    /** Evaluates the signals of all slots from {@code firstSlot}. */
+    /** Evaluates the signals of the ascending {@link PullSlots#vertices} from index {@code firstSlot}. */
     private void pullSignals(int firstSlot, Workspace workspace) {
         int slotCount = slots.vertices.getSize();
-        int[] signalCounts = slots.signalCounts.resize(slotCount);
-        Arrays.fill(signalCounts, firstSlot, slotCount, 0);
-        Arrays.fill(slots.wakeUnits.resize(slotCount), firstSlot, slotCount, 0);
+        if (firstSlot == slotCount) {
+            return;
+        }
         words.clearRange(firstSlot, slotCount);
-        for (int start = firstSlot; start < slotCount; start += EdgeBatch.TARGET_ROW_COUNT) {
-            pullBlock(localBroadcasts, start, workspace);
-            pullBlock(repeatingGroups, start, workspace);
-            if (hasOnceGroups) {
-                pullBlock(onceGroups, start, workspace);
-            }
-            if (!type.combined()) {
-                for (int slot = start; slot < Math.min(slotCount, start + EdgeBatch.TARGET_ROW_COUNT); slot++) {
-                    lists.reserveSlot(slot, signalCounts[slot]);
-                }
-                lists.groupSignals(null);
-            }
+        for (int start = firstSlot;
+                start < slotCount && !localBroadcasts.sources().isEmpty();
+                start += EdgeBatch.TARGET_ROW_COUNT) {
+            int[] edgeSlots = incomingEdges.findLocalSignals(localBroadcasts, slots.vertices, start, workspace);
+            evaluator.evaluateBatch(workspace.edges, edgeSlots, null, this, workspace);
+        }
+        int[] vertices = slots.vertices.getValues();
+        for (int start = firstSlot; start < slotCount; start += EdgeBatch.TARGET_GROUP_COUNT) {
+            int last = Math.min(slotCount, start + EdgeBatch.TARGET_GROUP_COUNT) - 1;
+            pullRemoteSignals(vertices[start], vertices[last], firstSlot, workspace);
         }
     }
 
-    private void pullBlock(Broadcasts broadcasts, int firstSlot, Workspace workspace) {
-        if (!broadcasts.sources().isEmpty()) {
-            int[] edgeSlots = incomingEdges.findSignals(broadcasts, slots.vertices, firstSlot, workspace);
-            evaluator.evaluateBatch(workspace.edges, edgeSlots, null, this, workspace);
+    /** Evaluates the signals on cut edges to the vertices {@code first..last} that have a slot from {@code firstSlot}. */
+    private void pullRemoteSignals(int first, int last, int firstSlot, Workspace workspace) {
+        long[] entries = slots.remoteEntries.elements();
+        int start = RemoteSignals.countEntries(slots.remoteEntries, first - 1);
+        int end = RemoteSignals.countEntries(slots.remoteEntries, last);
+        long[] selected = workspace.reserveLongs(end - start);
+        int[] edgeSlots = workspace.sources.resize(end - start);
+        int count = 0;
+        for (int index = start; index < end; index++) {
+            selected[count] = entries[index];
+            edgeSlots[count] = slots.findSlot(RemoteSignals.getTarget(entries[index]));
+            count += edgeSlots[count] >= firstSlot ? 1 : 0;
         }
+        if (count == 0) {
+            return;
+        }
+        EdgeBatch signals = workspace.edges;
+        incomingEdges.findRemoteSignals(selected, count, evaluator.payloadWordCount, signals);
+        signals.loadPayloads(repeatingGroups.payloads());
+        for (int row = 0; hasOnceGroups && row < signals.rowCount; row++) {
+            if (onceGroups.sources().contains(signals.sources[row])) {
+                PayloadFormat.loadPayloads(onceGroups.payloads(), signals.sources, row, row + 1, signals.words);
+            }
+        }
+        evaluator.evaluateBatch(signals, edgeSlots, null, this, workspace);
     }
 }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** An inbox in which a signal is stored or combined when it is delivered. A vertex is its own slot. */
 final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
     private final @Nullable EdgeEvaluator evaluator;
+    private final SignalLists lists;
 
     /** Whether an edge function gives each signal a wake probability. */
     private final boolean sumsUnits;
@@ -29,6 +30,7 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
     PushInbox(SignalProgram.Plan plan, ShardTopology topology, NativeArena arena, CheckedParts parts) {
         super(plan, computeUnitsPerSignal(plan.type()), topology, arena, parts);
         evaluator = plan.edgeLoop() == null ? null : new EdgeEvaluator(plan, graph);
+        lists = new SignalLists(graph, type, messages, arena);
         sumsUnits = type.randomWake() != null && evaluator != null;
         List<Combiner> unitCombiners =
                 sumsUnits ? List.of(Combiner.ofBounded(Reduction.SUM, RandomWake.UNIT_COUNT)) : List.of();
@@ -49,6 +51,18 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
     @Override
     int getSlot(int vertex) {
         return vertex;
+    }
+
+    @Override
+    boolean listSlotMessages(int slot, int[] output, int start, int end) {
+        lists.listMessages(slot, output, start, end);
+        return end - start == 1;
+    }
+
+    @Override
+    void finishTick() {
+        super.finishTick();
+        lists.clear();
     }
 
     @Override

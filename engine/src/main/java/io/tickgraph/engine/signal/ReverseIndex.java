@@ -5,10 +5,9 @@ import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.graph.GraphShard;
 import java.util.Objects;
 
-/** The sources of each vertex's local or incoming cut edges, one element per edge. It is built at its first use. */
+/** The sources of each vertex's incoming local edges, one element per edge. It is built at its first use. */
 final class ReverseIndex {
     private final GraphShard graph;
-    private final boolean remote;
     private final int edgeCount;
 
     /** Each vertex's first position in {@link #sources}, followed by the edge count. */
@@ -16,16 +15,13 @@ final class ReverseIndex {
 
     private final ParityArray sources;
 
-    /** Creates an index of incoming groups if {@code remote}, otherwise of vertices. */
-    ReverseIndex(GraphShard graph, boolean remote, ShardState state, NativeArena arena) {
+    ReverseIndex(GraphShard graph, ShardState state, NativeArena arena) {
         this.graph = graph;
-        this.remote = remote;
-        edgeCount = remote ? graph.getIncomingEdgeCount() : graph.getLocalEdgeCount();
+        edgeCount = graph.getLocalEdgeCount();
         starts = new ParityArray(graph.getVertexCount() + 1, arena);
         sources = new ParityArray(edgeCount, arena);
-        String name = remote ? "reverse index of cut edges" : "reverse index of local edges";
-        state.addCheckedState(name + ", starts", starts);
-        state.addCheckedState(name + ", sources", sources);
+        state.addCheckedState("reverse index, starts", starts);
+        state.addCheckedState("reverse index, sources", sources);
     }
 
     /** Fills the row of each vertex of {@code batch} with the sources of its edges. */
@@ -51,27 +47,6 @@ final class ReverseIndex {
         }
     }
 
-    /** Sets the first edge of each row of {@code batch}, which has all edges from its source to one target. */
-    void findFirstEdges(EdgeBatch batch) {
-        int[] firstEdges = batch.firstEdges;
-        for (int row = 0; row < batch.rowCount; row++) {
-            firstEdges[row] = getEdgeStart(batch.sources[row]);
-        }
-        for (int row = 0; row < batch.rowCount; row++) {
-            int source = batch.sources[row];
-            int low = firstEdges[row];
-            for (int high = getEdgeStart(source + 1) - 1; low < high; ) {
-                int middle = (low + high) >>> 1;
-                if (getTarget(source, middle) < batch.targets[batch.rowStarts[row]]) {
-                    low = middle + 1;
-                } else {
-                    high = middle;
-                }
-            }
-            firstEdges[row] = low;
-        }
-    }
-
     /** Sorts the edges by target with a counting sort, which keeps parallel edges adjacent. */
     private void buildIndex(EdgeBatch batch) {
         starts.allocateElements();
@@ -85,9 +60,8 @@ final class ReverseIndex {
             start += count;
         }
         starts.set(positions.length, Objects.checkIndex(start, edgeCount + 1));
-        int sourceCount = remote ? graph.getGroupCount() : graph.getVertexCount();
-        for (int first = 0; first < sourceCount; first += batch.rowCount) {
-            batch.selectRange(remote, first, sourceCount);
+        for (int first = 0; first < positions.length; first += batch.rowCount) {
+            batch.selectRange(false, first, positions.length);
             batch.loadEdges(graph);
             insertEdges(batch.targets, batch.findTargetRows(), batch.targetCount, first, positions);
         }
@@ -96,10 +70,7 @@ final class ReverseIndex {
     /** Returns the number of edges into each vertex. */
     private int[] countEdges(EdgeBatch batch) {
         int[] counts = new int[graph.getVertexCount()];
-        for (int edge = 0; remote && edge < edgeCount; edge++) {
-            counts[graph.getIncomingTarget(graph.getLocalEdgeCount() + edge)]++;
-        }
-        for (int first = 0; !remote && first < counts.length; first += batch.rowCount) {
+        for (int first = 0; first < counts.length; first += batch.rowCount) {
             batch.selectRange(false, first, counts.length);
             batch.loadEdges(graph);
             for (int position = 0; position < batch.targetCount; position++) {
@@ -117,15 +88,5 @@ final class ReverseIndex {
         for (int index = 0; index < count; index++) {
             sources.set(Objects.checkIndex(targets[index], edgeCount), firstSource + rows[index]);
         }
-    }
-
-    private int getEdgeStart(int source) {
-        return remote ? graph.getIncomingEdgeStart(source) : graph.getLocalEdgeStart(source);
-    }
-
-    private int getTarget(int source, int edge) {
-        return remote
-                ? graph.getIncomingTarget(edge)
-                : graph.getLocalTarget(graph.getRowOffset(source), edge - graph.getLocalEdgeStart(source));
     }
 }

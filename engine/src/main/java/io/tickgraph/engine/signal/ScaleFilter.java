@@ -8,7 +8,7 @@ import java.util.function.IntToLongFunction;
 @FunctionalInterface
 public interface ScaleFilter {
     /**
-     * Retains the distinct {@code vertices} that pass the scale with their {@code units}, in ascending order, and stores
+     * Retains those of the strictly ascending {@code vertices} that pass the scale with their {@code units}, and stores
      * {@link RandomWake#computeMinUnits} of each in {@code minUnits}.
      */
     void retainVertices(RandomWake wake, int tick, IndexList vertices, IntToLongFunction units, IndexList minUnits);

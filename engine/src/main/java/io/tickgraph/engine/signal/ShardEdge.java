@@ -2,6 +2,7 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.api.Edge;
 import io.tickgraph.api.EdgeAttribute;
+import io.tickgraph.graph.Column;
 import io.tickgraph.graph.GraphShard;
 
 /** The attribute access that all edge cursors share. */
@@ -31,8 +32,9 @@ abstract class ShardEdge implements Edge {
         return AttributeValues.convertToDouble(attribute, getRawValue(attribute));
     }
 
-    private long getRawValue(EdgeAttribute attribute) {
+    long getRawValue(EdgeAttribute attribute) {
+        Column column = graph.getEdgeAttribute(attribute.index());
         readAttributes |= 1L << Math.min(attribute.index(), Long.SIZE - 1);
-        return graph.getEdgeAttribute(attribute.index()).getLong(getEdge());
+        return column.getLong(getEdge());
     }
 }

@@ -143,7 +143,7 @@ final class SignalChannel {
             Broadcasts groups = repeats.getBroadcasts();
             inbox.deliverSenders(true, groups.sources(), groups.payloads(), workspace);
         }
-        return inbox.signalCount.get();
+        return inbox.finishDelivery(workspace);
     }
 
     /** Applies the wake flags that model code has set before the delivery, which must therefore start again. */

@@ -95,6 +95,16 @@ final class SignalCounts implements CheckedState {
         return isDense() ? null : targets;
     }
 
+    /** Returns the mask that extracts a 24-bit target from a word, and bounds it for {@link #getAddress}. */
+    int getTargetMask() {
+        return targetMask;
+    }
+
+    /** Must follow direct writes to the low bytes of dense counts, whose sum has changed by {@code difference}. */
+    void addToChecksum(long difference) {
+        checksum += difference;
+    }
+
     IndexSet getCarriers() {
         return carriers;
     }

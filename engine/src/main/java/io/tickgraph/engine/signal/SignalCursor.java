@@ -2,30 +2,45 @@ package io.tickgraph.engine.signal;
 
 import io.tickgraph.api.Aggregate;
 import io.tickgraph.api.Combiner;
+import io.tickgraph.api.EdgeAttribute;
 import io.tickgraph.api.EdgeSignal;
 import io.tickgraph.api.Hashing;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.TickView;
 import io.tickgraph.api.Trigger;
+import io.tickgraph.engine.memory.NativeMemory;
+import io.tickgraph.graph.Column;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A block of selected edges of a batch, and the argument of a model's edge function for one of them. Moving to an edge
- * only sets an index, so the function pays for nothing that it does not read.
+ * A block of selected edges of a batch, and the argument of a model's edge function for one of them. What the function
+ * has read before is loaded for the whole block.
  */
 final class SignalCursor extends ShardEdge implements EdgeSignal {
     static final int MAX_EDGE_COUNT = 512;
 
+    /** The attributes from this index are read one value at a time. */
+    private static final int MAX_LOADED_ATTRIBUTE_COUNT = 16;
+
     /** Per-edge values of the current block. They belong to the thread's workspace. */
-    record Buffers(int[] positions, long[] draws, long[] wakeUnits, byte[] acceptFlags, EdgeBatch output) {
+    record Buffers(
+            int[] positions,
+            long[] draws,
+            long[] wakeUnits,
+            byte[] acceptFlags,
+            int[] edges,
+            long[] attributeValues,
+            EdgeBatch output) {
         Buffers() {
             this(
                     new int[MAX_EDGE_COUNT],
                     new long[MAX_EDGE_COUNT],
                     new long[MAX_EDGE_COUNT],
                     new byte[MAX_EDGE_COUNT],
+                    new int[MAX_EDGE_COUNT],
+                    new long[MAX_LOADED_ATTRIBUTE_COUNT * MAX_EDGE_COUNT],
                     new EdgeBatch());
         }
     }
@@ -36,6 +51,8 @@ final class SignalCursor extends ShardEdge implements EdgeSignal {
     private final int[] positions;
     private final long[] draws;
     private final long[] wakeUnits;
+    private final int[] edges;
+    private final long[] attributeValues;
     private final long[] inputWords;
     private final long[] outputWords;
     private final Combiner[] bounds;
@@ -45,7 +62,13 @@ final class SignalCursor extends ShardEdge implements EdgeSignal {
     /** The stream whose draws {@link #prepareDraws} has stored. */
     private @Nullable RandomStream preparedStream;
 
+    /** A bit for each attribute that {@link #loadAttributes} has stored. */
+    private long loadedAttributes;
+
     private int index;
+
+    /** Most functions read this word, many of them repeatedly. */
+    private long firstPayloadWord;
 
     SignalCursor(EdgeEvaluator evaluator, EdgeBatch input, Buffers buffers) {
         super(evaluator.graph);
@@ -55,6 +78,8 @@ final class SignalCursor extends ShardEdge implements EdgeSignal {
         positions = buffers.positions;
         draws = buffers.draws;
         wakeUnits = buffers.wakeUnits;
+        edges = buffers.edges;
+        attributeValues = buffers.attributeValues;
         inputWords = input.words;
         outputWords = buffers.output.words;
         bounds = evaluator.bounds;
@@ -64,6 +89,9 @@ final class SignalCursor extends ShardEdge implements EdgeSignal {
 
     void moveTo(int edgeIndex) {
         index = edgeIndex;
+        if (payloadWordCount > 0) {
+            firstPayloadWord = loadPayload(0);
+        }
     }
 
     /**
@@ -94,10 +122,35 @@ final class SignalCursor extends ShardEdge implements EdgeSignal {
         }
     }
 
+    /** Gathers the attributes in {@code attributeMask} for the {@code count} edges of the block, so that their misses overlap. */
+    void loadAttributes(long attributeMask, int count) {
+        loadedAttributes = attributeMask & ((1L << MAX_LOADED_ATTRIBUTE_COUNT) - 1);
+        for (int edge = 0; loadedAttributes != 0 && edge < count; edge++) {
+            edges[edge] = findEdge(positions[edge]);
+        }
+        for (long bits = loadedAttributes; bits != 0; bits &= bits - 1) {
+            Column column = graph.getEdgeAttribute(Long.numberOfTrailingZeros(bits));
+            int offset = Long.numberOfTrailingZeros(bits) * MAX_EDGE_COUNT;
+            for (int edge = 0; edge < count; edge++) {
+                attributeValues[offset + edge] = column.getLong(edges[edge]);
+            }
+        }
+    }
+
+    @Override
+    long getRawValue(EdgeAttribute attribute) {
+        return attribute.index() < MAX_LOADED_ATTRIBUTE_COUNT && (loadedAttributes & (1L << attribute.index())) != 0
+                ? NativeMemory.getElement(attributeValues, (long) attribute.index() * MAX_EDGE_COUNT + index)
+                : readAfterMiss(attribute);
+    }
+
+    private long readAfterMiss(EdgeAttribute attribute) {
+        return super.getRawValue(attribute);
+    }
+
     @Override
     int getEdge() {
-        int position = positions[index];
-        return input.firstEdges[rows[position]] + position - input.rowStarts[rows[position]];
+        return findEdge(positions[index]);
     }
 
     @Override
@@ -118,7 +171,7 @@ final class SignalCursor extends ShardEdge implements EdgeSignal {
 
     @Override
     public long getPayload(int wordIndex) {
-        return inputWords[rows[positions[index]] * payloadWordCount + Objects.checkIndex(wordIndex, payloadWordCount)];
+        return Objects.checkIndex(wordIndex, payloadWordCount) == 0 ? firstPayloadWord : loadPayload(wordIndex);
     }
 
     @Override
@@ -145,6 +198,14 @@ final class SignalCursor extends ShardEdge implements EdgeSignal {
     @Override
     public long getAggregate(Aggregate aggregate) {
         return view.getAggregate(aggregate);
+    }
+
+    private long loadPayload(int wordIndex) {
+        return inputWords[rows[positions[index]] * payloadWordCount + wordIndex];
+    }
+
+    private int findEdge(int position) {
+        return input.firstEdges[rows[position]] + position - input.rowStarts[rows[position]];
     }
 
     private long drawUnprepared(RandomStream stream) {

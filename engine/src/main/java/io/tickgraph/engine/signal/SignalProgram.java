@@ -52,7 +52,7 @@ public final class SignalProgram {
                     + cutDegree * (type.payloadBytes() + 0.5);
         }
         if (plans.stream().anyMatch(plan -> plan.strategy() == DeliveryStrategy.PULL)) {
-            sizeBytes += Integer.BYTES * (directed ? 2 + meanDegree : 1 + cutDegree);
+            sizeBytes += Long.BYTES * cutDegree + (directed ? Integer.BYTES * (1 + meanDegree - cutDegree) : 0);
         }
         return sizeBytes + Integer.BYTES;
     }

@@ -5,7 +5,7 @@ import io.tickgraph.api.EdgeAttribute;
 import io.tickgraph.api.RandomStream;
 
 /** An argument that shows whether a wake function depends on its edge. Every method aborts the function. */
-final class UnknownEdge implements Edge {
+class UnknownEdge implements Edge {
     private boolean read;
 
     boolean wasRead() {
@@ -39,6 +39,6 @@ final class UnknownEdge implements Edge {
 
     private IllegalStateException recordRead() {
         read = true;
-        return new IllegalStateException("The wake function must be called for each edge");
+        return new IllegalStateException("The function must be called for each edge");
     }
 }

@@ -5,6 +5,7 @@ import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeBuffer;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,7 +17,8 @@ final class Workspace {
     record TypeBuffers(
             BroadcastSender.Buffers sender,
             SignalLists.Buffers lists,
-            PullInbox.Slots slots,
+            SignalMessages.Buffers messages,
+            PullSlots slots,
             RemoteRepeats.Buffers repeats,
             CallList flagChanges) {}
 
@@ -34,12 +36,14 @@ final class Workspace {
     final EdgeBatch neighbors = new EdgeBatch();
     final SignalCursor.Buffers cursorBuffers = new SignalCursor.Buffers();
     final long[] gatheredWords = new long[CombinedWords.GATHER_BLOCK_LENGTH];
-    final LevelTable.Buffers levelBuffers = new LevelTable.Buffers();
+    final IndexList deferredQuads = new IndexList();
+    final EdgeQuads quads = new EdgeQuads();
     final WakeDraws wakeDraws = new WakeDraws();
     final ByteWriter outbox = new ByteWriter();
 
     private final List<TypeBuffers> typeBuffers = new ArrayList<>();
     private final NativeBuffer operands = new NativeBuffer(arena);
+    private long[] longs = LongArrays.EMPTY_ARRAY;
 
     private Workspace() {}
 
@@ -52,12 +56,19 @@ final class Workspace {
         return operands.reserveBytes((long) count * Long.BYTES);
     }
 
+    /** Returns an array of at least {@code count} undefined elements. */
+    long[] reserveLongs(int count) {
+        longs = LongArrays.grow(longs, count, 0);
+        return longs;
+    }
+
     TypeBuffers getTypeBuffers(SignalType type) {
         while (typeBuffers.size() <= type.index()) {
             typeBuffers.add(new TypeBuffers(
                     new BroadcastSender.Buffers(),
                     new SignalLists.Buffers(arena),
-                    new PullInbox.Slots(),
+                    new SignalMessages.Buffers(arena),
+                    new PullSlots(),
                     new RemoteRepeats.Buffers(),
                     new CallList()));
         }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Computes the {@link Exposure} that crosses one edge.
  *
  * @param sharesLayers whether the restrictions of a fork's parent number the layers as the fork does
+ * @param alwaysReadsLayer false if layers differ only while a restriction is active
  */
 record ExposureFunction(
         int[][] contactClasses,
@@ -15,6 +16,7 @@ record ExposureFunction(
         ContactStrength strength,
         BySendingTick<Restrictions> restrictions,
         boolean sharesLayers,
+        boolean alwaysReadsLayer,
         @Nullable InheritedInfectivity inheritedInfectivity)
         implements EdgeFunction {
     static ExposureFunction parseFunction(
@@ -32,21 +34,24 @@ record ExposureFunction(
                 strength,
                 restrictions,
                 restrictions.inherited().layers().equals(layers),
+                table.dependsOnLayer() || strength.dependsOnLayer(),
                 InheritedInfectivity.parseChange(configuration));
     }
 
     @Override
     public boolean apply(EdgeSignal signal) {
-        int layer = layers.getIndex(signal);
+        Restrictions rules = restrictions.getRules(signal.getTick());
+        // An engine may count the signals without evaluating them if the function does not read its edge.
+        boolean readsLayer = alwaysReadsLayer || !rules.isIdle(signal.getTick(), signal);
+        int layer = readsLayer ? layers.getIndex(signal) : 0;
         int[] classes = contactClasses[Exposure.getIndex(signal.getPayload(0))];
         // The array is empty for a signal from a forked run's parent if the fork made its state non-contagious.
         if (layer >= classes.length || classes[layer] == TransmissionTable.NO_CLASS) {
             return false;
         }
-        Restrictions rules = restrictions.getRules(signal.getTick());
         return rules.restrictSignal(
                 signal,
-                sharesLayers ? layer : rules.layers().getIndex(signal),
+                sharesLayers || !readsLayer ? layer : rules.layers().getIndex(signal),
                 computeInfectivity(signal, rules) * strength.computeStrength(signal, layer),
                 classes[layer],
                 false);

@@ -52,10 +52,14 @@ record HazardBound(
                 .toArray(double[][]::new);
         return new HazardBound(
                 bounds,
-                function.layers(),
+                Stream.of(bounds).anyMatch(HazardBound::dependsOnLayer) ? function.layers() : Layers.SINGLE,
                 function.strength().weight(),
                 current.format().isExtended() || inherited.format().isExtended(),
                 function.inheritedInfectivity());
+    }
+
+    private static boolean dependsOnLayer(double[] stateBounds) {
+        return IntStream.range(0, stateBounds.length).anyMatch(index -> stateBounds[index] != stateBounds[index % 2]);
     }
 
     /** Returns the largest product of restrictions, by layer and the sender's isolation bit. */

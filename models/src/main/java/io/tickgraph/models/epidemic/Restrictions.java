@@ -1,6 +1,7 @@
 package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.EdgeSignal;
+import io.tickgraph.api.TickView;
 import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.VertexBlock;
 import java.util.ArrayList;
@@ -120,6 +121,16 @@ record Restrictions(
         return all.length > 0 || format.isExtended() || schedules != null;
     }
 
+    /** Returns whether the signals that are sent in {@code tick} pass unchanged, whatever their layer. */
+    boolean isIdle(int tick, TickView triggers) {
+        for (Restriction restriction : scheduled.getValue(tick)) {
+            if (restriction.activity().isTriggered(triggers)) {
+                return false;
+            }
+        }
+        return schedules == null && !format.isExtended();
+    }
+
     /** Returns the restrictions in {@code candidateMask} of which each row is a member in {@code tick}. */
     long[] computeMemberships(VertexBlock block, int tick, int candidateMask) {
         long[] masks = usesIsolation && (candidateMask & ISOLATION_BIT) != 0
@@ -156,12 +167,12 @@ record Restrictions(
                         * schedules.getFactors(signal.getTick(), isTracing).byLayer()[layer];
         int pendingMask = 0;
         for (Restriction restriction : scheduled.getValue(signal.getTick())) {
-            if (restriction.layers()[layer]
-                    && (restriction.membershipBit() & ignoredMask) == 0
+            if ((restriction.membershipBit() & ignoredMask) == 0
                     && restriction.activity().isTriggered(signal)) {
-                int pendingBit = restriction.membershipBit() & ~senderMask;
+                // A branch on the layer or the mask could not be predicted.
+                int pendingBit = restriction.layerBits()[layer] & ~senderMask;
                 pendingMask |= pendingBit;
-                strength *= pendingBit == 0 ? restriction.factor() : 1;
+                strength *= restriction.layerFactors()[2 * layer + Integer.bitCount(pendingBit)];
             }
         }
         if (!(strength > 0)) {

@@ -34,10 +34,10 @@ final class TickCache<T> {
 
     T getValue(int tick) {
         Entry<T> entry = entries[tick & (SLOT_COUNT - 1)];
-        return entry != null && entry.tick == tick ? entry.value : computeValue(tick);
+        return entry != null && entry.tick == tick ? entry.value : computeAfterMiss(tick);
     }
 
-    private T computeValue(int tick) {
+    private T computeAfterMiss(int tick) {
         var entry = new Entry<>(tick, function.apply(tick));
         entries[tick & (SLOT_COUNT - 1)] = entry;
         return entry.value;
