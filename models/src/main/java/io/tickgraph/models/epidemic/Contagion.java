@@ -24,11 +24,15 @@ record Contagion(
         long[] contagiousFlags) {
     /** The result holds for all ticks, since a fork needs individual signals to apply new parameters to them. */
     static boolean needsDetailed(Stage stage, GraphSchema graph, TransmissionTable table, Restrictions restrictions) {
+        return distinguishesSignals(stage, graph, table) || restrictions.readsLayer();
+    }
+
+    /** Returns whether individual signals matter even in a tick without restrictions. */
+    static boolean distinguishesSignals(Stage stage, GraphSchema graph, TransmissionTable table) {
         return stage.model().get("outputs").get("transitions").asBooleanOr(false)
                 || table.classCount() > 1
                 || table.dependsOnLayer()
-                || !ContactStrength.parseStrength(stage, graph).isUniform()
-                || restrictions.readsLayer();
+                || !ContactStrength.parseStrength(stage, graph).isUniform();
     }
 
     /** Derives the wake flags and the repeating broadcasts from {@code states} and the fields. */

@@ -4,6 +4,7 @@ import io.tickgraph.api.Column;
 import io.tickgraph.api.Field;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.RandomStream;
+import io.tickgraph.api.SignalType;
 import io.tickgraph.api.VertexBlock;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Infection(
         Contagion contagion,
+        boolean distinguishesSignals,
         @Nullable Field protection,
         PersonFactor susceptibility,
         RandomStream infectionStream,
@@ -32,6 +34,7 @@ record Infection(
                 .anyMatch(entry -> Dose.parseProtection(entry.table()) > 0);
         return new Infection(
                 contagion,
+                Contagion.distinguishesSignals(stage, builder.getGraph(), contagion.table()),
                 usesProtection ? fields.protection() : null,
                 trial.susceptibility(),
                 trial.stream(),
@@ -55,13 +58,19 @@ record Infection(
         long[] rowChanges = susceptible.gatherColumn(changes);
         // The parent of a fork may have sent the other type.
         boolean startsFork = block.getTick() == countedSignals.firstTick();
-        if (contagion.sendsDetailed() || startsFork) {
+        if (contagion.sendsDetailed()
+                && !distinguishesSignals
+                && !startsFork
+                && contagion.restrictions().current().wasIdle(susceptible.getVertex(0))) {
+            // All signals are equal, and an engine may know their number without evaluating them.
+            drawFromCounted(susceptible, contagion.detailed().current(), rowStates, rowChanges);
+        } else if (contagion.sendsDetailed() || startsFork) {
             long[] rowInfectorIds = susceptible.gatherColumn(infectorIds);
             drawFromDetailed(susceptible, rowStates, rowChanges, rowInfectorIds);
             susceptible.scatterColumn(rowInfectorIds, infectorIds);
         }
         if (!contagion.sendsDetailed() || startsFork) {
-            drawFromCounted(susceptible, rowStates, rowChanges);
+            drawFromCounted(susceptible, contagion.counted(), rowStates, rowChanges);
         }
         susceptible.scatterColumn(rowChanges, changes);
         return infectorIds;
@@ -72,12 +81,12 @@ record Infection(
         susceptibility.readValues(block);
     }
 
-    private void drawFromCounted(VertexBlock block, long[] blockStates, long[] blockChanges) {
+    private void drawFromCounted(VertexBlock block, SignalType type, long[] blockStates, long[] blockChanges) {
         CountedSignals signals = countedSignals.getRules(block.getTick() - 1);
         if (signals.contactClass() == TransmissionTable.NO_CLASS) {
             return;
         }
-        long[] blockCounts = block.countSignals(contagion.counted());
+        long[] blockCounts = block.countSignals(type);
         VertexBlock exposed = block.selectRows(blockCounts);
         long[] signalCounts = exposed.gatherColumn(blockCounts);
         long[] states = exposed.gatherColumn(blockStates);

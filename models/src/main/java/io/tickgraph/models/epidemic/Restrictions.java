@@ -3,6 +3,7 @@ package io.tickgraph.models.epidemic;
 import io.tickgraph.api.EdgeSignal;
 import io.tickgraph.api.TickView;
 import io.tickgraph.api.TriggerRule;
+import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexBlock;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -125,6 +126,16 @@ record Restrictions(
     boolean isIdle(int tick, TickView triggers) {
         for (Restriction restriction : scheduled.getValue(tick)) {
             if (restriction.activity().isTriggered(triggers)) {
+                return false;
+            }
+        }
+        return schedules == null && !format.isExtended();
+    }
+
+    /** Returns {@link #isIdle} of the tick before that of {@code view}. */
+    boolean wasIdle(Vertex view) {
+        for (Restriction restriction : scheduled.getValue(view.getTick() - 1)) {
+            if (restriction.activity().wasTriggeredFor(view, view)) {
                 return false;
             }
         }
