@@ -50,7 +50,19 @@ a tick and the wake function of remote edges 5%.
 
 ## Result
 
-RESULT
+Profile samples in 200 ticks of `endemic`, release 0.2.0 and 32487d4b in alternating JVMs. The machine's load fell during the
+runs, most within the first pair. The draws of remote starts count as wake draws here.
+
+| Phase | Release | New | Ratios | Goal |
+|---|---|---|---|--:|
+| Decoding and remote edge visits | 458, 376, 279 | 270, 246, 203 | 0.59, 0.65, 0.73 | 0.53 |
+| Wake draws | 299, 199, 152 | 159, 127, 106 | 0.53, 0.64, 0.70 | 0.63 |
+| Timer scan | 132, 114, 82 | 67, 65, 46 | 0.51, 0.57, 0.56 | 0.59 |
+| All three | 889, 689, 513 | 496, 438, 355 | 0.56, 0.64, 0.69 | 0.56 |
+
+The median makes 79 of the release's 124 ms. Three earlier pairs, a few changes before and under more load, gave only 0.88, 0.89
+and 0.87: these phases wait for memory. With `-XX:UseAVX=2`, one pair gave 0.87. With imported ids, the cached draws and the
+lookups of ids leave the wake draws at about 14% of a tick.
 
 ## Wrong guesses
 
