@@ -38,6 +38,13 @@ floating-point product and sum keeps its order.
 
 The shares before b33d15f are those of the block API's first, row-by-row output methods, which were slower than 0.2.0's.
 
+## Whole ticks
+
+0.2.0 and the build after these changes ran side by side on the same three cores, before the engine read signals by column.
+`covid` took 844 against 925 and 551 against 600 CPU ms per tick, a ratio of 0.92, but its median tick was 8 and 17% longer in
+wall time, and it allocated 57 instead of 15 MB per tick. Its updates fell only from 226 to 193 ms. `realistic` took 438 against
+495 ms in one run.
+
 ## What failed
 
 - **`signal-audit` by column** (5db2430, reverted). With one million vertices, in three alternating runs, `dense` took 0.87,
