@@ -26,9 +26,11 @@ are equal.
 | `endemic` | 47.8, 38.2, 31.0 | 41.2, 33.0, 31.0 | 8.8, 7.2, 6.3; 4.3, 3.4, 2.8 |
 | `realistic`, with its wake levels | 95.4 | 87.2 | 18.7; 9.4 |
 | `dense` | 1,347 | 1,339 | 322; 313 |
-| `hub` (098a65f3) | 45.2 | 39.4 | 17.0; 16.1 |
+| `hub` | 45.2, 40.0 | 39.4, 42.6 | 17.0, 15.7; 16.1, 16.1 |
 
-The whole ticks of `dense` and `hub` were within 2% of the release's. The new figures include about twice as many calls.
+The new figures include about twice as many calls. The whole tick of `dense` took 0.98 and 1.02 of the release's, and that
+of `hub` **1.18, 1.01 and 1.08**, with the other changes of that time. Its calls and its encoding are no slower; I did not
+find the cause.
 
 ## Each change by itself
 
