@@ -43,3 +43,32 @@ The guess that fsyncs and polls matter was wrong: no poll delay was among the 16
 directory in memory only took the median from 287 to 234 ms. The serial collector with the first compiler tier gave
 267 ms against 296, too little to give up the optimizing compiler for large tables. Not tried: caching the graph
 manifest, and reusing one DuckDB instance.
+
+## Without the scratch database
+
+Tables are now [streamed](result-files.md), and the client keeps the graph's manifest. `wait_for_completion` no longer
+starts the process, because a script that reads no table paid for a JVM. The first call therefore includes the start.
+The same 20 runs, on 3 cores shared with a cluster of 2 processes, at a load average of 25 to 55, alternately and
+without an early start:
+
+| Release | First table, s | First 20 tables, s | Next 20 tables, s |
+|---|---|---|---|
+| 0.2.0 | 2.8, 2.2, 2.2 | 6.9, 4.9, 5.1 | 3.8, 2.3, 2.5 |
+| Now | 2.3, 1.3, 1.8 | 5.2, 2.8, 3.9 | 2.6, 1.3, 2.0 |
+
+The best single run took 2.4 s for the first 20 and 1.0 s for the next, so the target is still missed with the start.
+A request is five sequential HTTP steps in code that is not compiled yet. From 3.0 and 3.1 s, a class-data archive gave
+2.5 and 2.7 s, and an AOT cache 2.3 and 2.5 s; they are not used, for [the same reasons](warm-up.md) as in workers. Lower
+compilation thresholds were slower (3.2 against 2.7 s). Not tried: overlapping the requests, and omitting `ticks.csv`.
+
+A large table is limited by pandas, which parses a nullable integer column through strings. Parsing it as a float takes
+less than half the time but rounds ids. With pyarrow, the temporary file is Parquet instead. For 8.5 million
+transitions of 1 million people, with equal hashes:
+
+| Variant | Total, s | CPU in Python, s |
+|---|---|---|
+| 0.2.0 | 16.6, 19.6, 24.6 | 7.2, 7.3, 10.3 |
+| Now, CSV (once) | 13.6 | 8.5 |
+| Now, Parquet | 9.0, 8.5, 9.3 | 3.7, 3.3, 3.5 |
+
+Parquet for every table made the first small one 0.9 s slower, so it is chosen only above an estimated million rows.
