@@ -5,8 +5,8 @@
 The tests and the simulation were written with the code and share its assumptions; the simulation does not run Ratis at
 all. This check lists what the requirements and the documents promise, records what clients send and receive while
 machines fail under load, and compares the record with each promise. The histories of real machines were checked twice:
-by `tickgraph check`, and by a separate script that shares no code with it. The last section covers
-[version 0.2.0](#version-020), and the others 0.1.0.
+by `tickgraph check`, and by a separate script that shares no code with it. The last two sections cover
+[version 0.2.0](#version-020) and [its corrections](#after-the-corrections-of-020), and the others 0.1.0.
 
 ## Promises
 
@@ -275,3 +275,34 @@ were stopped or not recomputed, and the other unfinished ones continued and pass
 | `PromiseChecker` accepts a wrong recomputation after an injected miscalculation | A new fault; it requires that the snapshot is refused |
 | `OverloadTest` pauses at 1,000 bytes instead of 3,400; `AdmissionTest` reserves 120 instead of 150 | They follow changed rules; the run must now complete at 3,400 |
 | The split of `PlanningTest`, the planted bugs and the other changes | As strict |
+
+## After the corrections of 0.2.0
+
+`run_check.py` gained the following, with unchanged timeouts. Its loop now continues until every fault of the whole cluster has occurred.
+
+| Promise | Check |
+|---|---|
+| `verified_tick` equals the committed tick of a run that executes twice, and is -1 otherwise | Every status |
+| An irreproducible jar fails, and serves no differing tick | A static counter in tick 150. Statuses, tick listings and snapshots end before it; earlier ticks equal the reference |
+| A paused model process is replaced | `SIGSTOP` without `SIGCONT`; the worker must end the process |
+| Recomputations start from a backup | The export of a long run's last tick but one starts in its second half, and equals the reference |
+| Corrupt histories are replaced | A flip in every copy, on each coordinator in turn and then on all workers. The run's ticks are read after all faults |
+| A staggered restart keeps snapshots | Four of five workers return 50 s late; the stored snapshot is ready at the first request |
+
+| Round | Build | Seed | Cores | Faults | Requests | Runs | Outcome |
+|---|---|--:|--:|--:|--:|--:|---|
+| 8 | c236164 | 3101 | 5 | 293 | 48,933 | 40 | No violation. Nine of the faults only restarted a process, since no history blob existed; the check now requires one |
+| 9 | 4929584 | 3102 | 5 | 298 | 50,021 | 35 | **Timeout**: one run did not end within 600 s |
+| 10 | c3441950 | 3103 | 11, shared | 243 | 37,592 | 52 | No violation |
+
+No round had a wrong tick or file. In round 9 a jar's run was queued for about 500 s, for run slots and memory, and started 10 s after the other
+jar's run had completed. That one needed over 490 s for 400 ticks, and often waited 10 s or more for a tick after a fault; a coordinator's
+restart took up to 60 s on those cores. The queued run failed as expected 40 s after the timeout. Nothing was changed in response, so this
+is an open failure, and round 10 does not answer it.
+
+Still not checked: partitions, power loss, full disks, flips in graph copies, heavy shards, that healthy shards never roll back, and P6's limits.
+
+Reading and stress trials found three defects between mechanisms, each confirmed before its fix: a [bit flip that failed a reproducible
+jar](jar-replay.md), [backups that eviction could not drop](backups.md), and [duplicate checkpoint chunks on the heap](blocked-tasks.md#send-queues).
+`BlockedTickTest`'s wrong count depended on one seed's order of tasks, and had begun to fail. It now runs eight seeds, of which at
+least one must need the second execution, and requires that each run completes.
