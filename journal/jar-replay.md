@@ -54,6 +54,14 @@ The executor that [verifies a blocked primary](blocked-tasks.md) is an exception
 records that the primary has not verified, so one bit flip before a long tick failed a reproducible jar. A difference is now final only for a
 record in the log. `BlockedTickTest` reproduced the failure.
 
+That correction gave an unlogged record one more replay and the run another attempt, so a jar with one difference before a long tick ended
+`COMPLETED` (1 of 8 seeds). The mismatch is now deferred until the primary has verified its state: corrupt memory discards the ticks, and intact
+memory fails the run. The cost is that a bit flip just before a tick that never returns leaves the last unverified ticks uncommitted.
+
+The test of a single difference first changed only the reported digest. In 18 of 192 runs a checkpoint of that tick recomputed the true digest, and the
+ticks were discarded as corrupt before any replay. A jar cannot cause that, because the engine derives both digests from one state. The test now
+changes the capture's digest too, and separately a count.
+
 ## Cost
 
 `EdgeDrawModel` on 3 million people in 16 shards (583 MB of executors), alternating, with seeds 1 to 3. The digests of each pair
@@ -80,3 +88,8 @@ The mean commit lag of the first pair of replayed runs was 0.4 s with second exe
 
 Neither was closed in the review that followed. A second term needs the second executor at the barrier's tick before every setup round, which a
 rebuilt primary does not have. Static state in a single shard shows only under another order of its vertices, which the engine does not offer.
+
+**Open defect.** If a shard migrates, both primaries may report the same tick. The barrier treats a difference between these reports as unconfirmed, since
+either may be unverified, and the ticks are executed once more. A jar that then agrees by chance completes: 2 of 30 seeds on three machines, as in the disabled
+`BlockedTickTest.failsAfterSingleDifferenceDuringMigration`. Every committed tick has still been reproduced by two JVMs. Failing at once would fail a
+reproducible jar for a bit flip, so the coordinator has to wait for both primaries' verifications, which is not built.

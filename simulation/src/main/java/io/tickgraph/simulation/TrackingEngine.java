@@ -5,6 +5,7 @@ import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.GlobalPlan;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
+import io.tickgraph.engine.StateCapture;
 import io.tickgraph.engine.TickResult;
 import java.lang.foreign.MemorySegment;
 import java.lang.reflect.InvocationTargetException;
@@ -15,20 +16,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Registers each open executor in {@code closers}, because a simulated kill does not free a process's memory. */
 final class TrackingEngine implements Engine {
-    /** The shard whose next tick, on any executor, gets a wrong digest as from a faulty CPU; or -1. */
+    /** The shard whose next tick, on any executor, gets {@link #miscalculation}; or -1. */
     int miscalculatingShard = -1;
 
-    /** Whether that tick gets a wrong first count instead. A checkpoint of the tick reveals a wrong digest as corruption. */
-    boolean miscalculatesCount;
+    Miscalculation miscalculation = Miscalculation.DIGEST;
 
     /** The shard whose next new tick or setup round reports a wrong first count, as after a bit flip; or -1. */
     int miscountingShard = -1;
+
+    /** Whether {@code verifyState} then fails. Otherwise the count stands for an irreproducible result of a jar. */
+    boolean isMiscountDetectable = true;
 
     /** The tick that has reported the wrong count. */
     int miscountedTick = -1;
@@ -57,6 +61,15 @@ final class TrackingEngine implements Engine {
     private final Engine engine;
     private final Set<Runnable> closers;
     private final List<OpenExecutor> openExecutors = new ArrayList<>();
+
+    enum Miscalculation {
+        /** A digest that is not that of the state, as from a faulty CPU. A capture of the tick reveals it as corruption. */
+        DIGEST,
+        /** A different digest that a capture of the tick confirms, as from a jar that has computed another state. */
+        STATE,
+        /** A different first count. */
+        COUNT
+    }
 
     private record OpenExecutor(int shard, MemorySegment shardFile, Runnable closer) {}
 
@@ -114,9 +127,11 @@ final class TrackingEngine implements Engine {
         openExecutors.add(open);
         closers.add(open.closer());
         var lastTick = new AtomicInteger(Integer.MIN_VALUE);
+        var hasDifferentState = new AtomicBoolean();
         return interceptCalls(ShardExecutor.class, executor, (methodName, arguments, result) -> {
             if (methodName.equals("executeTick")) {
                 lastTick.set((int) arguments[0]);
+                hasDifferentState.set(false);
                 hasBlockedCall |= lastTick.get() == blockedTick && isShardBlocked.test(shard);
             } else if (methodName.equals("prepareNextTick") && blocksEarlyWork) {
                 hasBlockedCall |= lastTick.get() + 1 == blockedTick && isShardBlocked.test(shard);
@@ -135,9 +150,15 @@ final class TrackingEngine implements Engine {
                 closers.remove(open.closer());
             } else if (result instanceof TickResult tick && shard == miscalculatingShard) {
                 miscalculatingShard = -1;
-                return miscalculatesCount
+                hasDifferentState.set(miscalculation == Miscalculation.STATE);
+                return miscalculation == Miscalculation.COUNT
                         ? incrementFirstCount(tick)
                         : copyResult(tick, tick.digest() ^ 1, tick.contributions());
+            } else if (result instanceof StateCapture capture && hasDifferentState.get()) {
+                return interceptCalls(
+                        StateCapture.class,
+                        capture,
+                        (name, _, value) -> name.equals("writeTo") ? (Object) ((long) value ^ 1) : value);
             } else if (result instanceof TickResult tick && shard == miscountingShard && isNewTick) {
                 miscountingShard = -1;
                 miscountingExecutor = executor;
@@ -147,7 +168,9 @@ final class TrackingEngine implements Engine {
                 miscountingShard = -1;
                 miscountingExecutor = executor;
                 ((long[]) result)[0]++;
-            } else if (methodName.equals("verifyState") && executor.equals(miscountingExecutor)) {
+            } else if (methodName.equals("verifyState")
+                    && executor.equals(miscountingExecutor)
+                    && isMiscountDetectable) {
                 hasDetectedMiscount = true;
                 throw new CorruptStateException("The memory of shard=" + shard + " is corrupt");
             }

@@ -4,10 +4,12 @@ import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -92,6 +94,49 @@ class BlockedTickTest {
             run.finishRuns();
             assertEquals(RunState.COMPLETED, run.getRun(1).lifecycle().getState());
             return isUnverified;
+        }
+    }
+
+    /** Another attempt would succeed, as it can by chance for a jar with few possible results. */
+    @Test
+    void failsAfterSingleDifferenceBeforeBlockedTick() {
+        assertAllSeedsFailAfterDifference(1);
+    }
+
+    @Test
+    @Disabled("Open defect: with seed=7 the barrier finds the difference and retries; see journal/jar-replay.md")
+    void failsAfterSingleDifferenceDuringMigration() {
+        assertAllSeedsFailAfterDifference(3);
+    }
+
+    private static void assertAllSeedsFailAfterDifference(int machineCount) {
+        long secondExecutionCount = LongStream.rangeClosed(1, 8)
+                .filter(seed -> assertFailsAfterDifference(seed, machineCount))
+                .count();
+        assertTrue(secondExecutionCount > 0, "No seed needed a second execution to find the difference");
+    }
+
+    /** Returns whether the executor that verifies a blocked primary found the difference. */
+    private static boolean assertFailsAfterDifference(long seed, int machineCount) {
+        Workload workload = Workload.getVariant(DENSE_VARIANT, true);
+        try (var run = new ScriptedRun(seed, workload, machineCount, SimulatedCluster.AMPLE_MEMORY_BYTES)) {
+            TrackingEngine engine = run.cluster.engine;
+            run.runUntilTick(10);
+            run.cluster.checker.isEnabled = false;
+            engine.isMiscountDetectable = false;
+            engine.miscountingShard = 0;
+            run.runUntil("the wrong count", () -> engine.miscountingShard < 0);
+            blockTick(run, engine.miscountedTick + 1, true);
+            run.runFor(30 * SECOND_NANOS);
+
+            unblockTasks(run);
+            run.runUntil("the end of the run", () -> run.getRun(1).lifecycle().isRetired());
+
+            RunRecord failed = run.getRun(1);
+            assertEquals(RunState.FAILED, failed.lifecycle().getState(), "seed=" + seed);
+            assertTrue(failed.getCommittedTick() < engine.miscountedTick, "seed=" + seed);
+            assertTrue(failed.progress().discards().isEmpty(), "seed=" + seed);
+            return failed.lifecycle().failure().contains("a second execution");
         }
     }
 

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.simulation.TrackingEngine.Miscalculation;
 import java.util.Arrays;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -59,11 +60,17 @@ class ReplayAllTest {
     @ParameterizedTest
     @CsvSource({"1, 6", "1, 12", "3, 2", "3, 12"})
     void failsAfterSingleDifference(int machineCount, int shardsPerWorker) {
+        assertFailsAfterMiscalculation(machineCount, shardsPerWorker, Miscalculation.STATE);
+        assertFailsAfterMiscalculation(machineCount, shardsPerWorker, Miscalculation.COUNT);
+    }
+
+    private static void assertFailsAfterMiscalculation(
+            int machineCount, int shardsPerWorker, Miscalculation miscalculation) {
         for (int tick = 0; tick < 40; tick += 10) {
             try (var script = startRun(machineCount, shardsPerWorker)) {
                 script.runUntilTick(tick - 1);
                 script.cluster.engine.miscalculatingShard = 1;
-                script.cluster.engine.miscalculatesCount = true;
+                script.cluster.engine.miscalculation = miscalculation;
 
                 RunRecord run = waitForFailure(script);
 

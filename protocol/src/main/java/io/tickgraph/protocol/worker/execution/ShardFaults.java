@@ -8,6 +8,7 @@ import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.protocol.worker.heap.UnreadableSpillException;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
+import io.tickgraph.storage.LogPosition;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +28,7 @@ final class ShardFaults {
     private Report.@Nullable Fault fault;
 
     private @Nullable Mismatch mismatch;
+    private @Nullable DeferredMismatch deferredMismatch;
 
     /** Why this machine could not provide the last executor; otherwise empty. */
     private String executorError = "";
@@ -36,6 +38,9 @@ final class ShardFaults {
 
     /** A record that a replay did not reproduce, in the history that the replica had after {@code resetCount} resets. */
     private record Mismatch(int tick, int resetCount) {}
+
+    /** An unverified record of a blocked primary that a second execution did not reproduce. */
+    private record DeferredMismatch(LogPosition position, String cause) {}
 
     ShardFaults(CoordinatorView coordinator, ReplicaStore store, Topologies topologies, int shard, boolean replaysAll) {
         this.coordinator = coordinator;
@@ -79,28 +84,42 @@ final class ShardFaults {
 
     /**
      * Allows one more replay from the files, because the error may be this executor's and not the record's. A run that
-     * replays all ticks gets none for a logged record, because an irreproducible jar could pass it by chance. A record
-     * that is not in the log yet is unverified, and may differ because of a bit flip in the blocked primary.
+     * replays all ticks gets none, because an irreproducible jar could pass it by chance. A record that is not in the log
+     * yet may differ because of a bit flip in the blocked primary, so such a run waits for the primary's verification.
      */
-    void handleMismatch(int tick, String cause) {
-        boolean isIrreproducible =
-                replaysAll && tick <= store.getReplica(shard).getLastPosition().tick();
-        if (isIrreproducible || (mismatch != null && mismatch.tick() == tick)) {
-            setFault(
-                    tick,
-                    cause + "; the model is not deterministic, or a worker's memory is faulty",
-                    isIrreproducible ? Report.Fault.Kind.IRREPRODUCIBLE : Report.Fault.Kind.UNCONFIRMED);
+    void handleMismatch(LogPosition position, String cause) {
+        int tick = position.tick();
+        if (replaysAll && tick > store.getReplica(shard).getLastPosition().tick()) {
+            deferredMismatch = new DeferredMismatch(position, cause);
+            coordinator.reportCorruption(shard, tick, cause + "; the blocked primary has yet to verify its state");
+            return;
+        }
+        if (replaysAll || (mismatch != null && mismatch.tick() == tick)) {
+            setMismatchFault(tick, cause);
         } else {
             coordinator.reportCorruption(shard, tick, cause + "; it is replayed again");
         }
         mismatch = new Mismatch(tick, store.getReplica(shard).getResetCount());
     }
 
-    void handleReplayFailure(int tick, Throwable failure) {
+    boolean hasDeferredMismatch(LogPosition position) {
+        return deferredMismatch != null && deferredMismatch.position().equals(position);
+    }
+
+    /** Sets a fault and returns true if a second execution did not reproduce the verified record at {@code position}. */
+    boolean confirmDeferredMismatch(LogPosition position) {
+        if (deferredMismatch == null || !hasDeferredMismatch(position)) {
+            return false;
+        }
+        setMismatchFault(position.tick(), deferredMismatch.cause());
+        return true;
+    }
+
+    void handleReplayFailure(LogPosition position, Throwable failure) {
         if (failure instanceof ModelException) {
-            handleMismatch(tick, "a replay failed where the recorded execution did not: " + failure.getMessage());
+            handleMismatch(position, "a replay failed where the recorded execution did not: " + failure.getMessage());
         } else {
-            handleFailure(tick, failure);
+            handleFailure(position.tick(), failure);
         }
     }
 
@@ -131,6 +150,13 @@ final class ShardFaults {
             case ModelException _ -> setFault(tick, message, Report.Fault.Kind.UNCONFIRMED);
             default -> setFault(tick, failure.toString(), Report.Fault.Kind.UNCONFIRMED);
         }
+    }
+
+    private void setMismatchFault(int tick, String cause) {
+        setFault(
+                tick,
+                cause + "; the model is not deterministic, or a worker's memory is faulty",
+                replaysAll ? Report.Fault.Kind.IRREPRODUCIBLE : Report.Fault.Kind.UNCONFIRMED);
     }
 
     private void setFault(int tick, String cause, Report.Fault.Kind kind) {

@@ -294,12 +294,13 @@ public final class ShardRunner {
                     } else {
                         slot.discardExecutor();
                         faults.handleMismatch(
-                                replay.getFailedTick(), "a replay produced another result than the recorded execution");
+                                replay.getFailedPosition(),
+                                "a replay produced another result than the recorded execution");
                     }
                 },
                 failure -> {
                     records.release().run();
-                    faults.handleReplayFailure(replay.getFailedTick(), failure);
+                    faults.handleReplayFailure(replay.getFailedPosition(), failure);
                 });
     }
 
