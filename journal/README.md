@@ -25,10 +25,12 @@ One file per design decision, with its options, measurements and wrong guesses. 
 
 ## Models and results
 
+- [The epidemic model, outputs and selections by column](epidemic-columns.md)
 - [Correcting the epidemic model of 0.2.0](epidemic-corrections-0.2.0.md)
 - [Correcting the epidemic model](epidemic-corrections.md)
 - [Signals of the epidemic model](epidemic-signals.md)
 - [State and random draws of the epidemic model](epidemic-state.md)
+- [State exports, graph exports and a sweep's merged tables](exports.md)
 - [Random values in a fork with another seed](fork-seeds.md)
 - [One reader for the users' tables](input-tables.md)
 - [The second execution of a jar](jar-replay.md)
@@ -38,6 +40,7 @@ One file per design decision, with its options, measurements and wrong guesses. 
 - [Regional triggers and any number of closures](regional-triggers.md)
 - [One run per result directory](result-directories.md)
 - [Result files](result-files.md)
+- [Streaming result tables](result-streaming.md)
 - [Sampling transmissions at the sender](sampling.md)
 - [Scenario loading](scenario-loading.md)
 - [Selecting exactly N eligible vertices in each tick](selections.md)
@@ -57,10 +60,14 @@ One file per design decision, with its options, measurements and wrong guesses. 
 - [The engine's hot path](engine-hot-path.md)
 - [Halving the executor's cost](engine-memory-traffic.md)
 - [Incremental signals](incremental-signals.md)
+- [Pulling by column](pull-by-column.md)
 - [Push or pull](push-or-pull.md)
 - [Reference engine](reference-engine.md)
+- [Remote edge visits](remote-edge-visits.md)
+- [The sending side of a tick](sender-phases.md)
 - [Verifying an executor's memory](state-checksums.md)
 - [One shard with ten times the load](uneven-shards.md)
+- [Scans of timers and counts](vectorized-scans.md)
 
 ## Processes and network
 
@@ -76,6 +83,7 @@ One file per design decision, with its options, measurements and wrong guesses. 
 - [The order and size of a worker's tasks](tick-tasks.md)
 - [The transport runs on the node's event loop](transport.md)
 - [The start of a run on new processes](warm-up.md)
+- [A worker's cost outside the executors](worker-overhead.md)
 
 ## Testing
 
