@@ -33,3 +33,19 @@ rest of the tick, which removes the host's drift. Each is one profile.
 I expected short blocks to win, because all their columns fit into the L1 cache. They lost: a sub-block has a fraction of the
 rows, and the fixed cost of each short loop then dominates. Fusing the read and the write took `writeColumn` from 9.7 to 7.8
 in the same unit.
+
+## Result
+
+The goal was half of the CPU time of 0.2.0; [the result](../docs/engine.md#test-and-measure) is 0.75 for `endemic`. Shares of a
+profile misled me: every phase shrank a little, so the shares barely changed. On an 8-core machine with 25 million people, an
+earlier build took 205 ms per tick, the release 230 and the prototype 120. Updates were the largest gap, about 60 ms against 23:
+an update passes through some 30 loops of 1 to 3 ns per row. Receiving and wake draws followed, with about 42 against 21.
+
+| JVM option, one run each | CPU ms per tick |
+|---|--:|
+| None | 207 |
+| Huge pages for the heap | 209 |
+| The same with the parallel collector | 195 |
+| Huge pages, without safepoints in counted loops | 203 |
+| Huge pages, 32-byte vectors | 234 |
+| Huge pages and the parallel collector, without vectorization | 308 |

@@ -106,3 +106,26 @@ Estimated, not built:
   Only the disassembly shows this.
 - That huge pages would gain 10%, as a bump allocator did in a first trial. The real pool gains about 3%.
 - That speculative store bypass was disabled, since compaction loops took 2 ns per element. A C probe showed that it is not.
+
+## Release 0.2.0 against 0.1.0
+
+Figures are the engine's CPU
+milliseconds per tick, as the median and range of three runs alternated with release 0.1.0, on 16 threads of an otherwise
+idle 32-vCPU AMD EPYC virtual machine. They include a verification of the checksums in every fourth tick. Graphs have 25
+million people in 128 shards unless stated.
+
+| Workload | CPU ms per tick | Release 0.1.0 | Ratio | Share in `prepareNextTick` |
+|---|--:|--:|--:|--:|
+| `endemic` | 282 (251-310) | 350 (292-381) | 0.81 | 69% |
+| `endemic`, imported with random 63-bit ids | 341 (334-359) | 359 (346-394) | 0.95 | 69% |
+| `endemic` with the transition list | 533 (511-582) | 788 (662-883) | 0.68 | 40% |
+| `endemic`, weighted | 590 (554-698) | 805 (721-956) | 0.73 | 44% |
+| `realistic` | 958 (876-1,090) | 1,139 (1,029-1,465) | 0.84 | 46% |
+| A jar with a draw per edge and three sums | 2,036 (1,902-2,101) | 3,265 (2,988-4,051) | 0.62 | 62% |
+| `dense`, ticks 9 to 20 | 4,406 (4,212-4,497) | 3,690 (3,688-3,748) | 1.19 | 43% |
+| `heavy` | 351 (340-363) | 321 (312-395) | 1.10 | 16% |
+| `hub`, 6 million people | 73 (67-76) | 80 (74-88) | 0.91 | 20% |
+| The same, uncombined | 203 (202-223) | 249 (212-272) | 0.82 | 1% |
+| `wavefront` | 39 (38-40) | 41 (39-45) | 0.95 | 67% |
+| `endemic`, 1 million people in 16 shards | 13.7 (13.0-14.0) | 15.7 (15.5-17.8) | 0.87 | 69% |
+| The same in 256 shards | 21.3 (21.0-23.8) | 23.3 (21.2-27.5) | 0.91 | 43% |
