@@ -62,6 +62,34 @@ The test of a single difference first changed only the reported digest. In 18 of
 ticks were discarded as corrupt before any replay. A jar cannot cause that, because the engine derives both digests from one state. The test now
 changes the capture's digest too, and separately a count.
 
+## Verification before the report
+
+The two corrections above left a third case. If a shard migrates, both primaries may report the same tick. The barrier treated a difference
+between these reports as unconfirmed, and a jar that agreed in the next attempt completed: 2 of 30 seeds on three machines. All three cases
+have one cause: a result left its executor before the memory was verified, so a difference could be a bit flip.
+
+| Option | Verdict |
+|---|---|
+| The coordinator waits for both primaries' verifications | Not built. A demoted or crashed primary has no executor left to verify, so a takeover stays ambiguous |
+| Fail unless a worker reports corrupt memory | Not built. A bit flip and a crash within 100 ms would fail a reproducible jar |
+| **The primary verifies in the tick's task** | Chosen, for runs that replay all ticks. An [earlier estimate](verification-before-commit.md) is 0.1 ms per shard and tick; a jar adds one call to its process |
+
+Every difference is then final wherever it shows, and the deferred mismatch is deleted. A search for other paths that dropped one found these:
+
+| Path | Change |
+|---|---|
+| The barrier: differing reports, positions, globals or deliveries | Fails the run |
+| A model exception that the second attempt did not repeat | Fails the run. No corrupt neighbour can cause it any more |
+| A replica with another history was replaced, and its mismatch withdrawn | `ReplicaStore.detectContradiction` reports it |
+| The coordinator ignored the fault of a replica that it was about to replace | Only unconfirmed faults are ignored |
+| A discard for another shard's corruption reopened the run without its faults | The worker retains the fault across generations |
+| A recomputation that differed from the committed ticks was repeated | The tick is suspect at once, unless the recomputation itself failed |
+
+A difference is still lost if the only process that has seen it, or its epoch, ends before the commit log stores the failure. That equals a
+crash just before the comparison. A recomputation is compared with the committed ticks, but its own sampled audits keep their second attempt.
+
+`BlockedTickTest` required that some seed hide a bit flip from a blocked primary. With replays none can, so that case now requires that all eight seeds detect it.
+
 ## Cost
 
 `EdgeDrawModel` on 3 million people in 16 shards (583 MB of executors), alternating, with seeds 1 to 3. The digests of each pair
@@ -88,8 +116,3 @@ The mean commit lag of the first pair of replayed runs was 0.4 s with second exe
 
 Neither was closed in the review that followed. A second term needs the second executor at the barrier's tick before every setup round, which a
 rebuilt primary does not have. Static state in a single shard shows only under another order of its vertices, which the engine does not offer.
-
-**Open defect.** If a shard migrates, both primaries may report the same tick. The barrier treats a difference between these reports as unconfirmed, since
-either may be unverified, and the ticks are executed once more. A jar that then agrees by chance completes: 2 of 30 seeds on three machines, as in the disabled
-`BlockedTickTest.failsAfterSingleDifferenceDuringMigration`. Every committed tick has still been reproduced by two JVMs. Failing at once would fail a
-reproducible jar for a bit flip, so the coordinator has to wait for both primaries' verifications, which is not built.

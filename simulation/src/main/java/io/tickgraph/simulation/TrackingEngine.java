@@ -3,6 +3,7 @@ package io.tickgraph.simulation;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.GlobalPlan;
+import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.StateCapture;
@@ -34,7 +35,10 @@ final class TrackingEngine implements Engine {
     /** Whether {@code verifyState} then fails. Otherwise the count stands for an irreproducible result of a jar. */
     boolean isMiscountDetectable = true;
 
-    /** The tick that has reported the wrong count. */
+    /** The shard whose next new tick throws a model exception; or -1. */
+    int throwingShard = -1;
+
+    /** The tick that has reported the wrong count or thrown. */
     int miscountedTick = -1;
 
     /** Whether {@code verifyState} has failed on the executor that reported the wrong count. */
@@ -159,6 +163,10 @@ final class TrackingEngine implements Engine {
                         StateCapture.class,
                         capture,
                         (name, _, value) -> name.equals("writeTo") ? (Object) ((long) value ^ 1) : value);
+            } else if (result instanceof TickResult && shard == throwingShard && isNewTick) {
+                throwingShard = -1;
+                miscountedTick = lastTick.get();
+                throw new ModelException("Injected failure in shard=" + shard, null);
             } else if (result instanceof TickResult tick && shard == miscountingShard && isNewTick) {
                 miscountingShard = -1;
                 miscountingExecutor = executor;

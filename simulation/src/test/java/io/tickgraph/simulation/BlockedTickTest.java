@@ -9,11 +9,9 @@ import io.tickgraph.protocol.state.RunState;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Models that do not return from one tick. */
 class BlockedTickTest {
@@ -65,14 +63,22 @@ class BlockedTickTest {
      * The cluster's checker compares every committed tick with the reference. After some ticks the executor's turn to verify
      * its state precedes the blocked task, so several are tried.
      */
-    @ParameterizedTest(name = "replaysAll={0}")
-    @ValueSource(booleans = {false, true})
-    void commitsNoMiscountedTickThatBlockedExecutorCannotVerify(boolean replaysAll) {
+    @Test
+    void commitsNoMiscountedTickThatBlockedExecutorCannotVerify() {
+        assertTrue(countUnverifiedMiscounts(false) > 0, "No seed needed a second execution to find the wrong count");
+    }
+
+    /** A wrong count that left the executor would fail the run, as that of an irreproducible jar does. */
+    @Test
+    void detectsMiscountBeforeBlockedTickIfAllTicksAreReplayed() {
+        assertEquals(0, countUnverifiedMiscounts(true));
+    }
+
+    private static long countUnverifiedMiscounts(boolean replaysAll) {
         Workload workload = Workload.getVariant(DENSE_VARIANT, replaysAll);
-        long secondExecutionCount = LongStream.rangeClosed(1, 8)
+        return LongStream.rangeClosed(1, 8)
                 .filter(seed -> miscountBeforeBlockedTick(seed, workload))
                 .count();
-        assertTrue(secondExecutionCount > 0, "No seed needed a second execution to find the wrong count");
     }
 
     /** Returns whether only a second execution could find the wrong count. The run must complete either way. */
@@ -104,7 +110,6 @@ class BlockedTickTest {
     }
 
     @Test
-    @Disabled("Open defect: with seed=7 the barrier finds the difference and retries; see journal/jar-replay.md")
     void failsAfterSingleDifferenceDuringMigration() {
         assertAllSeedsFailAfterDifference(3);
     }

@@ -116,16 +116,30 @@ public sealed interface Report extends Message {
      * A reason to stop releases and commits. Every later status of the generation repeats it.
      */
     record Fault(int shard, int tick, String cause, Kind kind) {
+        /** Returns the fault for two executions of a tick whose results differ. */
+        public static Fault createDifference(int shard, int tick, String observation, boolean replaysAll) {
+            return new Fault(
+                    shard,
+                    tick,
+                    observation + "; the model is not deterministic, or a worker's memory is faulty",
+                    Kind.selectForResult(replaysAll));
+        }
+
         /** What the coordinator does about a fault. */
         public enum Kind {
             /** The worker's memory changed by itself, so the uncommitted ticks are discarded. */
             CORRUPTION,
             /** A model exception or a differing result, which fails the run if it recurs or its tick is committed. */
             UNCONFIRMED,
-            /** A differing replay in a run that replays all ticks. It fails the run, since a retry could pass by chance. */
+            /** The same in a run that replays all ticks. It fails the run, since a retry could pass by chance. */
             IRREPRODUCIBLE,
             /** The run fails without a second attempt. */
-            PERMANENT
+            PERMANENT;
+
+            /** Returns the kind of a model exception or a differing result. */
+            public static Kind selectForResult(boolean replaysAll) {
+                return replaysAll ? IRREPRODUCIBLE : UNCONFIRMED;
+            }
         }
     }
 

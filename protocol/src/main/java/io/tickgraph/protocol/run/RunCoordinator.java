@@ -281,9 +281,8 @@ public final class RunCoordinator {
         status.replicas()
                 .forEach(replica -> barrier.checkPosition(worker.getName(), replica.shard(), replica.durable()));
         status.fault()
-                .filter(fault -> fault.kind() == Report.Fault.Kind.CORRUPTION
-                        || fault.kind() == Report.Fault.Kind.PERMANENT
-                        || concernsCommittedHistory(worker, fault))
+                .filter(fault ->
+                        fault.kind() != Report.Fault.Kind.UNCONFIRMED || concernsCommittedHistory(worker, fault))
                 .ifPresent(fault -> reportFault(fault, worker.getName()));
     }
 
@@ -364,8 +363,8 @@ public final class RunCoordinator {
         }
 
         @Override
-        public void handleMismatch(int shard, int tick, String workerName, String cause) {
-            reportFault(new Report.Fault(shard, tick, cause, Report.Fault.Kind.UNCONFIRMED), workerName);
+        public void handleMismatch(int shard, int tick, String workerName, String observation) {
+            reportFault(Report.Fault.createDifference(shard, tick, observation, spec.replaysAll()), workerName);
         }
     }
 }

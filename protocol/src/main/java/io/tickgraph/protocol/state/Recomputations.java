@@ -110,7 +110,11 @@ final class Recomputations {
         RunRecord target = state.findRun(purpose.targetRunId()).orElseThrow();
         if (mismatchTick.isPresent() || run.lifecycle().hasFailure()) {
             // The first fault may be the recomputation's own, which says nothing about the target.
-            return purpose.isRetry()
+            // But a jar whose ticks are all replayed gets no retry after a verified difference, since it could pass by
+            // chance.
+            boolean isIrreproducible = !run.lifecycle().hasFailure()
+                    && target.getSpec().getSpecAt(mismatchTick.getAsInt()).replaysAll();
+            return purpose.isRetry() || isIrreproducible
                     ? deliverFailure(state, run, target, mismatchTick)
                     : startRecomputation(
                             state.removeRun(run.id()),

@@ -10,6 +10,7 @@ import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.Submission;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.protocol.worker.common.LocalPlacement;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,7 @@ final class CoordinatorSession implements CoordinatorView {
     private Order.@Nullable Placement lastOrder;
 
     private Order.@Nullable Poll lastPoll;
+    private Optional<Report.Fault> retainedFault = Optional.empty();
     private int committedTick = -1;
     private int sealedTick = -1;
     private long lastCommitNanos;
@@ -48,6 +50,10 @@ final class CoordinatorSession implements CoordinatorView {
         epoch = newEpoch;
         address = newAddress;
         lastOrder = null;
+    }
+
+    Optional<Report.Fault> findRetainedFault() {
+        return retainedFault;
     }
 
     int getPlacementVersion() {
@@ -140,5 +146,11 @@ final class CoordinatorSession implements CoordinatorView {
     public void reportCorruption(int shard, int tick, String detail) {
         LOGGER.warn("Corruption in runId={} shard={} tick={}: {}", epoch.runId(), shard, tick, detail);
         sendReport(new Report.Corruption(getSender(), shard, tick, detail));
+    }
+
+    @Override
+    public void retainFault(Report.Fault fault) {
+        retainedFault =
+                retainedFault.filter(earlier -> earlier.tick() <= fault.tick()).or(() -> Optional.of(fault));
     }
 }

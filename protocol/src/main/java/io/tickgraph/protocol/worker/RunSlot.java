@@ -13,6 +13,7 @@ import io.tickgraph.protocol.worker.replica.ReplicaRecovery;
 import io.tickgraph.protocol.worker.replica.RunDirectory;
 import io.tickgraph.storage.RunFiles;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +36,9 @@ final class RunSlot {
     private Order.@Nullable Descriptor descriptor;
     private String coordinatorAddress = "";
     private Order.@Nullable Poll deferredPoll;
+
+    /** The fault that the session of the previous generation retained. */
+    private Optional<Report.Fault> retainedFault = Optional.empty();
 
     /** A slot passes through these in order. From {@link Closing} it returns to {@link Recovering}, unless it is deleted. */
     private sealed interface State {}
@@ -119,6 +123,7 @@ final class RunSlot {
         }
         state = nextState;
         if (generation != null) {
+            retainedFault = generation.session().findRetainedFault();
             generation.scope().close(() -> generation.resources().closeAll(this::finishClosing));
         } else if (wasClosed) {
             finishClosing();
@@ -164,6 +169,7 @@ final class RunSlot {
                 scope,
                 new OpenResources(environment),
                 new CoordinatorSession(scope, order.spec(), settings.identity(), order.run(), coordinatorAddress));
+        retainedFault.ifPresent(generation.session()::retainFault);
         var directory = new RunDirectory(
                 scope,
                 services.disk(),

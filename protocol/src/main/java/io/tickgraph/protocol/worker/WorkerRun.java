@@ -190,7 +190,7 @@ final class WorkerRun implements ReplicaStore.Listener {
     private void applyPlacement(LocalPlacement previous) {
         LocalPlacement placement = session.getPlacement();
         for (int shard = 0; shard < runners.length; shard++) {
-            if (store.getReplica(shard).contradicts(placement.getShard(shard).committed())) {
+            if (store.detectContradiction(shard, placement.getShard(shard).committed())) {
                 store.dropReplica(shard);
             }
         }
@@ -240,7 +240,9 @@ final class WorkerRun implements ReplicaStore.Listener {
                 store.getLog().getBacklogNanos(),
                 store.getLog().getStorageError(),
                 peers.getUnreachableAddresses(),
-                faults.stream().min(Comparator.comparing(Report.Fault::kind).thenComparingInt(Report.Fault::tick)),
+                session.findRetainedFault()
+                        .or(() -> faults.stream()
+                                .min(Comparator.comparing(Report.Fault::kind).thenComparingInt(Report.Fault::tick))),
                 computeLogHeadroomBytes(),
                 Stream.concat(
                                 session.getPlacement().memberShards.stream().map(this::getRunner),

@@ -39,7 +39,7 @@ public final class Barrier {
         void handleCompletedTick(TickMeasurement measurement);
 
         /** Stops the epoch. {@code shard} is -1 and {@code workerName} empty if no single one is concerned. */
-        void handleMismatch(int shard, int tick, String workerName, String cause);
+        void handleMismatch(int shard, int tick, String workerName, String observation);
     }
 
     /** {@code Idle} leads to {@code InSetup} or an {@link OpenTick}, and each of those back to {@code Idle}. */
@@ -223,10 +223,6 @@ public final class Barrier {
     }
 
     private void reportMismatch(String workerName, int shard, int tick) {
-        host.handleMismatch(
-                shard,
-                tick,
-                workerName,
-                "two executions produced different results; the model is not deterministic, or a worker's memory is faulty");
+        host.handleMismatch(shard, tick, workerName, "two executions produced different results");
     }
 }

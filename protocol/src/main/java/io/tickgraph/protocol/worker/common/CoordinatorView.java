@@ -29,4 +29,7 @@ public interface CoordinatorView {
 
     /** Reports damage that this worker repairs by itself. */
     void reportCorruption(int shard, int tick, String detail);
+
+    /** Repeats {@code fault} in every later status of the run, also in later generations, unless one of an earlier tick is retained. */
+    void retainFault(Report.Fault fault);
 }

@@ -95,6 +95,11 @@ final class PrimaryTasks {
                 () -> {
                     ExecutedTick executed = ExecutedTick.execute(environment, run, loaded.executor, request);
                     heap.checkShardBytes(executed.outbox().data().length);
+                    if (run.spec().replaysAll()) {
+                        // Any difference from this result fails the run, so corrupt memory must not produce one. A
+                        // later verification would be lost with the executor in a migration or a crash.
+                        loaded.executor.verifyState();
+                    }
                     return executed;
                 },
                 ExecutedTick::getHeapBytes,
@@ -147,7 +152,7 @@ final class PrimaryTasks {
 
     /**
      * Logs the records that a busy executor cannot verify, once a second executor has reproduced them. Returns false, and
-     * never calls back, if there are none, one of them has a deferred mismatch, or that executor does not fit.
+     * never calls back, if there are none or that executor does not fit.
      */
     boolean startSecondExecution(Consumer<Boolean> onFinished) {
         LoadedShard loaded = slot.findLoaded();
@@ -159,9 +164,6 @@ final class PrimaryTasks {
                 .dropWhile(record -> !record.decodeHeader().previous().equals(logged))
                 .toList();
         return !records.isEmpty()
-                && records.stream()
-                        .noneMatch(record ->
-                                faults.hasDeferredMismatch(record.decodeHeader().position()))
                 && new SecondExecution(environment, store, loader, faults, records, isVerified -> {
                             if (isVerified && loaded.equals(slot.findLoaded())) {
                                 records.forEach(this::appendRecord);
@@ -174,9 +176,7 @@ final class PrimaryTasks {
 
     private void appendRecord(LogRecord record) {
         LogRecord.Header header = record.decodeHeader();
-        if (faults.confirmDeferredMismatch(header.position())) {
-            slot.discardExecutor();
-        } else if (slot.findLoaded() != null
+        if (slot.findLoaded() != null
                 && !store.appendRecord(record, header)
                 && !store.getReplica(shard).contains(header.position())) {
             // Another executor's record arrived meanwhile. Replaying it shows which of the two is reproducible.

@@ -3,7 +3,6 @@ package io.tickgraph.protocol.worker.execution;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.replica.PinnedRecords;
-import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +59,7 @@ final class Replay {
         return heapBytes;
     }
 
-    LogPosition getFailedPosition() {
-        return records.positions().get(reproducedTicks.size());
+    int getFailedTick() {
+        return records.positions().get(reproducedTicks.size()).tick();
     }
 }

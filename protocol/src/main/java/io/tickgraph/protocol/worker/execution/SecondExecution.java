@@ -90,13 +90,13 @@ final class SecondExecution {
                         faults.recordReplayedTick(reached.tick());
                         replaySlice(loaded, reached);
                     } else {
-                        faults.handleMismatch(replay.getFailedPosition(), "a second execution produced another result");
+                        faults.handleMismatch(replay.getFailedTick(), "a second execution produced another result");
                         finishExecution(loaded, false);
                     }
                 },
                 failure -> {
                     slice.release().run();
-                    faults.handleReplayFailure(replay.getFailedPosition(), failure);
+                    faults.handleReplayFailure(replay.getFailedTick(), failure);
                     finishExecution(loaded, false);
                 });
     }

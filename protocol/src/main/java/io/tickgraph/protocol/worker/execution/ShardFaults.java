@@ -8,7 +8,6 @@ import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.protocol.worker.heap.UnreadableSpillException;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
-import io.tickgraph.storage.LogPosition;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,7 +27,6 @@ final class ShardFaults {
     private Report.@Nullable Fault fault;
 
     private @Nullable Mismatch mismatch;
-    private @Nullable DeferredMismatch deferredMismatch;
 
     /** Why this machine could not provide the last executor; otherwise empty. */
     private String executorError = "";
@@ -38,9 +36,6 @@ final class ShardFaults {
 
     /** A record that a replay did not reproduce, in the history that the replica had after {@code resetCount} resets. */
     private record Mismatch(int tick, int resetCount) {}
-
-    /** An unverified record of a blocked primary that a second execution did not reproduce. */
-    private record DeferredMismatch(LogPosition position, String cause) {}
 
     ShardFaults(CoordinatorView coordinator, ReplicaStore store, Topologies topologies, int shard, boolean replaysAll) {
         this.coordinator = coordinator;
@@ -84,42 +79,26 @@ final class ShardFaults {
 
     /**
      * Allows one more replay from the files, because the error may be this executor's and not the record's. A run that
-     * replays all ticks gets none, because an irreproducible jar could pass it by chance. A record that is not in the log
-     * yet may differ because of a bit flip in the blocked primary, so such a run waits for the primary's verification.
+     * replays all ticks gets none, because an irreproducible jar could pass it by chance.
      */
-    void handleMismatch(LogPosition position, String cause) {
-        int tick = position.tick();
-        if (replaysAll && tick > store.getReplica(shard).getLastPosition().tick()) {
-            deferredMismatch = new DeferredMismatch(position, cause);
-            coordinator.reportCorruption(shard, tick, cause + "; the blocked primary has yet to verify its state");
+    void handleMismatch(int tick, String cause) {
+        if (replaysAll) {
+            setFault(Report.Fault.createDifference(shard, tick, cause, true));
             return;
         }
-        if (replaysAll || (mismatch != null && mismatch.tick() == tick)) {
-            setMismatchFault(tick, cause);
+        if (mismatch != null && mismatch.tick() == tick) {
+            setFault(Report.Fault.createDifference(shard, tick, cause, false));
         } else {
             coordinator.reportCorruption(shard, tick, cause + "; it is replayed again");
         }
         mismatch = new Mismatch(tick, store.getReplica(shard).getResetCount());
     }
 
-    boolean hasDeferredMismatch(LogPosition position) {
-        return deferredMismatch != null && deferredMismatch.position().equals(position);
-    }
-
-    /** Sets a fault and returns true if a second execution did not reproduce the verified record at {@code position}. */
-    boolean confirmDeferredMismatch(LogPosition position) {
-        if (deferredMismatch == null || !hasDeferredMismatch(position)) {
-            return false;
-        }
-        setMismatchFault(position.tick(), deferredMismatch.cause());
-        return true;
-    }
-
-    void handleReplayFailure(LogPosition position, Throwable failure) {
+    void handleReplayFailure(int tick, Throwable failure) {
         if (failure instanceof ModelException) {
-            handleMismatch(position, "a replay failed where the recorded execution did not: " + failure.getMessage());
+            handleMismatch(tick, "a replay failed where the recorded execution did not: " + failure.getMessage());
         } else {
-            handleFailure(position.tick(), failure);
+            handleFailure(tick, failure);
         }
     }
 
@@ -147,16 +126,9 @@ final class ShardFaults {
             case CorruptStateException _ -> coordinator.reportCorruption(shard, tick, message);
             case Topologies.UnreadableException unreadable -> topologies.repairFile(shard, unreadable);
             case IOException _ -> store.dropDamagedReplica(shard, failure);
-            case ModelException _ -> setFault(tick, message, Report.Fault.Kind.UNCONFIRMED);
+            case ModelException _ -> setFault(tick, message, Report.Fault.Kind.selectForResult(replaysAll));
             default -> setFault(tick, failure.toString(), Report.Fault.Kind.UNCONFIRMED);
         }
-    }
-
-    private void setMismatchFault(int tick, String cause) {
-        setFault(
-                tick,
-                cause + "; the model is not deterministic, or a worker's memory is faulty",
-                replaysAll ? Report.Fault.Kind.IRREPRODUCIBLE : Report.Fault.Kind.UNCONFIRMED);
     }
 
     private void setFault(int tick, String cause, Report.Fault.Kind kind) {
@@ -165,6 +137,9 @@ final class ShardFaults {
 
     private void setFault(Report.Fault newFault) {
         mismatch = null;
+        if (newFault.kind() == Report.Fault.Kind.IRREPRODUCIBLE) {
+            coordinator.retainFault(newFault);
+        }
         if (fault == null) {
             fault = newFault;
             LOGGER.warn("runId={}: {}", coordinator.getSender().run().runId(), fault);

@@ -294,13 +294,12 @@ public final class ShardRunner {
                     } else {
                         slot.discardExecutor();
                         faults.handleMismatch(
-                                replay.getFailedPosition(),
-                                "a replay produced another result than the recorded execution");
+                                replay.getFailedTick(), "a replay produced another result than the recorded execution");
                     }
                 },
                 failure -> {
                     records.release().run();
-                    faults.handleReplayFailure(replay.getFailedPosition(), failure);
+                    faults.handleReplayFailure(replay.getFailedTick(), failure);
                 });
     }
 

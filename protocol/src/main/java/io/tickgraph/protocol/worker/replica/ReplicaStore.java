@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.worker.replica;
 
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.storage.CheckpointLayout;
@@ -70,10 +71,26 @@ public final class ReplicaStore {
         return (double) replicas[shard].logBytes / (double) computeLogLimitBytes(shard);
     }
 
+    /**
+     * Returns whether the replica spans the tick of {@code position} with another history. In a run that replays all ticks,
+     * both histories are verified results, so this also reports a fault.
+     */
+    public boolean detectContradiction(int shard, LogPosition position) {
+        boolean isContradicted = replicas[shard].contradicts(position);
+        if (isContradicted && spec.replaysAll()) {
+            coordinator.retainFault(Report.Fault.createDifference(
+                    shard, position.tick(), "the logs of two executions differ at or before this tick", true));
+        }
+        return isContradicted;
+    }
+
     /** Appends {@code record} if it extends the shard's chain, so two executors cannot fork a log. */
     public boolean appendRecord(LogRecord record, LogRecord.Header header) {
         Replica replica = replicas[header.shard()];
         if (!replica.getLastPosition().equals(header.previous())) {
+            if (!detectContradiction(replica.shard, header.previous())) {
+                detectContradiction(replica.shard, header.position());
+            }
             return false;
         }
         replica.addEntry(log.appendRecord(record, header));
@@ -108,6 +125,7 @@ public final class ReplicaStore {
     public void installCheckpoint(int shard, TemporaryFile file, LogPosition position, CheckpointLayout layout) {
         Replica replica = replicas[shard];
         int resetCount = replica.resetCount;
+        detectContradiction(shard, position);
         enqueueFileOperation(replica, () -> {
             if (replica.resetCount != resetCount || position.tick() <= replica.checkpoint.tick()) {
                 file.discardFile();

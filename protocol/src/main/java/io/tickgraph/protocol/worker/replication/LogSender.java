@@ -172,7 +172,8 @@ public final class LogSender {
         if (checkpointTick > cursor.checkpointTick() && !isSkipped) {
             offerCheckpoint(address, shard);
         }
-        if (replica.contradicts(cursor.position()) && cursor.position().tick() <= coordinator.getCommittedTick()) {
+        if (store.detectContradiction(shard, cursor.position())
+                && cursor.position().tick() <= coordinator.getCommittedTick()) {
             environment.send(address, new PeerMessage.RejectCursor(run.generation(), shard, cursor.position()));
         }
         long nowNanos = environment.getNanos();

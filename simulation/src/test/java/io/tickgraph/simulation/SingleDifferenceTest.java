@@ -1,0 +1,124 @@
+package io.tickgraph.simulation;
+
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.Ownership;
+import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.RunRecord;
+import io.tickgraph.protocol.state.RunState;
+import io.tickgraph.simulation.TrackingEngine.Miscalculation;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** In a run that replays all ticks, one execution differs and all later ones agree. No recovery may hide that. */
+class SingleDifferenceTest {
+    /** {@code signal-audit} in 6 shards, none of which sleeps. */
+    private static final Workload WORKLOAD = Workload.getVariant(12, true);
+
+    static LongStream generateSeeds() {
+        return LongStream.rangeClosed(1, Integer.getInteger("seedCount", 6));
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void failsAfterTakeover(long seed) {
+        try (var script = startRun(seed)) {
+            reportDifferentCount(script);
+            String primaryName = script.getRun(1).activity().shards().getFirst().worker();
+            script.cluster.workers.stream()
+                    .filter(host -> host.name.equals(primaryName))
+                    .forEach(Host::cutPower);
+
+            assertFailsBefore(script, script.cluster.engine.miscountedTick);
+        }
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void failsAfterRestartOfAllWorkers(long seed) {
+        try (var script = startRun(seed)) {
+            reportDifferentCount(script);
+            script.cluster.workers.forEach(Host::cutPower);
+            script.cluster.workers.forEach(Host::start);
+
+            assertFailsBefore(script, script.cluster.engine.miscountedTick);
+        }
+    }
+
+    /** The workers find the difference while no coordinator polls them, and then have to reopen the run. */
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void failsAfterCoordinatorChangeAndDiscard(long seed) {
+        try (var script = startRun(seed)) {
+            reportDifferentCount(script);
+            script.cluster.coordinators.forEach(Host::kill);
+            script.runFor(2 * SECOND_NANOS);
+            Ownership ownership = script.getRun(1).ownership();
+            script.cluster.commitLog.applyDirectly(new Command.UpdateRun(
+                    1,
+                    ownership.epoch(),
+                    ownership.updateSequence() + 1,
+                    List.of(new RunChange.DiscardTicks("Corrupt memory of another shard"))));
+            assertEquals(1, script.getRun(1).progress().discards().size());
+            script.cluster.coordinators.forEach(Host::start);
+
+            assertFailsBefore(script, script.cluster.engine.miscountedTick);
+        }
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void failsAfterSingleException(long seed) {
+        try (var script = startRun(seed)) {
+            script.cluster.engine.throwingShard = 0;
+            script.runUntil("the exception", () -> script.cluster.engine.throwingShard < 0);
+
+            assertFailsBefore(script, script.cluster.engine.miscountedTick);
+        }
+    }
+
+    @Test
+    void marksTickThatOneRecomputationDoesNotReproduce() {
+        try (var script = startRun(1)) {
+            script.finishRuns();
+            int exportTick = 3;
+            script.cluster.engine.miscalculatingShard = 0;
+            script.cluster.engine.miscalculation = Miscalculation.COUNT;
+            script.cluster.commitLog.applyDirectly(Command.Recompute.createForSnapshot(1, exportTick));
+            script.runFor(30 * SECOND_NANOS);
+
+            assertEquals(OptionalInt.of(0), script.getRun(1).lifecycle().firstSuspectTick());
+        }
+    }
+
+    private static ScriptedRun startRun(long seed) {
+        var script = new ScriptedRun(seed, WORKLOAD, 3, SimulatedCluster.AMPLE_MEMORY_BYTES);
+        script.runUntilTick(10);
+        script.cluster.checker.isEnabled = false; // It rejects every failed run.
+        script.cluster.engine.isMiscountDetectable = false;
+        return script;
+    }
+
+    /** Returns once a tick with a different count of shard 0 has passed the barrier. */
+    private static void reportDifferentCount(ScriptedRun script) {
+        TrackingEngine engine = script.cluster.engine;
+        engine.miscountingShard = 0;
+        script.runUntil(
+                "the tick after the different count",
+                () -> engine.miscountingShard < 0 && engine.countPrograms(1, engine.miscountedTick + 1) > 0);
+    }
+
+    private static void assertFailsBefore(ScriptedRun script, int tick) {
+        script.runUntil("the end of the run", () -> script.getRun(1).lifecycle().isRetired());
+        RunRecord run = script.getRun(1);
+        assertEquals(RunState.FAILED, run.lifecycle().getState());
+        assertTrue(run.getCommittedTick() < tick, "committedTick=" + run.getCommittedTick() + " tick=" + tick);
+    }
+}
