@@ -77,3 +77,12 @@ threw that second error. The wrapper of the jar's program now keeps the first.
 
 Without the rewritten `System.exit`, a model that exits with status 0 would make `reference` look successful. A shutdown hook
 prints the call's stack and changes the status to 1.
+
+## Keeping the processes across a discard
+
+A discard of the uncommitted ticks reopens the run on every worker, and that stopped all of its child processes. In the
+[independent check](independent-check.md), one bit flip thus held up a jar's run for 20 s on overloaded cores: 4 s until the new processes
+started, and 15 s until they had loaded the model. Flips came every few seconds, so the run spent much of its time starting JVMs.
+
+The worker now hands the programs to the next generation. It stops them if the old generation's tasks have not ended after 10 s, since
+they may never return, and before the second attempt after an unconfirmed fault, which should not depend on the first one's process.

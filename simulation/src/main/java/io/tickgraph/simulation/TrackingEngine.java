@@ -60,7 +60,8 @@ final class TrackingEngine implements Engine {
     /** By shard and tick, the numbers of the programs that have executed it. */
     private final Map<List<Integer>, BitSet> programsByShardTick = new HashMap<>();
 
-    private int programCount;
+    int programCount;
+    int stoppedProgramCount;
     private @Nullable ShardExecutor miscountingExecutor;
     private final Engine engine;
     private final Set<Runnable> closers;
@@ -115,10 +116,16 @@ final class TrackingEngine implements Engine {
         return interceptCalls(
                 ShardProgram.class,
                 engine.loadProgram(scenarioJson, graphManifestJson, modelJar),
-                (methodName, arguments, result) -> methodName.equals("createExecutor")
-                        ? trackExecutor(
-                                (ShardExecutor) result, (int) arguments[0], (MemorySegment) arguments[1], programNumber)
-                        : result);
+                (methodName, arguments, result) -> {
+                    stoppedProgramCount += methodName.equals("stopExecutors") ? 1 : 0;
+                    return methodName.equals("createExecutor")
+                            ? trackExecutor(
+                                    (ShardExecutor) result,
+                                    (int) arguments[0],
+                                    (MemorySegment) arguments[1],
+                                    programNumber)
+                            : result;
+                });
     }
 
     @Override

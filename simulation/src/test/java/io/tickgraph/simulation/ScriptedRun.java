@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.coordinator.ClusterService;
 import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.Ownership;
+import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
@@ -79,6 +81,13 @@ final class ScriptedRun implements AutoCloseable {
                 ((ClusterService) Objects.requireNonNull(coordinator.process).node).injectBitFlip(1, shard, bitIndex);
             }
         }
+    }
+
+    /** Applies {@code change} to run 1 as if its coordinator had proposed it. */
+    void applyChange(RunChange change) {
+        Ownership ownership = getRun(1).ownership();
+        cluster.commitLog.applyDirectly(
+                new Command.UpdateRun(1, ownership.epoch(), ownership.updateSequence() + 1, List.of(change)));
     }
 
     void pauseRun() {

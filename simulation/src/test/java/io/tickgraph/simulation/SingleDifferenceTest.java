@@ -5,12 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.state.Command;
-import io.tickgraph.protocol.state.Ownership;
 import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.simulation.TrackingEngine.Miscalculation;
-import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -60,12 +58,7 @@ class SingleDifferenceTest {
             reportDifferentCount(script);
             script.cluster.coordinators.forEach(Host::kill);
             script.runFor(2 * SECOND_NANOS);
-            Ownership ownership = script.getRun(1).ownership();
-            script.cluster.commitLog.applyDirectly(new Command.UpdateRun(
-                    1,
-                    ownership.epoch(),
-                    ownership.updateSequence() + 1,
-                    List.of(new RunChange.DiscardTicks("Corrupt memory of another shard"))));
+            script.applyChange(new RunChange.DiscardTicks("Corrupt memory of another shard"));
             assertEquals(1, script.getRun(1).progress().discards().size());
             script.cluster.coordinators.forEach(Host::start);
 

@@ -13,7 +13,12 @@ public record Progress(TickHistory history, Optional<Frontier> frontier, List<Di
     static final Progress NONE = new Progress(TickHistory.EMPTY, Optional.empty(), List.of());
 
     /** Log records of the ended generation are valid only up to {@code committedTick}. */
-    public record Discard(int committedTick, int faultTick) {}
+    public record Discard(int committedTick, int faultTick) {
+        /** Returns false if the cause was corrupt memory, which has no tick that must succeed in the next attempt. */
+        public boolean hasUnconfirmedFault() {
+            return faultTick > committedTick;
+        }
+    }
 
     Progress withFrontier(Optional<Frontier> newFrontier) {
         return new Progress(history, newFrontier, discards);

@@ -70,6 +70,12 @@ final class RunInputs {
         return programs;
     }
 
+    /** Takes the programs of the previous generation, if there are any, instead of loading the model again. */
+    void reusePrograms(List<ShardProgram> previous) {
+        programs = previous;
+        isLoadingProgram = !previous.isEmpty();
+    }
+
     Optional<Report.Fault> findFault() {
         return fault;
     }

@@ -1,5 +1,8 @@
 package io.tickgraph.protocol.worker;
 
+import static io.tickgraph.protocol.Durations.SECOND_NANOS;
+
+import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.protocol.CpuShare;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.NodeIdentity;
@@ -12,6 +15,7 @@ import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.replica.ReplicaRecovery;
 import io.tickgraph.protocol.worker.replica.RunDirectory;
 import io.tickgraph.storage.RunFiles;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -27,6 +31,9 @@ final class RunSlot {
     /** A run's CPU share is proportional to its memory, or to this if that is less. */
     private static final long MIN_CPU_WEIGHT_BYTES = 256L << 20;
 
+    /** The tasks of a discarded generation may never return, so the processes that execute them are stopped after this time. */
+    private static final long CLOSE_TIMEOUT_NANOS = 10 * SECOND_NANOS;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(RunSlot.class);
 
     private final WorkerServices services;
@@ -39,6 +46,11 @@ final class RunSlot {
 
     /** The fault that the session of the previous generation retained. */
     private Optional<Report.Fault> retainedFault = Optional.empty();
+
+    /** The programs of the previous generation, which spare a jar the start of new JVMs. See journal/model-isolation.md. */
+    private List<ShardProgram> retainedPrograms = List.of();
+
+    private int closedGenerationCount;
 
     /** A slot passes through these in order. From {@link Closing} it returns to {@link Recovering}, unless it is deleted. */
     private sealed interface State {}
@@ -55,7 +67,11 @@ final class RunSlot {
 
     /** What exists from the start of a recovery until the generation is closed. */
     record Generation(
-            RunDescription description, TaskScope scope, OpenResources resources, CoordinatorSession session) {}
+            RunDescription description,
+            TaskScope scope,
+            OpenResources resources,
+            CoordinatorSession session,
+            List<ShardProgram> programs) {}
 
     RunSlot(WorkerServices services, long runId, Runnable onDeleted) {
         this.services = services;
@@ -93,6 +109,7 @@ final class RunSlot {
     /** Frees the run's executors and deletes its files. */
     void deleteRun() {
         closeGeneration(new Deleted());
+        stopPrograms();
     }
 
     private @Nullable Generation findGeneration() {
@@ -112,14 +129,30 @@ final class RunSlot {
             answerDeferredPoll();
         } else {
             closeGeneration(new Closing());
+            // The second attempt after an unconfirmed fault must not depend on the processes of the first.
+            if (!newDescriptor.discards().isEmpty()
+                    && newDescriptor.discards().getLast().hasUnconfirmedFault()) {
+                stopPrograms();
+            }
         }
+    }
+
+    private void stopPrograms() {
+        retainedPrograms.forEach(ShardProgram::stopExecutors);
+        retainedPrograms = List.of();
     }
 
     private void closeGeneration(State nextState) {
         Generation generation = findGeneration();
         boolean wasClosed = state instanceof Closed;
         if (state instanceof Open open) {
-            open.run().stopExecutors();
+            retainedPrograms = open.run().getPrograms();
+            int expectedCount = closedGenerationCount;
+            services.environment().schedule(CLOSE_TIMEOUT_NANOS, () -> {
+                if (closedGenerationCount == expectedCount) {
+                    stopPrograms();
+                }
+            });
         }
         state = nextState;
         if (generation != null) {
@@ -131,6 +164,7 @@ final class RunSlot {
     }
 
     private void finishClosing() {
+        closedGenerationCount++;
         services.memory().releaseRun(runId);
         services.heap().releaseRun(runId);
         if (state instanceof Deleted) {
@@ -168,7 +202,8 @@ final class RunSlot {
                 RunDescription.create(order, settings.clusterId()),
                 scope,
                 new OpenResources(environment),
-                new CoordinatorSession(scope, order.spec(), settings.identity(), order.run(), coordinatorAddress));
+                new CoordinatorSession(scope, order.spec(), settings.identity(), order.run(), coordinatorAddress),
+                retainedPrograms);
         retainedFault.ifPresent(generation.session()::retainFault);
         var directory = new RunDirectory(
                 scope,

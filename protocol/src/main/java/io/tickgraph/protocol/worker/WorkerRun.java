@@ -76,6 +76,7 @@ final class WorkerRun implements ReplicaStore.Listener {
         runners = new ShardRunner[run.spec().getShardCount()];
         store = new ReplicaStore(scope, session, recovery, this);
         inputs = new RunInputs(scope, run, session, services.engine(), services.blobs(), store, this::advanceAll);
+        inputs.reusePrograms(generation.programs());
         var topologies = new Topologies(
                 scope,
                 run,
@@ -166,9 +167,8 @@ final class WorkerRun implements ReplicaStore.Listener {
         }
     }
 
-    /** Makes the tasks of a model in a child process end. */
-    void stopExecutors() {
-        inputs.getPrograms().forEach(ShardProgram::stopExecutors);
+    List<ShardProgram> getPrograms() {
+        return inputs.getPrograms();
     }
 
     @Override
