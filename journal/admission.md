@@ -47,6 +47,18 @@ many vertices send, so a reservation follows the measured use after 64 ticks. do
 - Runs that are storing their final state cannot be pre-empted, and a sweep of short runs always has some. By reasoning, that could starve a large
   run, so backfilling stops while such runs are all that it waits for.
 
+## The processes of a jar
+
+A jar reserves 256 MiB on each of its machines, and admission required that for every machine on which the run would be fastest. In the
+[independent check](independent-check.md), with five machines of 600 MiB, a run with 2 MiB of state thus needed 1,282 of 2,550 MiB. No two jars
+were ever active together, and one waited 500 s for the other.
+
+| Option | Verdict |
+|---|---|
+| Fewer machines for every jar on a small graph | Not built. A jar's computation can be far heavier than its graph suggests |
+| Reserve only for processes that have started | Not built. Two runs admitted together could then exceed the memory |
+| **Start on as few as three machines, and grow when memory is free** | Chosen. The run's coordinator applies the same limit when it extends the pool |
+
 ## Sharing a machine
 
 Reservations were not enough. On 32 machines of 2 cores, a high-priority run beside 20 others committed its first tick after 1.1 to 1.4 s, but the

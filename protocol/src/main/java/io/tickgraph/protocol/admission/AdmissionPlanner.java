@@ -65,6 +65,16 @@ public final class AdmissionPlanner {
         return state.runs().stream().anyMatch(QueueOrder::isWaiting);
     }
 
+    /** Returns how many of {@code machineCount} machines the active {@code run} may use, given the other runs' memory. */
+    public static int limitMachineCount(
+            ClusterState state, List<WorkerView> usableWorkers, RunRecord run, int machineCount) {
+        List<RunRecord> otherRuns = state.getLiveRuns().stream()
+                .filter(other -> other.id() != run.id())
+                .toList();
+        return new Reservations(new ClusterCapacity(usableWorkers), state, otherRuns)
+                .limitMachineCount(run, machineCount);
+    }
+
     public static Plan planAdmissions(
             ClusterState state,
             List<WorkerView> usableWorkers,
@@ -156,8 +166,10 @@ public final class AdmissionPlanner {
             commands.add(preemption.createSuspension(run, Lifecycle.Suspension.NONE, ""));
         } else {
             ClusterState preempted = STATE_MACHINE.apply(state, new Command.Batch(suspensions));
-            List<String> workerNames =
-                    new Reservations(capacity, preempted).extendPool(run, poolSelector.selectPool(preempted, run));
+            var remaining = new Reservations(capacity, preempted);
+            List<String> fastestNames = poolSelector.selectPool(preempted, run);
+            List<String> workerNames = remaining.extendPool(
+                    run, fastestNames.subList(0, remaining.limitMachineCount(run, fastestNames.size())));
             if (!run.isInternal() && isLoadingLargeGraph(preempted, run, Set.copyOf(workerNames))) {
                 return false;
             }

@@ -10,6 +10,7 @@ import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.Submission;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -29,13 +30,18 @@ final class Reservations {
     private int usedSlotCount;
 
     Reservations(ClusterCapacity capacity, ClusterState state) {
+        this(capacity, state, state.getLiveRuns());
+    }
+
+    /** Reserves the resources of {@code liveRuns} only. */
+    Reservations(ClusterCapacity capacity, ClusterState state, Collection<RunRecord> liveRuns) {
         this.capacity = capacity;
         this.state = state;
         freeMemoryBytes =
                 capacity.machines.stream().mapToLong(Machine::memoryBytes).toArray();
         freeDiskBytes =
                 capacity.machines.stream().mapToLong(Machine::freeDiskBytes).toArray();
-        for (RunRecord run : state.getLiveRuns()) {
+        for (RunRecord run : liveRuns) {
             switch (run.lifecycle().suspension()) {
                 case NONE -> reserveResources(run);
                 case EXECUTORS -> {}
@@ -50,9 +56,9 @@ final class Reservations {
         if (usedSlotCount >= capacity.slotCount && !run.isInternal()) {
             return Optional.of("Waiting for CPU: all " + capacity.slotCount + " run slots of the machines are in use.");
         }
-        int machineCount = Math.min(capacity.machines.size(), WorkerSelector.getUsefulMachineCount(getGraph(run)));
-        long memoryBytes = capacity.getMemoryDemand(run, machineCount);
-        long availableBytes = Arrays.stream(freeMemoryBytes).sum() - getMemoryHeadroom(run, memoryBytes);
+        int poolSize = capacity.getMachineIndexes(run.activity().workerNames()).length;
+        long memoryBytes = capacity.getMemoryDemand(run, Math.max(poolSize, getMinMachineCount(run)));
+        long availableBytes = getAvailableMemoryBytes(run, memoryBytes);
         int[] allIndexes = IntStream.range(0, freeMemoryBytes.length).toArray();
         if (memoryBytes > availableBytes || !hasMemory(run, allIndexes)) {
             return Optional.of(formatShortage("memory", memoryBytes, availableBytes));
@@ -61,6 +67,24 @@ final class Reservations {
                 ? Optional.empty()
                 : Optional.of(formatShortage(
                         "disk", getDiskDemand(run) * capacity.getCopyCount(run), sumUsableDiskBytes(run, allIndexes)));
+    }
+
+    /**
+     * Returns on how many of {@code machineCount} machines the unreserved memory can hold the processes of the model jar of
+     * {@code run}, which has no reservation here. It is at least the number for which {@link #describeShortage} checks.
+     */
+    int limitMachineCount(RunRecord run, int machineCount) {
+        if (run.getSpec().modelJar().isEmpty()) {
+            return machineCount;
+        }
+        int count = machineCount;
+        for (int minCount = getMinMachineCount(run); count > minCount; count--) {
+            long memoryBytes = capacity.getMemoryDemand(run, count);
+            if (memoryBytes <= getAvailableMemoryBytes(run, memoryBytes)) {
+                break;
+            }
+        }
+        return count;
     }
 
     /** Adds the machines with the most unreserved capacity to {@code workerNames}, until they can hold {@code run}. */
@@ -108,6 +132,16 @@ final class Reservations {
         if (run.lifecycle().getState() == RunState.RUNNING) {
             usedSlotCount += Math.min(indexes.length, run.getSpec().getShardCount());
         }
+    }
+
+    private int getMinMachineCount(RunRecord run) {
+        return Math.min(
+                Submission.FULL_REPLICA_COUNT,
+                Math.min(capacity.machines.size(), WorkerSelector.getUsefulMachineCount(getGraph(run))));
+    }
+
+    private long getAvailableMemoryBytes(RunRecord run, long demandBytes) {
+        return Arrays.stream(freeMemoryBytes).sum() - getMemoryHeadroom(run, demandBytes);
     }
 
     /** A recovery is what the headroom is for, and a run that needs part of it by itself may have small neighbours. */

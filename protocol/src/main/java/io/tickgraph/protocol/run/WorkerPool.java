@@ -3,6 +3,7 @@ package io.tickgraph.protocol.run;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.protocol.PlacementTiming;
+import io.tickgraph.protocol.admission.AdmissionPlanner;
 import io.tickgraph.protocol.directory.WorkerSelector;
 import io.tickgraph.protocol.run.health.FailureDetector;
 import io.tickgraph.protocol.run.health.WorkerPoller;
@@ -145,7 +146,15 @@ final class WorkerPool {
                 selector.extendPool(run, getGraph(run), run.activity().workerNames());
             }
         }
-        poolNames.addAll(selector.extendPool(proposer.getRun(), graph, poolNames));
+        List<String> addedNames = selector.extendPool(proposer.getRun(), graph, poolNames);
+        if (!addedNames.isEmpty()) {
+            int maxCount = AdmissionPlanner.limitMachineCount(
+                    proposer.getCluster(),
+                    services.directory().getUsableWorkers(),
+                    proposer.getRun(),
+                    poolNames.size() + addedNames.size());
+            poolNames.addAll(addedNames.subList(0, Math.max(0, maxCount - poolNames.size())));
+        }
     }
 
     private GraphRecord getGraph(RunRecord run) {
