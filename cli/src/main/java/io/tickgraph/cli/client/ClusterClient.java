@@ -188,6 +188,7 @@ public final class ClusterClient implements AutoCloseable {
             throws IOException {
         Scenario scenario = Scenario.parseJson(
                         getInputs(parentRunId).segments().getLast().scenarioJson())
+                .asNewRun()
                 .withOverrides(overrides, Path.of(""));
         return forkRun(requestId, parentRunId, tick, scenario, labels);
     }

@@ -22,6 +22,18 @@ class VerifyModeTest {
     }
 
     @Test
+    void replaysForkOfJarThatEarlierReleaseStored() {
+        Scenario trusted = JAR.withOverrides(List.of("verify=sampled"));
+        Scenario stored =
+                Scenario.parseJson(trusted.toJson().replaceFirst("\"format_version\":\\d+", "\"format_version\":2"));
+
+        assertFalse(stored.replaysAll());
+        assertTrue(stored.asNewRun().asForkOf(stored, 0).replaysAll());
+        Scenario trustedFork = stored.asNewRun().withOverrides(List.of("verify=sampled"));
+        assertFalse(Scenario.parseJson(trustedFork.toJson()).asNewRun().replaysAll());
+    }
+
+    @Test
     void refusesReplayOfBuiltInModel() {
         var error = assertThrows(InvalidInputException.class, () -> BUILT_IN.withOverrides(List.of("verify=replay")));
         assertTrue(String.valueOf(error.getMessage()).contains("applies to a model jar"));

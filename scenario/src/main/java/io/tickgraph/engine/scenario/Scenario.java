@@ -24,6 +24,9 @@ public final class Scenario {
     static final List<String> TOP_LEVEL_KEYS = List.of("seed", "ticks", "verify", "snapshot_ticks", "output_formats");
     static final String JAR_HASH_KEY = "jar_sha256";
 
+    /** The first format version in which the default for a jar is {@code verify = "replay"}. */
+    private static final int FIRST_REPLAY_VERSION = 3;
+
     private static final String INLINED_PATHS_KEY = "inlined_keys";
     private static final String STORED_LOCATION = "scenario";
     private static final Path WORKING_DIRECTORY = Path.of("");
@@ -135,7 +138,10 @@ public final class Scenario {
 
     /** Returns this scenario for a run from tick 0, without the history of the run that it was read from. */
     public Scenario asNewRun() {
-        return new Scenario(root, inlinedPaths, modelJar, StoredHistory.NEW_RUN);
+        // Releases 0.1.0 and 0.2.0 stored their default, "sampled", which therefore does not declare a jar as trusted.
+        boolean hasOldDefault = history.version() < FIRST_REPLAY_VERSION && !verifiesAll();
+        return new Scenario(
+                hasOldDefault ? root.withoutEntry("verify") : root, inlinedPaths, modelJar, StoredHistory.NEW_RUN);
     }
 
     /** Returns this scenario for a fork that continues after {@code tick}, which ran under {@code parent}. */
