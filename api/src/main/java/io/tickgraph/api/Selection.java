@@ -18,6 +18,10 @@ public record Selection(
 
     private static final int COHORT_SHIFT = Long.SIZE - COHORT_BITS;
 
+    // Their product is 1 modulo COHORT_COUNT.
+    private static final int COHORT_FACTOR = 0x2B5;
+    private static final int INVERSE_COHORT_FACTOR = 0x39D;
+
     /** Returns the cohort of a vertex, a constant hash of its id. */
     public static int computeCohort(long vertexId) {
         return (int) (Hashing.mix64(vertexId) >>> COHORT_SHIFT);
@@ -28,8 +32,18 @@ public record Selection(
         int value = cohort;
         for (int shift = 0; shift + COHORT_BITS <= Long.SIZE; shift += COHORT_BITS) {
             // Each step is a bijection on COHORT_BITS bits.
-            value = ((value + (int) (tickKey >>> shift)) * 0x2B5) & (COHORT_COUNT - 1);
+            value = ((value + (int) (tickKey >>> shift)) * COHORT_FACTOR) & (COHORT_COUNT - 1);
             value ^= value >>> (COHORT_BITS / 2);
+        }
+        return value;
+    }
+
+    /** Returns the cohort for which {@link #computeCohortRank} returns {@code cohortRank}. */
+    public static int findCohort(long tickKey, int cohortRank) {
+        int value = cohortRank;
+        for (int shift = (Long.SIZE / COHORT_BITS - 1) * COHORT_BITS; shift >= 0; shift -= COHORT_BITS) {
+            value ^= value >>> (COHORT_BITS / 2);
+            value = (value * INVERSE_COHORT_FACTOR - (int) (tickKey >>> shift)) & (COHORT_COUNT - 1);
         }
         return value;
     }

@@ -18,8 +18,8 @@ public interface GlobalPlan {
      */
     boolean needsSetup(long[] globals);
 
-    /** Applies the element-wise sum of {@link ShardExecutor#computeSetup} over all shards. */
-    long[] applySetup(long[] globals, long[] sums);
+    /** Applies the result of {@link SetupTerm#mergeTerms} for {@link ShardExecutor#computeSetup} of all shards. */
+    long[] applySetup(long[] globals, long[] term);
 
     /** Returns whether every shard must execute {@code tick}, given the globals after {@code tick - 1}. */
     boolean wakesAllShards(int tick, long[] globals);

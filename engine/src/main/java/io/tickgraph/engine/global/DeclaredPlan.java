@@ -186,28 +186,27 @@ public final class DeclaredPlan implements GlobalPlan {
     public boolean needsSetup(long[] globals) {
         return findIncompleteSamples(globals).length > 0
                 || censuses.isIncomplete(globals)
-                || (!selections.isEmpty()
-                        && selections.stream().anyMatch(state -> state.findIncompleteClasses(globals).length > 0));
+                || (!selections.isEmpty() && selections.stream().anyMatch(state -> state.needsRound(globals)));
     }
 
     @Override
-    public long[] applySetup(long[] globals, long[] sums) {
+    public long[] applySetup(long[] globals, long[] term) {
         long[] next = globals.clone();
         int firstBin = 0;
         for (int sampleIndex : findIncompleteSamples(globals)) {
-            if (sums[firstBin] >= 0) {
+            if (term[firstBin] >= 0) {
                 SampleSelection.applyHistogram(
                         next,
                         getSampleOffset(sampleIndex),
                         declarations.sampleCounts().get(sampleIndex),
-                        sums,
+                        term,
                         firstBin);
             }
             firstBin += SampleSelection.BIN_COUNT;
         }
-        firstBin = censuses.applyRound(next, sums, firstBin);
+        firstBin = censuses.applyRound(next, term, firstBin);
         for (SelectionState state : selections) {
-            firstBin = state.applyRound(next, sums, firstBin);
+            firstBin = state.applyRound(next, term, firstBin);
         }
         return next;
     }

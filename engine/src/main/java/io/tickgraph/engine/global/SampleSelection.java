@@ -26,14 +26,6 @@ final class SampleSelection {
         return globals[offset + SELECTED_COUNT];
     }
 
-    static int getResolvedBitCount(long[] globals, int offset) {
-        return (int) globals[offset + RESOLVED_BITS];
-    }
-
-    static long getUnsignedBound(long[] globals, int offset) {
-        return globals[offset + BOUND];
-    }
-
     static boolean isSelected(long[] globals, int offset, long rank) {
         return rank <= (globals[offset + BOUND] ^ Long.MIN_VALUE) && getSelectedCount(globals, offset) > 0;
     }
@@ -53,9 +45,30 @@ final class SampleSelection {
         globals[offset + BOUND] += (long) bin << shift;
         globals[offset + RESOLVED_BITS] += Byte.SIZE;
         if (bin == BIN_COUNT || globals[offset + SELECTED_COUNT] == requestedCount) {
-            globals[offset + BOUND]--;
-            globals[offset + RESOLVED_BITS] = Long.SIZE;
+            completeBefore(globals, offset, globals[offset + SELECTED_COUNT], globals[offset + BOUND]);
         }
+    }
+
+    static boolean differInFirstDigit(long firstRank, long secondRank) {
+        return Long.numberOfLeadingZeros(firstRank ^ secondRank) < Byte.SIZE;
+    }
+
+    /** Stores the result of a radix select that ends with the first digit of the unsigned {@code rejectedRank}. */
+    static void completeAtFirstDigit(long[] globals, int offset, long selectedCount, long rejectedRank) {
+        completeBetween(globals, offset, selectedCount, ~rejectedRank, rejectedRank);
+    }
+
+    /** Stores the result of a radix select, which ends with the first digit in which two consecutive unsigned ranks differ. */
+    static void completeBetween(long[] globals, int offset, long selectedCount, long selectedRank, long rejectedRank) {
+        int equalBitCount = Long.numberOfLeadingZeros(selectedRank ^ rejectedRank) & -Byte.SIZE;
+        completeBefore(globals, offset, selectedCount, rejectedRank & (-1L << (Long.SIZE - Byte.SIZE - equalBitCount)));
+    }
+
+    /** Selects the unsigned ranks below {@code endRank}, for which 0 stands for all ranks. */
+    static void completeBefore(long[] globals, int offset, long selectedCount, long endRank) {
+        globals[offset + BOUND] = endRank - 1;
+        globals[offset + SELECTED_COUNT] = selectedCount;
+        globals[offset + RESOLVED_BITS] = Long.SIZE;
     }
 
     private static int getDigitShift(long[] globals, int offset) {

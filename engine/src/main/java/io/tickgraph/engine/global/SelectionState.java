@@ -2,30 +2,31 @@ package io.tickgraph.engine.global;
 
 import io.tickgraph.api.Selection;
 import io.tickgraph.api.TickView;
+import io.tickgraph.engine.SetupTerm;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * The words of one selection in the globals, from {@code offset}. Before each tick in which it is active, the first setup
- * round counts the classes, and further rounds complete a {@link SampleSelection} for each class.
+ * round counts each class by cohort, and the second completes a {@link RankWindow} for each class.
  *
- * <p>A shard's term of a round is a histogram per incomplete class. After a change of coordinator, the shard may already
- * have executed the tick, and no longer have the state before it. It then reports the words that it was given instead.
+ * <p>After a change of coordinator, a shard may already have executed the tick, and no longer have the state before it. It
+ * then reports the words that it was given instead. So the summands of a round are the counts, a count of such reports, and
+ * the halves of the reported words. The items are pairs of a window's offset and a position in it.
  */
 public record SelectionState(Selection selection, int offset) {
-    public static final int BIN_COUNT = SampleSelection.BIN_COUNT;
-
     /** The tick for which vertices are selected; 0 if the selection is inactive. */
     private static final int TICK = 0;
 
     private static final int IS_COUNTED = 1;
     private static final int FIRST_CLASS = 2;
 
-    /** The words of a class are those of its sample, then the number to select. */
-    private static final int CLASS_WORD_COUNT = SampleSelection.WORD_COUNT + 1;
-
     int getWordCount() {
-        return FIRST_CLASS + selection.quota().classCount() * CLASS_WORD_COUNT;
+        return FIRST_CLASS + getClassCount() * RankWindow.WORD_COUNT;
+    }
+
+    public int getClassCount() {
+        return selection.quota().classCount();
     }
 
     public int getTick(long[] globals) {
@@ -36,58 +37,46 @@ public record SelectionState(Selection selection, int offset) {
         return Arrays.copyOfRange(globals, offset, offset + getWordCount());
     }
 
-    public int[] findIncompleteClasses(long[] globals) {
-        return IntStream.range(0, getTick(globals) == 0 ? 0 : selection.quota().classCount())
-                .filter(classIndex -> !SampleSelection.isComplete(globals, getClassOffset(classIndex)))
-                .toArray();
+    public RankWindow getWindow(int classIndex) {
+        return new RankWindow(offset + FIRST_CLASS + classIndex * RankWindow.WORD_COUNT);
     }
 
-    /** Returns false in the first round, whose bins are the high bits of the cohort rank. */
+    public boolean needsRound(long[] globals) {
+        for (int classIndex = 0; getTick(globals) != 0 && classIndex < getClassCount(); classIndex++) {
+            if (!getWindow(classIndex).isComplete(globals)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns false in the first round. */
     public boolean isCounted(long[] globals) {
         return globals[offset + IS_COUNTED] != 0;
     }
 
-    /** Returns the cohort rank of the largest selected rank, or while that is unknown, a lower bound on it. */
-    public int getLastCohortRank(long[] globals, int classIndex) {
-        return (int) (SampleSelection.getUnsignedBound(globals, getClassOffset(classIndex))
-                >>> (Long.SIZE - Selection.COHORT_BITS));
+    /** Returns zeros for the counts of a round: first the members by class and cohort, later those before each window. */
+    public long[] createCounts(long[] globals) {
+        return new long[getCountLength(globals)];
     }
 
-    /** Returns the number of cohorts, from {@link #getLastCohortRank}, whose ranks the next round can count. */
-    public int countUndecidedCohorts(long[] globals, int classIndex) {
-        return 1
-                << Math.max(
-                        0,
-                        Selection.COHORT_BITS
-                                - SampleSelection.getResolvedBitCount(globals, getClassOffset(classIndex)));
+    /** Appends the summands of a shard that has the state before the tick. */
+    public void appendCounts(SetupTerm term, long[] counts) {
+        term.appendSummands(counts);
+        term.appendSummands(new long[1 + 2 * getWordCount()]);
     }
 
-    public boolean selectsAny(long[] globals, int classIndex) {
-        return SampleSelection.getSelectedCount(globals, getClassOffset(classIndex)) > 0;
+    public static void appendPosition(SetupTerm term, RankWindow window, long position) {
+        term.appendItem(window.offset());
+        term.appendItem(position);
     }
 
-    public boolean isSelected(long[] globals, int classIndex, long rank) {
-        return SampleSelection.isSelected(globals, getClassOffset(classIndex), rank);
-    }
-
-    /** See {@link SampleSelection#findBin}. */
-    public int findBin(long[] globals, int classIndex, long rank) {
-        return SampleSelection.findBin(globals, getClassOffset(classIndex), rank);
-    }
-
-    /** Returns an empty term: the histograms, a count of reports, and the halves of the reported words. */
-    public long[] createTerm(long[] globals) {
-        int classCount = findIncompleteClasses(globals).length;
-        return new long[classCount == 0 ? 0 : classCount * BIN_COUNT + 1 + 2 * getWordCount()];
-    }
-
-    /** Writes the final {@code words} into {@code term}. Their 32-bit halves can be summed over all shards. */
-    public void reportWords(long[] term, long[] words) {
-        int start = term.length - 2 * words.length;
-        term[start - 1] = 1;
-        for (int index = 0; index < words.length; index++) {
-            term[start + 2 * index] = words[index] >>> Integer.SIZE;
-            term[start + 2 * index + 1] = words[index] & 0xFFFF_FFFFL;
+    /** Appends the summands that report the final {@code words}. Their 32-bit halves can be summed over all shards. */
+    public void appendWords(SetupTerm term, long[] globals, long[] words) {
+        term.appendSummands(createCounts(globals));
+        term.appendSummands(1);
+        for (long word : words) {
+            term.appendSummands(word >>> Integer.SIZE, word & 0xFFFF_FFFFL);
         }
     }
 
@@ -98,50 +87,65 @@ public record SelectionState(Selection selection, int offset) {
         }
     }
 
-    /** Applies the sum of the terms, which is at {@code start} of {@code sums}. Returns its end. */
-    int applyRound(long[] globals, long[] sums, int start) {
-        int[] classes = findIncompleteClasses(globals);
-        if (classes.length == 0) {
+    /** Applies the merged {@code term}, in which this selection's summands begin at {@code start}. Returns their end. */
+    int applyRound(long[] globals, long[] term, int start) {
+        if (!needsRound(globals)) {
             return start;
         }
-        int wordsStart = start + classes.length * BIN_COUNT + 1;
-        long reportCount = sums[wordsStart - 1];
-        if (reportCount == 0) {
-            applyHistograms(globals, classes, sums, start);
-        } else {
+        int wordsStart = start + getCountLength(globals) + 1;
+        long reportCount = term[wordsStart - 1];
+        if (reportCount > 0) {
             for (int index = 0; index < getWordCount(); index++) {
-                globals[offset + index] = ((sums[wordsStart + 2 * index] / reportCount) << Integer.SIZE)
-                        | (sums[wordsStart + 2 * index + 1] / reportCount);
+                globals[offset + index] = ((term[wordsStart + 2 * index] / reportCount) << Integer.SIZE)
+                        | (term[wordsStart + 2 * index + 1] / reportCount);
             }
+        } else if (isCounted(globals)) {
+            applyPositions(globals, term, start);
+        } else {
+            applySizes(globals, term, start);
         }
         return wordsStart + 2 * getWordCount();
     }
 
-    private void applyHistograms(long[] globals, int[] classes, long[] sums, int start) {
-        if (!isCounted(globals)) {
-            long[] classSizes = new long[classes.length];
-            Arrays.setAll(
-                    classSizes,
-                    index -> Arrays.stream(sums, start + index * BIN_COUNT, start + (index + 1) * BIN_COUNT)
-                            .sum());
-            long[] counts = selection.allocateCounts(getTick(globals), classSizes);
-            for (int classIndex : classes) {
-                globals[getClassOffset(classIndex) + SampleSelection.WORD_COUNT] = counts[classIndex];
+    private int getCountLength(long[] globals) {
+        return getClassCount() * (isCounted(globals) ? 1 : Selection.COHORT_COUNT);
+    }
+
+    private void applySizes(long[] globals, long[] term, int start) {
+        long tickKey = selection.computeTickKey(getTick(globals));
+        long[][] sizesByRank = new long[getClassCount()][Selection.COHORT_COUNT];
+        long[] classSizes = new long[getClassCount()];
+        for (int cohort = 0; cohort < Selection.COHORT_COUNT; cohort++) {
+            int cohortRank = Selection.computeCohortRank(tickKey, cohort);
+            for (int classIndex = 0; classIndex < classSizes.length; classIndex++) {
+                sizesByRank[classIndex][cohortRank] = term[start + classIndex * Selection.COHORT_COUNT + cohort];
+                classSizes[classIndex] += sizesByRank[classIndex][cohortRank];
             }
-            globals[offset + IS_COUNTED] = 1;
         }
-        for (int position = 0; position < classes.length; position++) {
-            int classOffset = getClassOffset(classes[position]);
-            SampleSelection.applyHistogram(
-                    globals,
-                    classOffset,
-                    globals[classOffset + SampleSelection.WORD_COUNT],
-                    sums,
-                    start + position * BIN_COUNT);
+        long[] counts = selection.allocateCounts(getTick(globals), classSizes);
+        for (int classIndex = 0; classIndex < counts.length; classIndex++) {
+            getWindow(classIndex).applySizes(globals, counts[classIndex], sizesByRank[classIndex]);
+        }
+        globals[offset + IS_COUNTED] = 1;
+    }
+
+    private void applyPositions(long[] globals, long[] term, int start) {
+        long[] items = SetupTerm.copyItems(term);
+        for (int classIndex = 0; classIndex < getClassCount(); classIndex++) {
+            RankWindow window = getWindow(classIndex);
+            if (!window.isComplete(globals)) {
+                window.applyPositions(globals, term[start + classIndex], listPositions(items, window));
+            }
         }
     }
 
-    private int getClassOffset(int classIndex) {
-        return offset + FIRST_CLASS + classIndex * CLASS_WORD_COUNT;
+    private static long[] listPositions(long[] items, RankWindow window) {
+        var positions = new LongArrayList();
+        for (int index = 0; index < items.length; index += 2) {
+            if (items[index] == window.offset()) {
+                positions.add(items[index + 1]);
+            }
+        }
+        return positions.toLongArray();
     }
 }

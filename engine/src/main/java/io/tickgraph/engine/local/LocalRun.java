@@ -3,6 +3,7 @@ package io.tickgraph.engine.local;
 import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.GlobalPlan;
+import io.tickgraph.engine.SetupTerm;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.StateCapture;
@@ -184,11 +185,7 @@ public final class LocalRun implements AutoCloseable {
     private void executeSetupRound() {
         long[][] terms = new long[executors.length][];
         pool.runTasks(executors.length, shard -> terms[shard] = executors[shard].computeSetup(globals));
-        long[] sums = new long[terms[0].length];
-        for (long[] term : terms) {
-            Arrays.setAll(sums, index -> sums[index] + term[index]);
-        }
-        replaceGlobals(plan.applySetup(globals, sums));
+        replaceGlobals(plan.applySetup(globals, SetupTerm.mergeTerms(List.of(terms))));
     }
 
     private void replaceGlobals(long[] newGlobals) {

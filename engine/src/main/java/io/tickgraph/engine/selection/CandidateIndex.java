@@ -2,174 +2,134 @@ package io.tickgraph.engine.selection;
 
 import io.tickgraph.api.Selection;
 import io.tickgraph.api.VertexState;
+import io.tickgraph.engine.SetupTerm;
+import io.tickgraph.engine.global.RankWindow;
 import io.tickgraph.engine.global.SelectionState;
 import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.graph.GraphShard;
-import io.tickgraph.graph.Prefetcher;
-import java.util.BitSet;
 import java.util.Objects;
-import org.agrona.UnsafeApi;
 
 /** The class of each vertex in one selection, and the size of each class in each cohort. */
 final class CandidateIndex {
-    private static final int COHORTS_PER_BIN = Selection.COHORT_COUNT / SelectionState.BIN_COUNT;
-
     // Approximate costs, relative to reading one word of a scan.
-    private static final int COHORT_MEMBER_COST = 6;
-    private static final int RANK_COST = 16;
-
-    private static final long LOW_BYTE_BITS = 0x01010101_01010101L;
-    private static final long LOW_SEVEN_BITS = 0x7F * LOW_BYTE_BITS;
+    private static final int COHORT_MEMBER_COST = 5;
+    private static final int RANK_COST = 20;
 
     private final SelectionState state;
     private final GraphShard graph;
     private final CohortIndex cohorts;
     private final int classCount;
 
-    /** The class plus one, by vertex. */
-    final CheckedArray classes;
+    final VertexClasses classes;
 
-    /** By class, then by cohort. */
+    /** By class, then by cohort; followed by the size of each class. */
     final CheckedArray sizes;
 
     CandidateIndex(SelectionState state, GraphShard graph, CohortIndex cohorts, NativeArena arena) {
         this.state = state;
         this.graph = graph;
         this.cohorts = cohorts;
-        classCount = state.selection().quota().classCount();
-        classes = new CheckedArray(graph.getVertexCount(), Byte.BYTES, arena);
-        classes.enableAccessTracking();
-        sizes = new CheckedArray(classCount * Selection.COHORT_COUNT, Integer.BYTES, arena);
+        classCount = state.getClassCount();
+        classes = new VertexClasses(graph.getVertexCount(), classCount, arena);
+        sizes = new CheckedArray(classCount * (Selection.COHORT_COUNT + 1), Integer.BYTES, arena);
     }
 
     void allocateMemory() {
-        classes.ensureAllocated();
+        classes.words.ensureAllocated();
         sizes.ensureAllocated();
     }
 
     void classifyVertex(int vertex, VertexState view) {
         int classIndex = state.selection().classifyVertex(view);
-        int previousClass = getClass(vertex);
+        int previousClass = classes.getClass(vertex);
         if (classIndex != previousClass) {
-            classes.set(vertex, classIndex + 1L);
+            classes.replaceClass(vertex, previousClass, classIndex);
             int cohort = Selection.computeCohort(view.getId());
             addToSize(previousClass, cohort, -1);
             addToSize(classIndex, cohort, 1);
         }
     }
 
-    /** The first round reads only the sizes, and a later one at most {@link #COHORTS_PER_BIN} cohorts per class. */
-    void fillHistograms(long[] globals, long[] term) {
-        long tickKey = computeTickKey(globals);
-        int[] cohortRanks = computeCohortRanks(tickKey);
-        int[] incompleteClasses = state.findIncompleteClasses(globals);
-        var candidates = new IndexList();
-        for (int position = 0; position < incompleteClasses.length; position++) {
-            int classIndex = incompleteClasses[position];
-            int firstBin = position * SelectionState.BIN_COUNT;
-            if (!state.isCounted(globals)) {
-                for (int cohort = 0; cohort < cohortRanks.length; cohort++) {
-                    term[firstBin + cohortRanks[cohort] / COHORTS_PER_BIN] += getSize(classIndex, cohort);
-                }
-                continue;
+    /** The first round reads only the sizes, and a later one a single cohort per class. */
+    void appendTerm(long[] globals, SetupTerm term) {
+        long[] counts = state.createCounts(globals);
+        if (state.isCounted(globals)) {
+            for (int classIndex = 0; classIndex < classCount; classIndex++) {
+                counts[classIndex] =
+                        state.getWindow(classIndex).isComplete(globals) ? 0 : listWindow(globals, classIndex, term);
             }
-            int firstRank = state.getLastCohortRank(globals, classIndex);
-            int endRank = firstRank + state.countUndecidedCohorts(globals, classIndex);
-            listCandidates(classIndex, cohortRanks, firstRank, endRank, candidates);
-            for (int index = 0; index < candidates.getSize(); index++) {
-                int bin = state.findBin(
-                        globals, classIndex, computeRank(tickKey, candidates.getValues()[index]));
-                if (bin >= 0) {
-                    term[firstBin + bin]++;
-                }
-            }
+        } else {
+            sizes.getAll(0, counts.length, counts);
         }
+        state.appendCounts(term, counts);
     }
 
-    /** For each class, visits the cohorts that can have a selected vertex, or scans all vertices if that is cheaper. */
-    void addSelectedVertices(long[] globals, BitSet vertices) {
+    /** For each class, visits the cohorts that can have a selected vertex, or all its members if that is cheaper. */
+    void appendSelectedVertices(long[] globals, IndexList vertices) {
         long tickKey = computeTickKey(globals);
-        int[] cohortRanks = computeCohortRanks(tickKey);
-        var candidates = new IndexList();
         for (int classIndex = 0; classIndex < classCount; classIndex++) {
-            if (!state.selectsAny(globals, classIndex)) {
+            RankWindow window = state.getWindow(classIndex);
+            if (!window.selectsAny(globals)) {
                 continue;
             }
-            int lastRank = state.getLastCohortRank(globals, classIndex);
-            if (isScanCheaper(classIndex, cohortRanks, lastRank)) {
-                scanCandidates(classIndex, candidates);
+            int lastRank = window.getCohortRank(globals);
+            int firstUndecided = vertices.getSize();
+            if (isScanCheaper(classIndex, lastRank + 1)) {
+                classes.appendMembers(classIndex, vertices);
             } else {
-                listCandidates(classIndex, cohortRanks, 0, lastRank, candidates);
-                for (int index = 0; index < candidates.getSize(); index++) {
-                    vertices.set(candidates.getValues()[index]);
-                }
-                listCandidates(classIndex, cohortRanks, lastRank, lastRank + 1, candidates);
-            }
-            for (int index = 0; index < candidates.getSize(); index++) {
-                int vertex = candidates.getValues()[index];
-                if (state.isSelected(globals, classIndex, computeRank(tickKey, vertex))) {
-                    vertices.set(vertex);
+                for (int cohortRank = 0; cohortRank <= lastRank; cohortRank++) {
+                    firstUndecided = vertices.getSize();
+                    appendMembers(classIndex, Selection.findCohort(tickKey, cohortRank), vertices);
                 }
             }
+            retainSelected(globals, window, vertices, firstUndecided);
         }
     }
 
-    private boolean isScanCheaper(int classIndex, int[] cohortRanks, int lastRank) {
-        long visitedCohortCount = 0;
-        long classSize = 0;
-        for (int cohort = 0; cohort < cohortRanks.length; cohort++) {
-            long size = getSize(classIndex, cohort);
-            classSize += size;
-            visitedCohortCount += (-size & (cohortRanks[cohort] - lastRank - 1)) >>> (Long.SIZE - 1);
-        }
-        return graph.getVertexCount() / Long.BYTES + RANK_COST * classSize
-                < COHORT_MEMBER_COST * visitedCohortCount * graph.getVertexCount() / Selection.COHORT_COUNT;
-    }
-
-    /** Replaces {@code candidates} with the vertices of a class whose cohort has a rank in {@code firstRank..endRank-1}. */
-    private void listCandidates(int classIndex, int[] cohortRanks, int firstRank, int endRank, IndexList candidates) {
-        candidates.resize(0);
-        for (int cohort = 0; cohort < cohortRanks.length; cohort++) {
-            if (Integer.compareUnsigned(cohortRanks[cohort] - firstRank, endRank - firstRank) < 0
-                    && getSize(classIndex, cohort) > 0) {
-                int start = candidates.getSize();
-                cohorts.appendVertices(cohort, candidates);
-                retainClass(classIndex, candidates, start);
+    /** Appends the positions of a class's members in its window, and returns the number of those before it in its cohort. */
+    private long listWindow(long[] globals, int classIndex, SetupTerm term) {
+        long tickKey = computeTickKey(globals);
+        RankWindow window = state.getWindow(classIndex);
+        var members = new IndexList();
+        appendMembers(classIndex, Selection.findCohort(tickKey, window.getCohortRank(globals)), members);
+        long precedingCount = 0;
+        for (int index = 0; index < members.getSize(); index++) {
+            long position = window.locateRank(globals, computeRank(tickKey, members.getValues()[index]));
+            precedingCount += position >>> (Long.SIZE - 1);
+            if (Long.compareUnsigned(position, window.getLength(globals)) < 0) {
+                SelectionState.appendPosition(term, window, position);
             }
         }
+        return precedingCount;
     }
 
-    /** Removes the elements of {@code vertices}, from {@code start}, that are in another class. */
-    private void retainClass(int classIndex, IndexList vertices, int start) {
+    private void retainSelected(long[] globals, RankWindow window, IndexList vertices, int start) {
+        long tickKey = computeTickKey(globals);
         int[] values = vertices.getValues();
-        int end = vertices.getSize();
-        Prefetcher.getCurrent().touchElements(classes.getAddress(0), Byte.BYTES, values, start, end);
         int count = start;
-        for (int index = start; index < end; index++) {
-            int vertex = values[index];
-            values[count] = vertex;
-            count += ((int) (classes.getAndMark(vertex) ^ (classIndex + 1)) - 1) >>> (Integer.SIZE - 1);
+        for (int index = start; index < vertices.getSize(); index++) {
+            values[count] = values[index];
+            count += window.isSelected(globals, computeRank(tickKey, values[count])) ? 1 : 0;
         }
         vertices.resize(count);
     }
 
-    /** Replaces {@code candidates} with all vertices of a class. It compares eight elements at once. */
-    private void scanCandidates(int classIndex, IndexList candidates) {
-        candidates.resize(0);
-        int vertexCount = graph.getVertexCount();
-        classes.markAccessed(0, vertexCount);
-        long address = classes.getAddress(0);
-        long pattern = (classIndex + 1) * LOW_BYTE_BITS;
-        for (int first = 0; first < vertexCount; first += Long.BYTES) {
-            long differences = UnsafeApi.getLong(address + first) ^ pattern;
-            long matches = ~(((differences & LOW_SEVEN_BITS) + LOW_SEVEN_BITS) | differences | LOW_SEVEN_BITS);
-            for (; matches != 0; matches &= matches - 1) {
-                // Corrupt padding must not become an address.
-                candidates.append(
-                        Objects.checkIndex(first + Long.numberOfTrailingZeros(matches) / Byte.SIZE, vertexCount));
-            }
+    private boolean isScanCheaper(int classIndex, long cohortCount) {
+        long classSize = sizes.get(getTotalIndex(classIndex));
+        // A cohort without a member is skipped.
+        long visitedCount = cohortCount * Math.min(classSize, Selection.COHORT_COUNT) / Selection.COHORT_COUNT;
+        return classes.getWordCount() + RANK_COST * classSize
+                < RANK_COST * cohortCount
+                        + COHORT_MEMBER_COST * visitedCount * graph.getVertexCount() / Selection.COHORT_COUNT;
+    }
+
+    private void appendMembers(int classIndex, int cohort, IndexList vertices) {
+        if (sizes.get(classIndex * Selection.COHORT_COUNT + cohort) > 0) {
+            int start = vertices.getSize();
+            cohorts.appendVertices(cohort, vertices);
+            classes.retainClass(classIndex, vertices, start);
         }
     }
 
@@ -181,26 +141,16 @@ final class CandidateIndex {
         return state.selection().computeTickKey(state.getTick(globals));
     }
 
-    private static int[] computeCohortRanks(long tickKey) {
-        int[] ranks = new int[Selection.COHORT_COUNT];
-        for (int cohort = 0; cohort < ranks.length; cohort++) {
-            ranks[cohort] = Selection.computeCohortRank(tickKey, cohort);
-        }
-        return ranks;
-    }
-
-    private int getClass(int vertex) {
-        return (int) classes.getAndMark(vertex) - 1;
-    }
-
-    private long getSize(int classIndex, int cohort) {
-        return sizes.get(Objects.checkIndex(classIndex, classCount) * Selection.COHORT_COUNT + cohort);
+    private int getTotalIndex(int classIndex) {
+        return classCount * Selection.COHORT_COUNT + classIndex;
     }
 
     private void addToSize(int classIndex, int cohort, int delta) {
         if (classIndex != Selection.NO_CLASS) {
-            long size = getSize(classIndex, cohort) + delta;
-            sizes.set(classIndex * Selection.COHORT_COUNT + cohort, size);
+            // A corrupt class must not become an address.
+            int index = Objects.checkIndex(classIndex, classCount) * Selection.COHORT_COUNT + cohort;
+            sizes.set(index, sizes.get(index) + delta);
+            sizes.set(getTotalIndex(classIndex), sizes.get(getTotalIndex(classIndex)) + delta);
         }
     }
 }

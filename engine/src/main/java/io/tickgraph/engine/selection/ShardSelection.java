@@ -1,10 +1,12 @@
 package io.tickgraph.engine.selection;
 
 import io.tickgraph.api.VertexState;
+import io.tickgraph.engine.SetupTerm;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.global.DeclaredPlan;
 import io.tickgraph.engine.global.GlobalsView;
 import io.tickgraph.engine.global.SelectionState;
+import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.state.ShardState;
@@ -17,7 +19,11 @@ import java.util.TreeMap;
 public final class ShardSelection {
     private final SelectionState state;
     private final CandidateIndex index;
+
+    // The selected vertices of the current tick, in both forms.
+    private final IndexList selectedList = new IndexList();
     private final BitSet selectedVertices = new BitSet();
+
     private final NavigableMap<Integer, long[]> wordsByTick = new TreeMap<>();
     private boolean isIndexed;
 
@@ -37,7 +43,7 @@ public final class ShardSelection {
                 .map(state -> {
                     var index = new CandidateIndex(state, graph, cohorts, arena);
                     shardState.addCheckedState(
-                            "classes of selection " + state.selection().name(), index.classes);
+                            "classes of selection " + state.selection().name(), index.classes.words);
                     shardState.addCheckedState(
                             "class sizes of selection " + state.selection().name(), index.sizes);
                     return new ShardSelection(state, index);
@@ -68,30 +74,32 @@ public final class ShardSelection {
         index.classifyVertex(vertex, view);
     }
 
-    /** Returns the term of a setup round, for an executor whose last tick is {@code lastTick}. */
-    public long[] computeTerm(long[] globals, int lastTick) {
-        long[] term = state.createTerm(globals);
-        if (term.length == 0) {
-            return term;
+    /** Appends the term of a setup round, for an executor whose last tick is {@code lastTick}. */
+    public void appendTerm(long[] globals, int lastTick, SetupTerm term) {
+        if (!state.needsRound(globals)) {
+            return;
         }
         int tick = state.getTick(globals);
         long[] words = wordsByTick.get(tick);
         if (lastTick < tick) {
-            index.fillHistograms(globals, term);
+            index.appendTerm(globals, term);
         } else if (words != null) {
-            state.reportWords(term, words);
+            state.appendWords(term, globals, words);
         } else {
             throw new IllegalStateException("Cannot repeat selection '"
                     + state.selection().name() + "' for tick=" + tick + " at lastTick=" + lastTick);
         }
-        return term;
     }
 
     /** Finds the selected vertices, before any vertex changes. {@code changesAll} discards the index afterwards. */
     public void beginTick(GlobalsView view, boolean changesAll) {
         selectedVertices.clear();
+        selectedList.resize(0);
         if (state.getTick(view.globals()) != 0) {
-            index.addSelectedVertices(view.globals(), selectedVertices);
+            index.appendSelectedVertices(view.globals(), selectedList);
+            for (int position = 0; position < selectedList.getSize(); position++) {
+                selectedVertices.set(selectedList.getValues()[position]);
+            }
             wordsByTick.put(view.tick(), state.copyWords(view.globals()));
             if (wordsByTick.size() > ShardExecutor.MAX_REPEATABLE_SETUP_COUNT) {
                 wordsByTick.pollFirstEntry();
@@ -102,7 +110,7 @@ public final class ShardSelection {
     }
 
     public void wakeVertices(IndexSet activeVertices) {
-        selectedVertices.stream().forEach(activeVertices::add);
+        activeVertices.addIndexes(selectedList.getValues(), selectedList.getSize());
     }
 
     public boolean isSelected(int vertex) {

@@ -5,6 +5,7 @@ import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.RejectedTickException;
+import io.tickgraph.engine.SetupTerm;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.StateCapture;
 import io.tickgraph.engine.TickResult;
@@ -25,7 +26,6 @@ import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
 import java.util.Arrays;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Orders the steps of a shard's tick: deliver signals, find the active vertices, run the model, encode the results. */
@@ -86,11 +86,13 @@ final class ColumnarExecutor implements ShardExecutor {
 
     @Override
     public long[] computeSetup(long[] globals) {
-        return accessState(() -> LongStream.concat(
-                        Arrays.stream(updater.runSetupRound(
-                                vertices -> plan.computeHistograms(globals, model, graph.getVertexCount(), vertices))),
-                        updater.computeSelectionTerms(globals, getLastTick()))
-                .toArray());
+        return accessState(() -> {
+            var term = new SetupTerm();
+            term.appendSummands(updater.runSetupRound(
+                    vertices -> plan.computeHistograms(globals, model, graph.getVertexCount(), vertices)));
+            updater.appendSelectionTerms(globals, getLastTick(), term);
+            return term.encodeTerm();
+        });
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.tickgraph.engine.shard;
 import io.tickgraph.api.Trigger;
 import io.tickgraph.api.VertexView;
 import io.tickgraph.engine.ModelException;
+import io.tickgraph.engine.SetupTerm;
 import io.tickgraph.engine.global.GlobalsView;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
@@ -12,13 +13,10 @@ import io.tickgraph.engine.signal.ShardSignals;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.engine.state.UndoLog;
 import io.tickgraph.graph.GraphShard;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -181,13 +179,12 @@ final class VertexUpdater {
         }
     }
 
-    /** Returns the terms of all selections in a setup round. */
-    LongStream computeSelectionTerms(long[] globals, int lastTick) {
+    /** Appends the terms of all selections in a setup round. */
+    void appendSelectionTerms(long[] globals, int lastTick, SetupTerm term) {
         for (ShardSelection selection : selections) {
             buildIndexIfNeeded(selection, globals, lastTick + 1);
+            selection.appendTerm(globals, lastTick, term);
         }
-        return Stream.of(selections)
-                .flatMapToLong(selection -> Arrays.stream(selection.computeTerm(globals, lastTick)));
     }
 
     private void buildIndexIfNeeded(ShardSelection selection, long[] globals, int tick) {

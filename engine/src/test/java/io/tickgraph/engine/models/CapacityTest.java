@@ -10,6 +10,7 @@ import io.tickgraph.api.GroupTrigger;
 import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.GlobalPlan;
+import io.tickgraph.engine.SetupTerm;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.global.DeclaredPlan;
@@ -197,12 +198,12 @@ class CapacityTest extends ModelTestBase {
     private static long[] executeSetup(GlobalPlan plan, List<ShardExecutor> executors, long[] initialGlobals) {
         long[] globals = initialGlobals;
         while (plan.needsSetup(globals)) {
-            long[] sums = executors.getFirst().computeSetup(globals);
-            for (ShardExecutor executor : executors.subList(1, executors.size())) {
-                long[] term = executor.computeSetup(globals);
-                Arrays.setAll(sums, index -> sums[index] + term[index]);
-            }
-            globals = plan.applySetup(globals, sums);
+            long[] roundGlobals = globals;
+            globals = plan.applySetup(
+                    globals,
+                    SetupTerm.mergeTerms(executors.stream()
+                            .map(executor -> executor.computeSetup(roundGlobals))
+                            .toList()));
         }
         return globals;
     }

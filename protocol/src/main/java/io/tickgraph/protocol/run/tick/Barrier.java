@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.run.tick;
 
 import io.tickgraph.engine.GlobalPlan;
+import io.tickgraph.engine.SetupTerm;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.message.Job;
@@ -9,7 +10,6 @@ import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.RunEpoch;
 import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.storage.LogPosition;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -217,9 +217,9 @@ public final class Barrier {
     }
 
     private void finishSetup(Frontier next, List<Report.JobResult> results) {
-        var sums = new long[results.getFirst().values().length];
-        results.forEach(result -> Arrays.setAll(sums, index -> sums[index] + result.values()[index]));
-        state = new Idle(next.withGlobals(plan.applySetup(next.globals(), sums)));
+        long[] term = SetupTerm.mergeTerms(
+                results.stream().map(Report.JobResult::values).toList());
+        state = new Idle(next.withGlobals(plan.applySetup(next.globals(), term)));
     }
 
     private void reportMismatch(String workerName, int shard, int tick) {

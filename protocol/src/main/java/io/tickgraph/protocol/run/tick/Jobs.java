@@ -49,7 +49,7 @@ public final class Jobs {
     /** Runs {@code job} on {@code shards} only, and takes ownership of that set. */
     public void startJob(Job job, Frontier frontier, BitSet shards, Consumer<List<Report.JobResult>> onDone) {
         pendingById.put(++jobCount, new Pending(job, frontier, shards, new ArrayList<>(), onDone));
-        sendRequests();
+        sendRequests(false);
     }
 
     /** Returns the shards whose result of a setup round is missing. */
@@ -65,7 +65,7 @@ public final class Jobs {
         if (!pendingById.isEmpty()
                 && environment.getNanos() - lastSendNanos
                         >= environment.getSettings().run().jobResendIntervalNanos()) {
-            sendRequests();
+            sendRequests(true);
         }
     }
 
@@ -84,7 +84,8 @@ public final class Jobs {
         }
     }
 
-    private void sendRequests() {
+    /** A worker first answers a setup round in one message. A repetition is per shard, so that no shard waits for another. */
+    private void sendRequests(boolean isRepetition) {
         lastSendNanos = environment.getNanos();
         pendingById.forEach((jobId, pending) -> {
             for (Routing.Target target : routing.targets()) {
@@ -93,6 +94,7 @@ public final class Jobs {
                     continue;
                 }
                 List<List<Integer>> groups = pending.job() instanceof Job.StoreOutputs
+                                || (pending.job() instanceof Job.Setup && !isRepetition && jobId == jobCount)
                         ? List.of(shards)
                         : shards.stream().map(List::of).toList();
                 for (List<Integer> group : groups) {

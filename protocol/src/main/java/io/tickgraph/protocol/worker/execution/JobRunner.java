@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.worker.execution;
 
+import io.tickgraph.engine.SetupTerm;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.TaskScope;
 import io.tickgraph.protocol.blob.LocalBlobs;
@@ -94,8 +95,7 @@ public final class JobRunner {
         Consumer<long[]> sendValues = values -> sendResult(key, values, List.of());
         Runnable forget = () -> results.remove(key);
         switch (request.job()) {
-            case Job.Setup(long[] globals) ->
-                runner.runExclusively(loaded -> () -> computeVerifiedSetup(loaded, globals), sendValues, forget);
+            case Job.Setup(long[] globals) -> runSetupRound(request.shards(), globals, sendValues, forget);
             case Job.VerifyState _ ->
                 runner.runExclusively(
                         loaded -> () -> {
@@ -110,6 +110,23 @@ public final class JobRunner {
             case Job.StoreSnapshot _ ->
                 storeSnapshot(key, runner, request.positionTicks().getFirst());
             case Job.StoreOutputs range -> storeOutputs(key, executors, range);
+        }
+    }
+
+    /** Merges the terms of {@code shards}. If a shard aborts, {@code onTerm} is never called. */
+    private void runSetupRound(List<Integer> shards, long[] globals, Consumer<long[]> onTerm, Runnable onAbort) {
+        var terms = new ArrayList<long[]>();
+        for (int shard : shards) {
+            runners.apply(shard)
+                    .runExclusively(
+                            loaded -> () -> computeVerifiedSetup(loaded, globals),
+                            term -> {
+                                terms.add(term);
+                                if (terms.size() == shards.size()) {
+                                    onTerm.accept(SetupTerm.mergeTerms(terms));
+                                }
+                            },
+                            onAbort);
         }
     }
 
