@@ -90,6 +90,21 @@ crash just before the comparison. A recomputation is compared with the committed
 
 `BlockedTickTest` required that some seed hide a bit flip from a blocked primary. With replays none can, so that case now requires that all eight seeds detect it.
 
+## Setup rounds
+
+The terms of setup rounds were computed once, so a predicate or classifier that differed only there left a wrong threshold in the globals,
+which both executions then used.
+
+| Option | Verdict |
+|---|---|
+| The coordinator asks the second executor too | Not built. That executor must reach the barrier's tick before every round, and without spare memory every tick of a selection would need a rebuild |
+| The primary adds the rounds that it has served to its next record | Not built. After a migration or takeover the new primary does not know them |
+| **The release and the record carry each round's globals and the hash of the shard's term** | Chosen. Every execution of the tick repeats the rounds, and a tick with rounds wakes all shards. Positions and the record's version are unchanged |
+
+The primary repeats its own terms too, because its predecessor may have computed them, so a term is computed three times. That cost was not measured.
+An executor that has already executed the tick answers a new coordinator with the outcome, and reports no hash. If another shard had not executed
+it, that shard's repeated term is checked instead of its original one.
+
 ## Cost
 
 `EdgeDrawModel` on 3 million people in 16 shards (583 MB of executors), alternating, with seeds 1 to 3. The digests of each pair
@@ -109,10 +124,7 @@ The mean commit lag of the first pair of replayed runs was 0.4 s with second exe
 
 ## Not covered
 
-- The terms of setup rounds are computed once. A sample's predicate and a selection's classifier are called again in the ticks,
-  which are replayed, but a difference that shows only in a term is missed.
 - Static state is the same in two JVMs that each hold only that shard: on a worker with one shard and no standby, or with a standby on an
   otherwise idle machine. Only the sampled audits can find it.
 
-Neither was closed in the review that followed. A second term needs the second executor at the barrier's tick before every setup round, which a
-rebuilt primary does not have. Static state in a single shard shows only under another order of its vertices, which the engine does not offer.
+Static state in a single shard shows only under another order of its vertices, which the engine does not offer.

@@ -1,5 +1,6 @@
 package io.tickgraph.engine;
 
+import io.tickgraph.api.Hashing;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +31,16 @@ public final class SetupTerm {
     /** Returns the items of an encoded term. Its summands start at index 0. */
     public static long[] copyItems(long[] term) {
         return Arrays.copyOfRange(term, countSummands(term), term.length - 1);
+    }
+
+    /** Returns a hash of an encoded term that does not depend on the order of its items. */
+    public static long hashTerm(long[] term) {
+        int summandCount = countSummands(term);
+        long hash = 0;
+        for (int index = 0; index < term.length - 1; index++) {
+            hash += Hashing.mix64((Math.min(index, summandCount) + 1) * Hashing.GAMMA + term[index]);
+        }
+        return hash;
     }
 
     public void appendSummands(long... values) {

@@ -60,6 +60,7 @@ final class TrackingEngine implements Engine {
     /** By shard and tick, the numbers of the programs that have executed it. */
     private final Map<List<Integer>, BitSet> programsByShardTick = new HashMap<>();
 
+    int setupTermCount;
     int programCount;
     int stoppedProgramCount;
     private @Nullable ShardExecutor miscountingExecutor;
@@ -147,6 +148,7 @@ final class TrackingEngine implements Engine {
             } else if (methodName.equals("prepareNextTick") && blocksEarlyWork) {
                 hasBlockedCall |= lastTick.get() + 1 == blockedTick && isShardBlocked.test(shard);
             }
+            setupTermCount += methodName.equals("computeSetup") ? 1 : 0;
             boolean isNewTick = !programsByShardTick.containsKey(List.of(shard, lastTick.get()));
             if (result instanceof TickResult tick) {
                 programsByShardTick

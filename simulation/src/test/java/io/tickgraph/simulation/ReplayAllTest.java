@@ -7,6 +7,7 @@ import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.simulation.TrackingEngine.Miscalculation;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +65,28 @@ class ReplayAllTest {
         assertFailsAfterMiscalculation(machineCount, shardsPerWorker, Miscalculation.COUNT);
     }
 
+    /** A restored executor, and one that a new coordinator asks again, must not be taken for an irreproducible jar. */
+    @ParameterizedTest
+    @CsvSource({"1, 5", "1, 12", "3, 2", "3, 12"})
+    void reproducesSetupTermsOfSelectionsAfterRestarts(int machineCount, int shardsPerWorker) {
+        Workload workload = Workload.getVariant(Workload.SELECTION_VARIANT, true);
+        try (var script = startRun(workload, machineCount, shardsPerWorker)) {
+            for (int tick = 10; tick < workload.spec.finalTick(); tick += 10) {
+                script.runUntilTick(tick);
+                List<Host> hosts = tick % 20 == 0
+                        ? script.cluster.coordinators
+                        : List.of(script.world.drawElement(script.cluster.workers));
+                hosts.forEach(Host::kill);
+                hosts.forEach(Host::start);
+            }
+            script.finishRuns();
+
+            assertEquals(RunState.COMPLETED, script.getRun(1).lifecycle().getState());
+            int minTermCount = 3 * workload.spec.getShardCount() * workload.spec.finalTick();
+            assertTrue(script.cluster.engine.setupTermCount >= minTermCount);
+        }
+    }
+
     private static void assertFailsAfterMiscalculation(
             int machineCount, int shardsPerWorker, Miscalculation miscalculation) {
         for (int tick = 0; tick < 40; tick += 10) {
@@ -80,8 +103,12 @@ class ReplayAllTest {
     }
 
     private static ScriptedRun startRun(int machineCount, int shardsPerWorker) {
-        long shardBytes = Arrays.stream(WORKLOAD.spec.memoryBytes()).max().orElseThrow();
-        return new ScriptedRun(1, WORKLOAD, machineCount, shardsPerWorker * shardBytes);
+        return startRun(WORKLOAD, machineCount, shardsPerWorker);
+    }
+
+    private static ScriptedRun startRun(Workload workload, int machineCount, int shardsPerWorker) {
+        long shardBytes = Arrays.stream(workload.spec.memoryBytes()).max().orElseThrow();
+        return new ScriptedRun(1, workload, machineCount, shardsPerWorker * shardBytes);
     }
 
     /** Returns the run after checking that it serves the reference's digests only. */

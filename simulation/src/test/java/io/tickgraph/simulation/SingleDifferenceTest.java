@@ -13,12 +13,16 @@ import java.util.OptionalInt;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** In a run that replays all ticks, one execution differs and all later ones agree. No recovery may hide that. */
 class SingleDifferenceTest {
     /** {@code signal-audit} in 6 shards, none of which sleeps. */
     private static final Workload WORKLOAD = Workload.getVariant(12, true);
+
+    /** Its seeds are a sample, so setup rounds precede tick 0. */
+    private static final int EPIDEMIC_VARIANT = 3;
 
     static LongStream generateSeeds() {
         return LongStream.rangeClosed(1, Integer.getInteger("seedCount", 6));
@@ -74,6 +78,28 @@ class SingleDifferenceTest {
             script.runUntil("the exception", () -> script.cluster.engine.throwingShard < 0);
 
             assertFailsBefore(script, script.cluster.engine.miscountedTick);
+        }
+    }
+
+    /** With {@code losesWorkers}, other executors than the one that computed the term execute the tick. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "3, false", "3, true"})
+    void failsAfterDifferentSetupTerm(int machineCount, boolean losesWorkers) {
+        try (var script = new ScriptedRun(
+                1, Workload.getVariant(EPIDEMIC_VARIANT, true), machineCount, SimulatedCluster.AMPLE_MEMORY_BYTES)) {
+            TrackingEngine engine = script.cluster.engine;
+            script.cluster.checker.isEnabled = false;
+            engine.isMiscountDetectable = false;
+            engine.miscountingShard = 1;
+            script.runUntil("tick 0", () -> engine.countPrograms(0, 0) > 0);
+            assertEquals(-1, engine.miscountingShard);
+            if (losesWorkers) {
+                script.cluster.workers.forEach(Host::cutPower);
+                script.cluster.workers.forEach(Host::start);
+            }
+
+            assertFailsBefore(script, 0);
+            assertTrue(script.getRun(1).lifecycle().failure().contains("predicate or classifier"));
         }
     }
 

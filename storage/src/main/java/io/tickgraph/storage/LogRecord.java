@@ -10,7 +10,7 @@ import java.util.zip.CRC32C;
  * and stored.
  *
  * <p>Layout, big-endian: CRC32C of the rest, total size, format version, run key, shard, generation, previous position,
- * position, the globals, the size of each source shard's batch, the batches.
+ * position, the globals, the size of each source shard's batch, the batches, and in the remaining bytes the setup log.
  */
 public record LogRecord(byte[] bytes) {
     /** The most bytes of batches that a shard may send, or receive, in one tick. They must fit in one message. */
@@ -54,6 +54,14 @@ public record LogRecord(byte[] bytes) {
             return inbox;
         }
 
+        /** Returns the words that describe the setup rounds before the tick, of which most records have none. */
+        public long[] readSetupLog() {
+            ByteBuffer buffer = ByteBuffer.wrap(inbox.data()).position(inbox.offsets()[inbox.getShardCount()]);
+            var words = new long[buffer.remaining() / Long.BYTES];
+            Arrays.setAll(words, _ -> buffer.getLong());
+            return words;
+        }
+
         /** Completes the record that {@link #allocateInputs} began; {@code runKey} identifies the cluster and the run. */
         public LogRecord finishRecord(long runKey, Header header) {
             byte[] bytes = inbox.data();
@@ -68,8 +76,8 @@ public record LogRecord(byte[] bytes) {
     }
 
     /** Allocates a record with a batch of {@code batchSizes[s]} bytes from each shard s. The caller fills its inbox. */
-    public static Inputs allocateInputs(long[] globals, int[] batchSizes) {
-        int sizeBytes = HEADER_BYTES + 2 * Integer.BYTES + globals.length * Long.BYTES;
+    public static Inputs allocateInputs(long[] globals, int[] batchSizes, long... setupLog) {
+        int sizeBytes = HEADER_BYTES + 2 * Integer.BYTES + (globals.length + setupLog.length) * Long.BYTES;
         for (int batchBytes : batchSizes) {
             sizeBytes = Math.addExact(sizeBytes, Varints.getSizeBytes(batchBytes) + batchBytes);
         }
@@ -81,6 +89,9 @@ public record LogRecord(byte[] bytes) {
         }
         for (int batchBytes : batchSizes) {
             Varints.writeInt(buffer, batchBytes);
+        }
+        for (int index = 0; index < setupLog.length; index++) {
+            buffer.putLong(sizeBytes - (setupLog.length - index) * Long.BYTES, setupLog[index]);
         }
         return new Inputs(globals, bytes, buffer.position(), batchSizes);
     }

@@ -88,8 +88,9 @@ public sealed interface Order extends Message {
      *
      * @param previousTick the last tick that the shard executed before
      * @param sources the shards that sent it a batch in the preceding tick
+     * @param setupLog see {@link SetupLog}
      */
-    record ShardRelease(int shard, int previousTick, BitSet sources) {}
+    record ShardRelease(int shard, int previousTick, BitSet sources, long[] setupLog) {}
 
     /**
      * Requests a {@link Report.Status}.

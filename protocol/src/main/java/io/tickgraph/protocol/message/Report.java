@@ -146,9 +146,22 @@ public sealed interface Report extends Message {
     /** The worker discarded a damaged executor or replica, on which no uncommitted result depends. */
     record Corruption(Sender sender, int shard, int tick, String detail) implements Report {}
 
-    /** Answers a job request, with the values of a setup round or the blobs that were stored. */
-    record JobResult(Sender sender, long jobId, List<Integer> shards, long[] values, List<StoredBlob> blobs)
+    /**
+     * Answers a job request, with the values of a setup round or the blobs that were stored.
+     *
+     * @param termHashes the terms in {@code values} that belong in a {@link SetupLog}
+     */
+    record JobResult(
+            Sender sender,
+            long jobId,
+            List<Integer> shards,
+            long[] values,
+            List<StoredBlob> blobs,
+            List<TermHash> termHashes)
             implements Report {}
+
+    /** The hash of one shard's term of a setup round. */
+    record TermHash(int shard, long hash) {}
 
     /** {@code tableName} is that of an output part, and otherwise empty. */
     record StoredBlob(BlobRef blob, String tableName) {}

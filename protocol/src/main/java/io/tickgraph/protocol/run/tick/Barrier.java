@@ -27,6 +27,7 @@ public final class Barrier {
     private final GlobalPlan plan;
     private final TickWindow window;
     private final Host host;
+    private final SetupRounds setupRounds = new SetupRounds();
     private Routing routing = Routing.EMPTY;
     private State state;
     private long lastReleaseNanos;
@@ -198,7 +199,7 @@ public final class Barrier {
         if (!shards.isEmpty()) {
             environment.send(
                     target.worker().address(),
-                    manifests.createRelease(epoch, plan::selectShardGlobals, shards, relayVersion));
+                    manifests.createRelease(epoch, plan::selectShardGlobals, setupRounds, shards, relayVersion));
         }
     }
 
@@ -217,6 +218,8 @@ public final class Barrier {
     }
 
     private void finishSetup(Frontier next, List<Report.JobResult> results) {
+        setupRounds.removeThrough(window.getCommitted().tick());
+        setupRounds.addRound(next.tick() + 1, plan.selectShardGlobals(next.globals()), results);
         long[] term = SetupTerm.mergeTerms(
                 results.stream().map(Report.JobResult::values).toList());
         state = new Idle(next.withGlobals(plan.applySetup(next.globals(), term)));

@@ -33,14 +33,21 @@ final class Manifests {
     }
 
     Order.Release createRelease(
-            RunEpoch epoch, UnaryOperator<long[]> selectGlobals, List<Integer> shards, int relayVersion) {
+            RunEpoch epoch,
+            UnaryOperator<long[]> selectGlobals,
+            SetupRounds setupRounds,
+            List<Integer> shards,
+            int relayVersion) {
         if (sourceWords == null) {
             sourceWords = transposeDestinations();
         }
         var releases = new ArrayList<Order.ShardRelease>(shards.size());
         for (int shard : shards) {
             releases.add(new Order.ShardRelease(
-                    shard, before.getPosition(shard).tick(), BitSet.valueOf(sourceWords[shard])));
+                    shard,
+                    before.getPosition(shard).tick(),
+                    BitSet.valueOf(sourceWords[shard]),
+                    setupRounds.createLog(before.tick() + 1, shard)));
         }
         return new Order.Release(
                 epoch, before.tick() + 1, selectGlobals.apply(before.globals()), releases, relayVersion);

@@ -54,7 +54,7 @@ final class Inbox {
     }
 
     /** Copies the batches in {@code manifest}, which are all present and never change, into a record. May run in a task. */
-    LogRecord.Inputs assembleInputs(long[] globals, BitSet manifest, SignalHeap heap) {
+    LogRecord.Inputs assembleInputs(long[] globals, long[] setupLog, BitSet manifest, SignalHeap heap) {
         var includedSizes = new int[sizes.length];
         long totalBytes = 0;
         for (int source = manifest.nextSetBit(0); source >= 0; source = manifest.nextSetBit(source + 1)) {
@@ -63,7 +63,7 @@ final class Inbox {
         }
         BatchLimitException.checkSize("receives", totalBytes);
         heap.checkShardBytes(totalBytes);
-        LogRecord.Inputs inputs = LogRecord.allocateInputs(globals, includedSizes);
+        LogRecord.Inputs inputs = LogRecord.allocateInputs(globals, includedSizes, setupLog);
         BatchSet target = inputs.getInbox();
         for (int source = 0; source < includedSizes.length; source++) {
             if (includedSizes[source] > 0) {

@@ -36,6 +36,10 @@ final class ReleasedTick {
         readyShards.set(shard);
     }
 
+    long[] getSetupLog(int shard) {
+        return Objects.requireNonNull(manifests.get(shard)).setupLog();
+    }
+
     BitSet getSources(int shard) {
         return Objects.requireNonNull(manifests.get(shard)).sources();
     }

@@ -171,8 +171,9 @@ public final class TickExchange implements TickSource {
         }
         Inbox inbox = getInboxes(released.tick - 1).apply(shard);
         BitSet sources = released.getSources(shard);
+        long[] setupLog = released.getSetupLog(shard);
         return inbox.containsAll(sources)
-                ? new ReadyTick(released.tick, () -> inbox.assembleInputs(released.globals, sources, heap))
+                ? new ReadyTick(released.tick, () -> inbox.assembleInputs(released.globals, setupLog, sources, heap))
                 : null;
     }
 

@@ -5,6 +5,7 @@ import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.TickResult;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.message.Report;
+import io.tickgraph.protocol.message.SetupLog;
 import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.storage.CheckpointFile;
@@ -33,6 +34,7 @@ record ExecutedTick(Report.ShardReport report, BatchSet outbox, RetainedRows out
         long startNanos = clock.getNanos();
         int shard = request.shard();
         LogRecord.Inputs inputs = request.inputs().get();
+        SetupLog.repeatRounds(inputs.readSetupLog(), executor);
         TickResult result = executor.executeTick(request.tick(), inputs.getGlobals(), inputs.getInbox());
         BatchSet outbox = result.outbox();
         BatchLimitException.checkSize("sends", outbox.data().length);

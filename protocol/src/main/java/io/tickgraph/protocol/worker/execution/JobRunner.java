@@ -53,6 +53,8 @@ public final class JobRunner {
 
     private record Key(Report.Sender sender, long jobId, List<Integer> shards) {}
 
+    private record ShardTerm(long[] values, int executorTick) {}
+
     public JobRunner(
             TaskScope scope,
             RunDescription run,
@@ -95,7 +97,7 @@ public final class JobRunner {
         Consumer<long[]> sendValues = values -> sendResult(key, values, List.of());
         Runnable forget = () -> results.remove(key);
         switch (request.job()) {
-            case Job.Setup(long[] globals) -> runSetupRound(request.shards(), globals, sendValues, forget);
+            case Job.Setup(long[] globals) -> runSetupRound(key, request, globals);
             case Job.VerifyState _ ->
                 runner.runExclusively(
                         loaded -> () -> {
@@ -113,27 +115,34 @@ public final class JobRunner {
         }
     }
 
-    /** Merges the terms of {@code shards}. If a shard aborts, {@code onTerm} is never called. */
-    private void runSetupRound(List<Integer> shards, long[] globals, Consumer<long[]> onTerm, Runnable onAbort) {
+    /** Sends the merged terms of the requested shards, unless one of them aborts. */
+    private void runSetupRound(Key key, Order.JobRequest request, long[] globals) {
         var terms = new ArrayList<long[]>();
-        for (int shard : shards) {
+        var termHashes = new ArrayList<Report.TermHash>();
+        for (int index = 0; index < key.shards().size(); index++) {
+            int shard = key.shards().get(index);
+            int positionTick = request.positionTicks().get(index);
             runners.apply(shard)
                     .runExclusively(
-                            loaded -> () -> computeVerifiedSetup(loaded, globals),
+                            loaded -> {
+                                int executorTick = loaded.getPosition().tick();
+                                return () -> new ShardTerm(computeVerifiedSetup(loaded, globals), executorTick);
+                            },
                             term -> {
-                                terms.add(term);
-                                if (terms.size() == shards.size()) {
-                                    onTerm.accept(SetupTerm.mergeTerms(terms));
+                                terms.add(term.values());
+                                // An executor that has executed the tick repeats its outcome, not the original term.
+                                if (run.spec().replaysAll() && term.executorTick() == positionTick) {
+                                    termHashes.add(new Report.TermHash(shard, SetupTerm.hashTerm(term.values())));
+                                }
+                                if (terms.size() == key.shards().size()) {
+                                    sendResult(key, SetupTerm.mergeTerms(terms), List.of(), termHashes);
                                 }
                             },
-                            onAbort);
+                            () -> results.remove(key));
         }
     }
 
-    /**
-     * The term enters the globals, and no replay recomputes it. A later verification would not suffice, because the
-     * worker may crash before it.
-     */
+    /** The term enters the globals. A later verification would not suffice, because the worker may crash before it. */
     private static long[] computeVerifiedSetup(LoadedShard loaded, long[] globals) {
         long[] term = loaded.executor.computeSetup(globals);
         loaded.executor.verifyState();
@@ -250,7 +259,11 @@ public final class JobRunner {
     }
 
     private void sendResult(Key key, long[] values, List<Report.StoredBlob> stored) {
-        var result = new Report.JobResult(key.sender(), key.jobId(), key.shards(), values, stored);
+        sendResult(key, values, stored, List.of());
+    }
+
+    private void sendResult(Key key, long[] values, List<Report.StoredBlob> stored, List<Report.TermHash> termHashes) {
+        var result = new Report.JobResult(key.sender(), key.jobId(), key.shards(), values, stored, termHashes);
         results.put(key, Optional.of(result));
         coordinator.sendReport(result);
     }

@@ -174,7 +174,7 @@ class BarrierTest implements Barrier.Host {
             shards.forEach(
                     shard -> random.ints(shardCount / 2 + 1, 0, shardCount).forEach(shard.destinations()::set));
             Order.Release release = new Manifests(new Frontier(0, new long[0], shards, 0, 0, -1))
-                    .createRelease(TestReports.EPOCH, globals -> globals, indexes, 0);
+                    .createRelease(TestReports.EPOCH, globals -> globals, new SetupRounds(), indexes, 0);
 
             for (Order.ShardRelease manifest : release.shards()) {
                 assertEquals(
