@@ -23,10 +23,6 @@
       <artifactId>tickgraph-reference</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>org.duckdb</groupId>
-      <artifactId>duckdb_jdbc</artifactId>
-    </dependency>
     <!-- Despite its name, it needs no Hadoop for the classes that ParquetEncoder uses. -->
     <dependency>
       <groupId>org.apache.parquet</groupId>

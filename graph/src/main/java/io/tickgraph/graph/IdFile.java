@@ -19,12 +19,16 @@ public final class IdFile {
     /** Further probes bisect, which bounds their number for any distribution. */
     private static final int MAX_INTERPOLATION_COUNT = 10;
 
+    private static final int MAX_SCAN_LENGTH = 8;
+
     private final TextIdManifest.FileEntry entry;
     private final MemorySegment file;
     private final int idCount;
     private final Column numbers;
     private final Column textOffsets;
     private final MemorySegment texts;
+    private final long firstNumber;
+    private final double idsPerNumber;
 
     /**
      * Creates a view of {@code file}, whose SHA-256 the caller has verified.
@@ -43,6 +47,8 @@ public final class IdFile {
         checkRange("the size of the id texts", textOffsets.getLong(idCount), 0, file.byteSize());
         texts = input.readSection(textOffsets.getLong(idCount)).segment();
         input.checkEnd();
+        firstNumber = idCount == 0 ? 0 : numbers.getLong(0);
+        idsPerNumber = idCount == 0 ? 0 : (idCount - 1) / ((double) (numbers.getLong(idCount - 1) - firstNumber) + 1);
     }
 
     /** Returns which of {@code fileCount} files, a power of two, holds {@code number}. */
@@ -79,13 +85,50 @@ public final class IdFile {
     /** Returns the text of the id with {@code number}, or null if this file has none. */
     public @Nullable String findText(long number) {
         int index = findIndex(number);
-        if (index < 0) {
-            return null;
+        return index < 0 ? null : new String(readText(index), StandardCharsets.UTF_8);
+    }
+
+    /** Returns the approximate index of {@code number}, without a memory access. The file must not be empty. */
+    int estimateIndex(long number) {
+        return moveIndex(0, number - firstNumber);
+    }
+
+    /** Reduces the error of an estimate to about its square root, with one memory access and no unpredictable branch. */
+    int refineIndex(long number, int index) {
+        return moveIndex(index, number - numbers.getLong(index));
+    }
+
+    /** Returns the index of {@code number}, or -1 if it is absent. It is fast if that is near {@code estimate}. */
+    int findIndexNear(long number, int estimate) {
+        int step = numbers.getLong(estimate) < number ? 1 : -1;
+        int index = estimate;
+        for (int count = 0; count < MAX_SCAN_LENGTH && index >= 0 && index < idCount; count++, index += step) {
+            if (numbers.getLong(index) == number) {
+                return index;
+            }
         }
+        return findIndex(number);
+    }
+
+    /** Loads the start of the text at {@code index} into the cache, and returns its first byte, if it has one. */
+    byte touchText(int index) {
         long start = textOffsets.getLong(index);
-        byte[] bytes =
-                texts.asSlice(start, textOffsets.getLong(index + 1) - start).toArray(ValueLayout.JAVA_BYTE);
-        return new String(bytes, StandardCharsets.UTF_8);
+        return start < texts.byteSize() ? texts.get(ValueLayout.JAVA_BYTE, start) : 0;
+    }
+
+    byte[] readText(int index) {
+        long start = textOffsets.getLong(index);
+        byte[] bytes = new byte[Math.toIntExact(textOffsets.getLong(index + 1) - start)];
+        MemorySegment.copy(texts, ValueLayout.JAVA_BYTE, start, bytes, 0, bytes.length);
+        return bytes;
+    }
+
+    boolean isEmpty() {
+        return idCount == 0;
+    }
+
+    private int moveIndex(int index, long numberDifference) {
+        return Math.clamp(index + (long) Math.rint((double) numberDifference * idsPerNumber), 0, idCount - 1);
     }
 
     /** Returns -1 if {@code number} is absent. Numbers are hashes, so interpolation needs about five probes. */

@@ -1,6 +1,7 @@
 package io.tickgraph.graph;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.ByteArrayOutputStream;
@@ -38,6 +39,10 @@ class IdFileTest {
                     .forEach(number -> {
                         int index = Arrays.binarySearch(numbers, number);
                         assertEquals(index < 0 ? null : "id" + index, file.findText(number), "number=" + number);
+                        assertArrayEquals(
+                                index < 0 ? null : ("id" + index).getBytes(UTF_8),
+                                new IdDictionary(1, _ -> file).findTexts(new long[] {-1, number})[1],
+                                "number=" + number);
                     });
         }
     }

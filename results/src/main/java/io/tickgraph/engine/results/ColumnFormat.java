@@ -3,6 +3,8 @@ package io.tickgraph.engine.results;
 import io.tickgraph.api.Column;
 import io.tickgraph.api.ValueType;
 import io.tickgraph.engine.results.TableColumn.SqlType;
+import io.tickgraph.graph.IdDictionary;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -16,18 +18,46 @@ import org.jspecify.annotations.Nullable;
  * of a double, or an argument of {@code texts}. Except for doubles, {@link Column#NULL} is the missing value of a
  * nullable column.
  *
- * @param texts for a VARCHAR column, a thread-safe pure function, which returns null for a missing value
+ * @param texts used only for a VARCHAR column
  */
-public record ColumnFormat(TableColumn column, LongFunction<@Nullable String> texts) {
+public record ColumnFormat(TableColumn column, TextSource texts) {
     private static final Pattern UPPER_CASE_LETTER = Pattern.compile("[A-Z]");
 
+    /** A thread-safe pure function. */
+    public interface TextSource {
+        /** Returns the UTF-8 bytes of the text of each of {@code values}, or null where it is missing. */
+        byte[][] findTexts(long[] values);
+    }
+
     public static ColumnFormat ofNumbers(TableColumn column) {
-        return new ColumnFormat(column, Long::toString);
+        return ofTexts(column, Long::toString);
+    }
+
+    /** {@code texts} must be a thread-safe pure function. It returns null for a missing value. */
+    static ColumnFormat ofTexts(TableColumn column, LongFunction<@Nullable String> texts) {
+        return new ColumnFormat(column, values -> {
+            byte[][] bytes = new byte[values.length][];
+            for (int index = 0; index < values.length; index++) {
+                String text = texts.apply(values[index]);
+                bytes[index] = text == null ? null : text.getBytes(StandardCharsets.UTF_8);
+            }
+            return bytes;
+        });
+    }
+
+    /** The values are the numbers of vertices. */
+    static ColumnFormat ofVertexIds(String name, IdDictionary ids) {
+        return new ColumnFormat(TableColumn.ofVertexId(name, ids), ids::getTexts);
+    }
+
+    /** With text ids, a value that is not the number of a vertex is missing. */
+    static ColumnFormat ofOptionalVertexIds(String name, IdDictionary ids) {
+        return new ColumnFormat(TableColumn.ofVertexId(name, ids).toNullable(), ids::findTexts);
     }
 
     /** The values are indexes into {@code labels}. */
     public static ColumnFormat ofLabels(TableColumn column, List<String> labels) {
-        return new ColumnFormat(column, index -> labels.get(Math.toIntExact(index)));
+        return ofTexts(column, index -> labels.get(Math.toIntExact(index)));
     }
 
     static ColumnFormat of(TableColumn column, ValueType type, List<String> labels) {
@@ -53,7 +83,12 @@ public record ColumnFormat(TableColumn column, LongFunction<@Nullable String> te
         return UPPER_CASE_LETTER.matcher(name).replaceAll(match -> match.group().toLowerCase(Locale.ROOT));
     }
 
-    boolean hasNullValue() {
-        return column.nullable() && column.type() != SqlType.DOUBLE;
+    /** Returns the UTF-8 bytes of a VARCHAR column's {@code value}, or null if it is missing. */
+    byte @Nullable [] findText(long value) {
+        return isNullValue(value) ? null : texts.findTexts(new long[] {value})[0];
+    }
+
+    boolean isNullValue(long value) {
+        return value == Column.NULL && column.nullable() && column.type() != SqlType.DOUBLE;
     }
 }

@@ -1,6 +1,5 @@
 package io.tickgraph.engine.results;
 
-import io.tickgraph.api.Column;
 import io.tickgraph.engine.results.TableColumn.SqlType;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -9,7 +8,9 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +18,11 @@ import org.jspecify.annotations.Nullable;
 /** Encodes blocks of rows in the dialect of {@link CsvWriter}. */
 final class CsvEncoder implements BlockEncoder {
     private static final int CHUNK_BYTES = 128 << 10;
+    private static final int BATCH_ROW_COUNT = 512;
     private static final int MAX_NUMBER_BYTES = 24;
     private static final int EIGHT_DIGIT_LIMIT = 100_000_000;
     private static final long ZERO_CHARACTERS = 0x3030303030303030L;
+    private static final boolean[] IS_PLAIN_CHARACTER = listPlainCharacters();
     private static final VarHandle LONG_VIEW =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -40,8 +43,9 @@ final class CsvEncoder implements BlockEncoder {
     @Override
     public IORunnable encodeBlock(long[] values, int valueCount) {
         var block = new Block();
-        for (int offset = 0; offset < valueCount; offset += formats.size()) {
-            block.appendRow(values, offset);
+        int rowLength = formats.size();
+        for (int start = 0; start < valueCount; start += BATCH_ROW_COUNT * rowLength) {
+            block.appendRows(values, start, Math.min(BATCH_ROW_COUNT, (valueCount - start) / rowLength));
         }
         block.startChunk(0);
         return () -> {
@@ -54,27 +58,60 @@ final class CsvEncoder implements BlockEncoder {
     @Override
     public void writeFooter() {}
 
+    /** A typical id needs no escape, and is not worth the regular expressions of {@link CsvWriter#encodeText}. */
+    private static byte[] encodeText(byte[] text) {
+        boolean isPlain = text.length > 0 && text[0] != '-';
+        for (byte character : text) {
+            isPlain &= IS_PLAIN_CHARACTER[Byte.toUnsignedInt(character)];
+        }
+        return isPlain
+                ? text
+                : CsvWriter.encodeText(new String(text, StandardCharsets.UTF_8)).getBytes(StandardCharsets.UTF_8);
+    }
+
+    private static boolean[] listPlainCharacters() {
+        boolean[] isPlain = new boolean[1 << Byte.SIZE];
+        for (char character = 0; character <= 'z'; character++) {
+            isPlain[character] = Character.isLetterOrDigit(character) || "-_.:/".indexOf(character) >= 0;
+        }
+        return isPlain;
+    }
+
     private final class Block {
         private final SqlType[] types =
                 formats.stream().map(format -> format.column().type()).toArray(SqlType[]::new);
-        private final List<TextCache<byte[]>> texts = formats.stream()
-                .map(format -> new TextCache<>(
-                        format, text -> CsvWriter.encodeText(text).getBytes(StandardCharsets.UTF_8)))
-                .toList();
+        private final Map<Integer, TextCache> cachesByColumn = new HashMap<>();
+
+        /** By VARCHAR column, the texts of the rows that are being appended. */
+        private final TextCache.Entry[][] texts = new TextCache.Entry[types.length][];
+
         private final List<Chunk> fullChunks = new ArrayList<>();
         private byte[] bytes = new byte[0];
         private int length;
 
-        void appendRow(long[] values, int offset) {
+        void appendRows(long[] values, int start, int rowCount) {
+            for (int column = 0; column < types.length; column++) {
+                if (types[column] == SqlType.VARCHAR) {
+                    texts[column] = cachesByColumn
+                            .computeIfAbsent(column, key -> new TextCache(formats.get(key), CsvEncoder::encodeText))
+                            .findEntries(values, start + column, types.length, rowCount);
+                }
+            }
+            for (int row = 0; row < rowCount; row++) {
+                appendRow(values, start + row * types.length, row);
+            }
+        }
+
+        private void appendRow(long[] values, int offset, int row) {
             for (int column = 0; column < types.length; column++) {
                 long value = values[offset + column];
                 reserveBytes(MAX_NUMBER_BYTES);
                 SqlType type = types[column];
                 if (type == SqlType.VARCHAR) {
-                    appendField(texts.get(column).encodeValue(value));
+                    appendField(texts[column][row].getText());
                 } else if ((type == SqlType.BIGINT || type == SqlType.INTEGER) && value >= -Long.MAX_VALUE) {
                     appendInteger(value);
-                } else if (value != Column.NULL || !formats.get(column).hasNullValue()) {
+                } else if (!formats.get(column).isNullValue(value)) {
                     appendField(formatNumber(type, value).getBytes(StandardCharsets.US_ASCII));
                 }
                 bytes[length++] = ',';

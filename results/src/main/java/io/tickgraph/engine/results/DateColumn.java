@@ -29,7 +29,7 @@ record DateColumn(@Nullable TickCalendar calendar) {
                 ? columns
                 : Stream.concat(
                                 columns.stream(),
-                                Stream.of(new ColumnFormat(
+                                Stream.of(ColumnFormat.ofTexts(
                                         COLUMN,
                                         tick -> calendar.getDate((int) tick).toString())))
                         .toList();

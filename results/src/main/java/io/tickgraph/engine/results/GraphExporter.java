@@ -54,7 +54,7 @@ public final class GraphExporter {
             IdDictionary ids, List<Attribute> attributes, String... idColumnNames) {
         List<ColumnFormat> formats = new ArrayList<>();
         for (String name : idColumnNames) {
-            formats.add(new ColumnFormat(TableColumn.ofVertexId(name, ids), ids::formatId));
+            formats.add(ColumnFormat.ofVertexIds(name, ids));
         }
         for (Attribute attribute : attributes) {
             String name = attribute.name();

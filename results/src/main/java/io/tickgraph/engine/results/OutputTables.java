@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -220,6 +221,28 @@ public final class OutputTables implements AutoCloseable {
                 System.arraycopy(values, 0, datedRow, 0, values.length);
                 datedRow[values.length] = values[0];
                 writer.appendRow(datedRow);
+            }
+        }
+
+        @Override
+        public void acceptRows(int tick, RowList rows, int firstColumn) throws IOException {
+            if (!selection.containsTick(tick)) {
+                return;
+            }
+            int sourceLength = rows.getRowLength();
+            int targetLength = datedRow.length;
+            long[] target = new long[Math.min(rows.getRowCount(), RowList.CHUNK_ROW_COUNT) * targetLength];
+            Arrays.fill(target, tick); // It remains in the first column and in the date column.
+            for (int chunk = 0; chunk < rows.getChunkCount(); chunk++) {
+                long[] source = rows.getChunk(chunk);
+                int rowCount = rows.getChunkLength(chunk) / sourceLength;
+                for (int column = firstColumn; column < sourceLength; column++) {
+                    int targetColumn = 1 + column - firstColumn;
+                    for (int row = 0; row < rowCount; row++) {
+                        target[row * targetLength + targetColumn] = source[row * sourceLength + column];
+                    }
+                }
+                writer.appendRows(target, 0, rowCount * targetLength);
             }
         }
     }

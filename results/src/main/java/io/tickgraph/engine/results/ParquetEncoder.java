@@ -1,21 +1,17 @@
 package io.tickgraph.engine.results;
 
 import io.airlift.compress.snappy.SnappyCompressor;
-import io.tickgraph.api.Column;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.output.CountingOutputStream;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.bytes.HeapByteBufferAllocator;
-import org.apache.parquet.column.ColumnWriteStore;
-import org.apache.parquet.column.ColumnWriter;
 import org.apache.parquet.column.ParquetProperties;
-import org.apache.parquet.column.values.factory.DefaultV1ValuesWriterFactory;
 import org.apache.parquet.compression.CompressionCodecFactory.BytesInputCompressor;
 import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
 import org.apache.parquet.hadoop.ParquetFileWriter;
@@ -23,7 +19,6 @@ import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.DelegatingPositionOutputStream;
 import org.apache.parquet.io.OutputFile;
 import org.apache.parquet.io.PositionOutputStream;
-import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
@@ -32,11 +27,8 @@ import org.apache.parquet.schema.Types;
 
 /** Encodes each block of rows as a Parquet row group, with Snappy compression. All columns are optional. */
 final class ParquetEncoder implements BlockEncoder {
-    private static final ParquetProperties PROPERTIES = createProperties(true);
-    private static final ParquetProperties PLAIN_PROPERTIES = createProperties(false);
-    private static final int SAMPLE_VALUE_COUNT = 1 << 13;
-    private static final int PRESENT = 1;
-    private static final int MISSING = 0;
+    /** The file writer keeps an index entry for each page in memory, so pages are large. */
+    private static final int PAGE_ROW_COUNT = 1 << 16;
 
     private final List<ColumnFormat> formats;
     private final MessageType schema;
@@ -55,32 +47,43 @@ final class ParquetEncoder implements BlockEncoder {
                 ParquetFileWriter.Mode.CREATE,
                 /* rowGroupSize= */ 0,
                 /* maxPaddingSize= */ 0,
-                PROPERTIES.getColumnIndexTruncateLength(),
-                PROPERTIES.getStatisticsTruncateLength(),
-                PROPERTIES.getPageWriteChecksumEnabled());
+                ParquetProperties.DEFAULT_COLUMN_INDEX_TRUNCATE_LENGTH,
+                ParquetProperties.DEFAULT_STATISTICS_TRUNCATE_LENGTH,
+                ParquetProperties.DEFAULT_PAGE_WRITE_CHECKSUM_ENABLED);
         file.start();
     }
 
     @Override
-    public IORunnable encodeBlock(long[] values, int valueCount) {
+    public IORunnable encodeBlock(long[] values, int valueCount) throws IOException {
+        var compressor = new PageCompressor();
         ColumnChunkPageWriteStore pages = ColumnChunkPageWriteStore.builder()
-                .withCompressorProvider(_ -> new PageCompressor())
+                .withCompressorProvider(_ -> compressor)
                 .withSchema(schema)
                 .withAllocator(HeapByteBufferAllocator.getInstance())
-                .withColumnIndexTruncateLength(PROPERTIES.getColumnIndexTruncateLength())
-                .withPageWriteChecksumEnabled(PROPERTIES.getPageWriteChecksumEnabled())
+                .withColumnIndexTruncateLength(ParquetProperties.DEFAULT_COLUMN_INDEX_TRUNCATE_LENGTH)
+                .withPageWriteChecksumEnabled(ParquetProperties.DEFAULT_PAGE_WRITE_CHECKSUM_ENABLED)
                 .build();
-        // A store for each column makes each loop specific to one type.
-        for (int column = 0; column < formats.size(); column++) {
-            ParquetProperties properties =
-                    hasManyDistinctNumbers(column, values, valueCount) ? PLAIN_PROPERTIES : PROPERTIES;
-            ColumnWriteStore store =
-                    properties.newColumnWriteStore(new MessageType("schema", schema.getType(column)), pages);
-            encodeColumn(store, column, values, valueCount);
-            store.flush();
+        List<ParquetColumnEncoder> columns = IntStream.range(0, formats.size())
+                .mapToObj(index -> new ParquetColumnEncoder(
+                        formats.get(index),
+                        schema.getType(index),
+                        pages.getPageWriter(schema.getColumns().get(index))))
+                .toList();
+        int rowLength = columns.size();
+        int rowCount = valueCount / rowLength;
+        var buffers = new ParquetColumnEncoder.Buffers(Math.min(rowCount, PAGE_ROW_COUNT));
+        for (int firstRow = 0; firstRow < rowCount; firstRow += PAGE_ROW_COUNT) {
+            int pageRowCount = Math.min(rowCount - firstRow, PAGE_ROW_COUNT);
+            for (int column = 0; column < rowLength; column++) {
+                gatherColumn(values, firstRow * rowLength + column, rowLength, buffers.values(), pageRowCount);
+                columns.get(column).writePage(buffers, pageRowCount);
+            }
+        }
+        for (ParquetColumnEncoder column : columns) {
+            column.finishChunk(buffers.page());
         }
         return () -> {
-            file.startBlock(valueCount / formats.size());
+            file.startBlock(rowCount);
             pages.flushToFileWriter(file);
             file.endBlock();
         };
@@ -91,56 +94,9 @@ final class ParquetEncoder implements BlockEncoder {
         file.end(Map.of());
     }
 
-    /** The writer keeps an index entry for each page in memory, so pages are large. */
-    private static ParquetProperties createProperties(boolean usesDictionary) {
-        return ParquetProperties.builder()
-                .withValuesWriterFactory(new DefaultV1ValuesWriterFactory()) // The default one is shared and mutable.
-                .withDictionaryEncoding(usesDictionary)
-                .withPageRowCountLimit(1 << 16)
-                .withSizeStatisticsEnabled(false)
-                .build();
-    }
-
-    /** The library would fill a dictionary with ids before it falls back to the plain encoding. */
-    private boolean hasManyDistinctNumbers(int column, long[] values, int valueCount) {
-        var sample = new LongOpenHashSet();
-        int end = (int) Math.min(valueCount, (long) SAMPLE_VALUE_COUNT * formats.size());
-        for (int index = column; index < end; index += formats.size()) {
-            sample.add(values[index]);
-        }
-        return sample.size() > SAMPLE_VALUE_COUNT / 8
-                && formats.get(column).column().type() != TableColumn.SqlType.VARCHAR;
-    }
-
-    private void encodeColumn(ColumnWriteStore store, int column, long[] values, int valueCount) {
-        ColumnFormat format = formats.get(column);
-        ColumnWriter writer = store.getColumnWriter(schema.getColumns().get(column));
-        var texts =
-                new TextCache<>(format, text -> Binary.fromConstantByteArray(text.getBytes(StandardCharsets.UTF_8)));
-        boolean hasNullValue = format.hasNullValue();
-        TableColumn.SqlType type = format.column().type();
-        int rowLength = formats.size();
-        for (int index = column; index < valueCount; index += rowLength) {
-            long value = values[index];
-            if (value == Column.NULL && hasNullValue) {
-                writer.writeNull(0, MISSING);
-            } else {
-                switch (type) {
-                    case BOOLEAN -> writer.write(value != 0, 0, PRESENT);
-                    case INTEGER -> writer.write((int) value, 0, PRESENT);
-                    case BIGINT, UBIGINT -> writer.write(value, 0, PRESENT);
-                    case DOUBLE -> writer.write(Double.longBitsToDouble(value), 0, PRESENT);
-                    case VARCHAR -> {
-                        Binary text = texts.encodeValue(value);
-                        if (text == null) {
-                            writer.writeNull(0, MISSING);
-                        } else {
-                            writer.write(text, 0, PRESENT);
-                        }
-                    }
-                }
-            }
-            store.endRecord();
+    private static void gatherColumn(long[] values, int start, int rowLength, long[] column, int rowCount) {
+        for (int row = 0; row < rowCount; row++) {
+            column[row] = values[start + row * rowLength];
         }
     }
 
@@ -160,13 +116,19 @@ final class ParquetEncoder implements BlockEncoder {
     /** Replaces the library's codecs, which require Hadoop and a native library. */
     private static final class PageCompressor implements BytesInputCompressor {
         private final SnappyCompressor snappy = new SnappyCompressor();
+        private byte[] output = new byte[0];
 
+        /** The result is valid until the next call, as with the library's codecs. */
         @Override
         public BytesInput compress(BytesInput page) throws IOException {
-            byte[] input = new byte[Math.toIntExact(page.size())];
-            page.toInputStream().readNBytes(input, 0, input.length);
-            byte[] output = new byte[snappy.maxCompressedLength(input.length)];
-            return BytesInput.from(output, 0, snappy.compress(input, 0, input.length, output, 0, output.length));
+            ByteBuffer input = page.toInputStream().slice(Math.toIntExact(page.size()));
+            int maxLength = snappy.maxCompressedLength(input.remaining());
+            if (output.length < maxLength) {
+                output = new byte[maxLength];
+            }
+            ByteBuffer compressed = ByteBuffer.wrap(output);
+            snappy.compress(input, compressed);
+            return BytesInput.from(output, 0, compressed.position());
         }
 
         @Override

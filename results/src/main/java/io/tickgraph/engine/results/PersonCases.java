@@ -10,7 +10,8 @@ import java.util.Arrays;
 final class PersonCases {
     static final int NO_CASE = -1;
 
-    private static final int PAGE_LENGTH = 1 << 12;
+    private static final int PAGE_BITS = 12;
+    private static final int PAGE_LENGTH = 1 << PAGE_BITS;
     private static final long NO_INDEX = -1;
 
     private final long directIdLimit;
@@ -28,8 +29,8 @@ final class PersonCases {
     int findCaseIndex(long id) {
         long index = id < directIdLimit ? id : indexesById.get(id);
         Page page =
-                index == NO_INDEX || index / PAGE_LENGTH >= pages.length ? null : pages[(int) (index / PAGE_LENGTH)];
-        return page == null ? NO_CASE : page.caseIndexes()[(int) (index % PAGE_LENGTH)];
+                index == NO_INDEX || index >>> PAGE_BITS >= pages.length ? null : pages[(int) (index >>> PAGE_BITS)];
+        return page == null ? NO_CASE : page.caseIndexes()[getOffset(index)];
     }
 
     /** Returns the index of the person with {@code id}. A new person has no case, and the state 0. */
@@ -40,7 +41,7 @@ final class PersonCases {
             long knownIndex = indexesById.putIfAbsent(id, newIndex);
             index = knownIndex == NO_INDEX ? newIndex : knownIndex;
         }
-        int pageIndex = Math.toIntExact(index / PAGE_LENGTH);
+        int pageIndex = Math.toIntExact(index >>> PAGE_BITS);
         if (pageIndex >= pages.length) {
             pages = Arrays.copyOf(pages, 2 * pageIndex + 1);
         }
@@ -52,14 +53,18 @@ final class PersonCases {
     }
 
     void setCaseIndex(long index, int caseIndex) {
-        pages[(int) (index / PAGE_LENGTH)].caseIndexes()[(int) (index % PAGE_LENGTH)] = caseIndex;
+        pages[(int) (index >>> PAGE_BITS)].caseIndexes()[getOffset(index)] = caseIndex;
     }
 
     /** Returns the previous state. */
     char replaceState(long index, char state) {
-        char[] states = pages[(int) (index / PAGE_LENGTH)].states();
-        char previous = states[(int) (index % PAGE_LENGTH)];
-        states[(int) (index % PAGE_LENGTH)] = state;
+        char[] states = pages[(int) (index >>> PAGE_BITS)].states();
+        char previous = states[getOffset(index)];
+        states[getOffset(index)] = state;
         return previous;
+    }
+
+    private static int getOffset(long index) {
+        return (int) index & (PAGE_LENGTH - 1);
     }
 }

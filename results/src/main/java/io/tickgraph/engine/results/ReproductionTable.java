@@ -7,11 +7,11 @@ import io.tickgraph.api.RowTable;
 import io.tickgraph.engine.results.TableColumn.SqlType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The case reproduction number: for each tick, the mean number of people infected by those infected in that tick. A
@@ -27,11 +27,14 @@ final class ReproductionTable implements ResultTable {
 
     private final PersonCases people;
 
-    /** By state, its number among the states from which a progression starts, from 1 on; 0 for other states. */
+    /** By state index, its number among the states from which a progression starts, from 1 on; 0 for other states. */
     private final char[] sourceNumbers;
 
-    /** By infected state, the source numbers of its progressions; null for other states. */
-    private final @Nullable BitSet[] progressionSources;
+    /** By state index, a bit per source number: whether a change from that source to the state starts a case. */
+    private final long[][] caseStartBits;
+
+    /** Temporary values of some rows of one chunk. */
+    private final long[] selected = new long[RowList.CHUNK_ROW_COUNT];
 
     // One element per tick that has cases. A person's case is stored as an index into them.
     private final LongArrayList ticks = new LongArrayList();
@@ -49,17 +52,20 @@ final class ReproductionTable implements ResultTable {
             throw new InvalidInputException("Progressions may start from 65535 states, found " + sources.size());
         }
         people = new PersonCases(personCount);
-        sourceNumbers = new char[states.size()];
-        progressionSources = new BitSet[states.size()];
+        sourceNumbers = new char[1 + states.size()];
+        int wordCount = sources.size() / Long.SIZE + 1;
+        caseStartBits = new long[1 + states.size()][];
+        Arrays.fill(caseStartBits, new long[wordCount]);
         for (int state = 0; state < states.size(); state++) {
             String label = states.get(state);
-            sourceNumbers[state] = (char) (sources.indexOf(label) + 1);
+            sourceNumbers[getStateIndex(state)] = (char) (sources.indexOf(label) + 1);
             if (cases.infectedStates().contains(label)) {
                 var numbers = new BitSet();
+                numbers.set(0, sources.size() + 1);
                 cases.progressions().stream()
                         .filter(progression -> progression.to().equals(label))
-                        .forEach(progression -> numbers.set(sources.indexOf(progression.from()) + 1));
-                progressionSources[state] = numbers;
+                        .forEach(progression -> numbers.clear(sources.indexOf(progression.from()) + 1));
+                caseStartBits[getStateIndex(state)] = Arrays.copyOf(numbers.toLongArray(), wordCount);
             }
         }
     }
@@ -88,17 +94,12 @@ final class ReproductionTable implements ResultTable {
 
     @Override
     public void appendTick(int tick, RowList rows, RowSink sink) {
-        countSecondaryCases(rows);
+        for (int chunk = 0; chunk < rows.getChunkCount(); chunk++) {
+            countSecondaryCases(rows.getChunk(chunk), rows.getChunkLength(chunk), rows.getRowLength());
+        }
         long caseCount = 0;
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            long person = people.addPerson(rows.getValue(row, ID_COLUMN));
-            long state = rows.getValue(row, STATE_COLUMN);
-            char previous = people.replaceState(person, state == Column.NULL ? '\0' : sourceNumbers[(int) state]);
-            BitSet sources = state == Column.NULL ? null : progressionSources[(int) state];
-            if (rows.getValue(row, INFECTOR_COLUMN) >= 0 || (sources != null && !sources.get(previous))) {
-                people.setCaseIndex(person, ticks.size());
-                caseCount++;
-            }
+        for (int chunk = 0; chunk < rows.getChunkCount(); chunk++) {
+            caseCount += recordCases(rows.getChunk(chunk), rows.getChunkLength(chunk), rows.getRowLength());
         }
         if (caseCount > 0) {
             ticks.add(tick);
@@ -121,14 +122,48 @@ final class ReproductionTable implements ResultTable {
         }
     }
 
-    private void countSecondaryCases(RowList rows) {
+    /** Rows are selected without a branch, whose mispredictions would serialize the cache misses of the lookups. */
+    private void countSecondaryCases(long[] values, int valueCount, int rowLength) {
+        int infectorCount = 0;
+        for (int offset = 0; offset < valueCount; offset += rowLength) {
+            selected[infectorCount] = values[offset + INFECTOR_COLUMN];
+            infectorCount += getInfectorBit(values, offset);
+        }
         long[] counts = secondaryCaseCounts.elements();
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            long infectorId = rows.getValue(row, INFECTOR_COLUMN);
-            int caseIndex = infectorId < 0 ? PersonCases.NO_CASE : people.findCaseIndex(infectorId);
-            if (caseIndex != PersonCases.NO_CASE) {
-                counts[caseIndex]++;
+        for (int index = 0; index < infectorCount; index++) {
+            selected[index] = people.findCaseIndex(selected[index]);
+        }
+        for (int index = 0; index < infectorCount; index++) {
+            if (selected[index] != PersonCases.NO_CASE) {
+                counts[(int) selected[index]]++;
             }
         }
+    }
+
+    /** Returns the number of rows that start a case. */
+    private int recordCases(long[] values, int valueCount, int rowLength) {
+        int caseCount = 0;
+        for (int offset = 0; offset < valueCount; offset += rowLength) {
+            long person = people.addPerson(values[offset + ID_COLUMN]);
+            int state = getStateIndex(values[offset + STATE_COLUMN]);
+            char source = people.replaceState(person, sourceNumbers[state]);
+            selected[caseCount] = person;
+            caseCount +=
+                    (int) (caseStartBits[state][source / Long.SIZE] >>> source & 1) | getInfectorBit(values, offset);
+        }
+        for (int index = 0; index < caseCount; index++) {
+            people.setCaseIndex(selected[index], ticks.size());
+        }
+        return caseCount;
+    }
+
+    /** Returns 1 if the row at {@code offset} has an infector, otherwise 0. */
+    private static int getInfectorBit(long[] values, int offset) {
+        return (int) (~values[offset + INFECTOR_COLUMN] >>> (Long.SIZE - 1));
+    }
+
+    /** Index 0 stands for a missing state. */
+    private static int getStateIndex(long state) {
+        return state == Column.NULL ? 0 : 1 + (int) state;
     }
 }

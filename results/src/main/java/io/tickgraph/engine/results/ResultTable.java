@@ -9,6 +9,9 @@ interface ResultTable {
     interface RowSink {
         /** {@code values} has one element per column, the tick first. It is not retained. */
         void acceptRow(long[] values) throws IOException;
+
+        /** Accepts {@code rows} from {@code firstColumn} on, each after {@code tick}. */
+        void acceptRows(int tick, RowList rows, int firstColumn) throws IOException;
     }
 
     /** Returns the name of the model's table that {@link #appendTick} receives. */

@@ -18,13 +18,12 @@ record RowResultTable(RowTable table, IdDictionary ids) implements ResultTable {
     public List<ColumnFormat> listColumns() {
         var columns = new ArrayList<>(List.of(ColumnFormat.ofNumbers(TableColumn.TICK)));
         if (hasIdColumn()) {
-            columns.add(new ColumnFormat(TableColumn.ofVertexId(table.idColumnName(), ids), ids::formatId));
+            columns.add(ColumnFormat.ofVertexIds(table.idColumnName(), ids));
         }
         for (Column column : table.columns()) {
             columns.add(
                     column.holdsVertexId()
-                            ? new ColumnFormat(
-                                    TableColumn.ofVertexId(column.name(), ids).toNullable(), ids::findText)
+                            ? ColumnFormat.ofOptionalVertexIds(column.name(), ids)
                             : ColumnFormat.of(
                                     TableColumn.of(column.name(), column.type()).toNullable(),
                                     column.type(),
@@ -40,13 +39,7 @@ record RowResultTable(RowTable table, IdDictionary ids) implements ResultTable {
 
     @Override
     public void appendTick(int tick, RowList rows, RowSink sink) throws IOException {
-        int firstColumn = hasIdColumn() ? 0 : 1;
-        long[] values = new long[2 - firstColumn + table.columns().size()];
-        values[0] = tick;
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            rows.copyValues(row, firstColumn, values, 1);
-            sink.acceptRow(values);
-        }
+        sink.acceptRows(tick, rows, hasIdColumn() ? 0 : 1);
     }
 
     @Override

@@ -24,6 +24,7 @@ public final class StateFile {
         writeMerged(
                 file,
                 fields,
+                views.stream().mapToLong(StateView::getVertexCount).sum(),
                 views.stream().map(view -> StateCursor.of(view, fields.size())).toList(),
                 ids);
     }
@@ -34,11 +35,14 @@ public final class StateFile {
         var inputs = new ArrayList<InputStream>();
         try {
             var cursors = new ArrayList<StateCursor>();
+            long vertexCount = 0;
             for (Path captureFile : captureFiles) {
                 inputs.add(new BufferedInputStream(Files.newInputStream(captureFile)));
-                cursors.add(new CaptureReader(inputs.getLast())::readRows);
+                var reader = new CaptureReader(inputs.getLast());
+                cursors.add(reader::readRows);
+                vertexCount += reader.getVertexCount();
             }
-            return writeMerged(file, schema.fields(), cursors, ids);
+            return writeMerged(file, schema.fields(), vertexCount, cursors, ids);
         } finally {
             for (InputStream input : inputs) {
                 input.close();
@@ -47,16 +51,17 @@ public final class StateFile {
     }
 
     private static List<TableColumn> writeMerged(
-            Path file, List<Field> fields, List<StateCursor> cursors, IdDictionary ids) throws IOException {
-        var formats = new ArrayList<>(List.of(new ColumnFormat(TableColumn.ofVertexId("id", ids), ids::formatId)));
+            Path file, List<Field> fields, long vertexCount, List<StateCursor> cursors, IdDictionary ids)
+            throws IOException {
+        var formats = new ArrayList<>(List.of(ColumnFormat.ofVertexIds("id", ids)));
         fields.forEach(field -> formats.add(createFormat(field, ids)));
         try (var table = new TableWriter(List.of(file), formats)) {
             var merger = new StateMerger(
                     cursors.stream().map(cursor -> extendSigns(cursor, fields)).toList(), formats.size());
             if (ids.hasTextIds()) {
-                try (var sorter = new TextSorter(file.resolveSibling(""), formats.size(), ids::formatId)) {
+                try (var sorter = new TextSorter(file.resolveSibling(""), formats.size(), vertexCount, ids)) {
                     merger.mergeRows(sorter::addRows);
-                    sorter.readSortedRows(table::appendRow);
+                    sorter.readSortedRows(table::appendRows);
                 }
             } else {
                 merger.mergeRows(table::appendRows);
@@ -94,7 +99,7 @@ public final class StateFile {
 
     private static ColumnFormat createFormat(Field field, IdDictionary ids) {
         if (field.holdsVertexId() && ids.hasTextIds()) {
-            return new ColumnFormat(TableColumn.ofVertexId(field.name(), ids).toNullable(), ids::findText);
+            return ColumnFormat.ofOptionalVertexIds(field.name(), ids);
         }
         var column = new TableColumn(field.name(), getSqlType(field));
         return field.labels().isEmpty()

@@ -34,9 +34,8 @@ final class TickRows implements OutputSink {
             rowTableNames.add(table.name());
         }
         if (currentRows != null) {
-            int row = currentRows.addRow();
-            currentRows.setValue(row, 0, vertexId);
-            currentRows.setValues(row, 1, values);
+            currentRows.appendValue(vertexId);
+            currentRows.appendValues(values, 0, values.length);
         }
     }
 
@@ -44,9 +43,8 @@ final class TickRows implements OutputSink {
     public void acceptCounterDeltas(int tick, CounterTable table, long[] groupValues, long[] deltas) {
         switchTable(table.name(), groupValues.length + deltas.length);
         if (currentRows != null) {
-            int row = currentRows.addRow();
-            currentRows.setValues(row, 0, groupValues);
-            currentRows.setValues(row, groupValues.length, deltas);
+            currentRows.appendValues(groupValues, 0, groupValues.length);
+            currentRows.appendValues(deltas, 0, deltas.length);
         }
     }
 
