@@ -50,6 +50,21 @@ def test_waiting_starts_no_process(cluster: Cluster, run_ids: list[int], pid_fil
     assert len(read_pids(pid_file)) == 1
 
 
+@pytest.mark.parametrize("shows_progress", [True, False])
+def test_slow_read_shows_progress(
+    cluster: Cluster,
+    run_ids: list[int],
+    monkeypatch: pytest.MonkeyPatch,
+    capsys: pytest.CaptureFixture[str],
+    shows_progress: bool,
+) -> None:
+    monkeypatch.setattr("tickgraph._table_reader.PROGRESS_DELAY_SECONDS", 0)
+
+    cluster.get_run(run_ids[0]).read_table("transitions", shows_progress=shows_progress)
+
+    assert ("transitions: 100%" in capsys.readouterr().err) == shows_progress
+
+
 def test_threads_and_errors_share_one_process(local_cluster: LocalCluster, run_ids: list[int], pid_file: Path) -> None:
     runs = list(map(Cluster(local_cluster.directory).get_run, run_ids))
     with pytest.raises(InvalidInputError, match="no table 'é\nrt'"):

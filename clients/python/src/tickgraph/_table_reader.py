@@ -2,21 +2,29 @@
 
 import json
 import os
+import re
 import subprocess
 import tempfile
 import threading
 import weakref
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pandas as pd
+from tqdm.auto import tqdm
 
 from tickgraph._launcher import create_command_error, create_environment, find_launcher
 from tickgraph._selection import Selection
 from tickgraph._tables import read_result_file
 
 COMMAND_NAME = "serve-tables"
+PROGRESS_LINE = re.compile(rb"progress (\d+) (\d+)\n")
+# A loop over small tables must not print a bar for each.
+PROGRESS_DELAY_SECONDS = 2.0
+
+# Receives the processed and the total bytes of a table's output parts.
+ProgressListener = Callable[[int, int], None]
 
 
 class TableProcess:
@@ -42,10 +50,10 @@ class TableProcess:
     def is_running(self) -> bool:
         return self._finalizer.alive and self._process.poll() is None
 
-    def write_table(self, run_id: int, selection: Selection, output_directory: str) -> None:
+    def write_table(self, run_id: int, selection: Selection, output_directory: str, listener: ProgressListener) -> None:
         request = {"run_id": run_id, **selection.to_json(), "output_directory": output_directory}
         try:
-            response = json.loads(self._exchange_line(json.dumps(request).encode()))
+            response = json.loads(self._exchange_line(json.dumps(request).encode(), listener))
         except BaseException:
             # Otherwise the next request would receive the response to this one.
             with suppress(BrokenPipeError):
@@ -54,7 +62,7 @@ class TableProcess:
         if response["exit_status"] != 0:
             raise create_command_error(COMMAND_NAME, response["exit_status"], response["error_output"])
 
-    def _exchange_line(self, request: bytes) -> bytes:
+    def _exchange_line(self, request: bytes, listener: ProgressListener) -> bytes:
         assert self._process.stdin
         assert self._process.stdout
         with suppress(BrokenPipeError):
@@ -64,6 +72,8 @@ class TableProcess:
             # JVM options such as -Xlog:gc add other lines.
             if line.startswith(b"{") and line.endswith(b"\n"):
                 return bytes(line)
+            if match := PROGRESS_LINE.fullmatch(line):
+                listener(int(match[1]), int(match[2]))
         exit_status = self._process.wait()
         self._error_file.seek(0)
         raise create_command_error(COMMAND_NAME, exit_status, self._error_file.read())
@@ -78,10 +88,24 @@ class TableReader:
         self._locks_by_parent_pid: dict[int, threading.Lock] = {}
         self._processes_by_parent_pid: dict[int, TableProcess] = {}
 
-    def read_table(self, run_id: int, selection: Selection) -> pd.DataFrame:
+    def read_table(self, run_id: int, selection: Selection, shows_progress: bool) -> pd.DataFrame:
         with tempfile.TemporaryDirectory(prefix="tickgraph-") as directory:
-            with self._get_lock():
-                self._get_process().write_table(run_id, selection, directory)
+            with (
+                self._get_lock(),
+                tqdm(
+                    desc=selection.table_name,
+                    unit="B",
+                    unit_scale=True,
+                    delay=PROGRESS_DELAY_SECONDS,
+                    disable=not shows_progress,
+                ) as progress_bar,
+            ):
+
+                def report_progress(size_bytes: int, total_bytes: int) -> None:
+                    progress_bar.total = total_bytes
+                    progress_bar.update(size_bytes - progress_bar.n)
+
+                self._get_process().write_table(run_id, selection, directory, report_progress)
             return read_result_file(Path(directory, "manifest.json"), f"{selection.table_name}.{selection.file_format}")
 
     def _get_lock(self) -> threading.Lock:

@@ -189,13 +189,14 @@ class Run:
         first_tick: TickArgument | None = None,
         last_tick: TickArgument | None = None,
         file_format: FileFormat | None = None,
+        shows_progress: bool = True,
     ) -> pd.DataFrame:
         """Returns the rows of first_tick..last_tick of an output table, such as "transitions" or "rt".
 
         file_format is that of the temporary file, and changes only the speed.
         """
         selection = Selection(name, select_format(file_format, self._estimate_table_row_count), first_tick, last_tick)
-        return self._session.table_reader.read_table(self.run_id, selection)
+        return self._session.table_reader.read_table(self.run_id, selection, shows_progress)
 
     def read_state(self, tick: TickArgument) -> pd.DataFrame:
         """Returns the state of every vertex after a committed tick, or after the last tick of a date."""

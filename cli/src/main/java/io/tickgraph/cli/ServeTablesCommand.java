@@ -24,7 +24,8 @@ import picocli.CommandLine.Mixin;
 
 /**
  * The Python client's child process, which executes many {@code results --table} requests in one JVM. Each line of
- * stdin is a JSON request and gets one line of JSON on stdout. The parent has at most one pending request.
+ * stdin is a JSON request and gets one line of JSON on stdout. Lines {@code progress BYTES TOTAL_BYTES} may precede it. The parent has at most one
+ * pending request.
  */
 @Command(name = "serve-tables", hidden = true, description = "Write output tables for the Python client.")
 final class ServeTablesCommand implements Callable<Integer> {
@@ -57,7 +58,7 @@ final class ServeTablesCommand implements Callable<Integer> {
                         .daemon()
                         .uncaughtExceptionHandler((_, error) -> Main.exitWithError(error))
                         .start(() -> responses.println(ApiJson.MAPPER
-                                .valueToTree(executeRequest(client, request))
+                                .valueToTree(executeRequest(client, request, responses))
                                 .toString()));
             }
         }
@@ -70,13 +71,16 @@ final class ServeTablesCommand implements Callable<Integer> {
                 .submit(() -> HttpClient.newBuilder().build().close());
     }
 
-    private static Response executeRequest(ClusterClient client, Request request) {
+    private static Response executeRequest(ClusterClient client, Request request, PrintStream responses) {
         try {
             new RunResults(client, request.runId())
                     .selectTable(request.table())
                     .selectFormat(OutputFormat.valueOf(request.format().toUpperCase(Locale.ROOT)))
                     .selectTicks(request.from(), request.to())
-                    .writeResults(Path.of(request.outputDirectory()), (_, _) -> {}, _ -> {});
+                    .writeResults(
+                            Path.of(request.outputDirectory()),
+                            (bytes, totalBytes) -> responses.println("progress " + bytes + " " + totalBytes),
+                            _ -> {});
             return new Response(ExitCode.OK, "");
         } catch (IOException | RuntimeException exception) {
             var errorOutput = new StringWriter();

@@ -6,11 +6,13 @@ import io.tickgraph.api.ModelDefinition;
 import io.tickgraph.api.ResultSchema;
 import io.tickgraph.api.TickCalendar;
 import io.tickgraph.engine.results.OutputTables;
+import io.tickgraph.engine.results.ProgressListener;
 import io.tickgraph.engine.results.Provenance;
 import io.tickgraph.engine.results.ResultDirectory;
 import io.tickgraph.engine.results.ResultSelection;
 import io.tickgraph.engine.results.StateFile;
 import io.tickgraph.engine.results.TableColumn;
+import io.tickgraph.engine.results.TableWriter;
 import io.tickgraph.engine.results.TicksWriter;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.OutputFormat;
@@ -231,12 +233,17 @@ public final class RunResults {
      * {@code snapshotListener} sees each polled status.
      */
     public List<TableColumn> exportState(
-            int tick, Path file, TransferListener listener, Consumer<SnapshotStatus> snapshotListener)
+            int tick,
+            Path file,
+            TransferListener listener,
+            ProgressListener writeListener,
+            Consumer<SnapshotStatus> snapshotListener)
             throws IOException {
         if (!file.toString().matches("(?is).*\\.(csv|parquet)") || Files.isDirectory(file)) {
             throw new InvalidInputException(
                     "Cannot export to " + file + ": expected a file name that ends in .csv or .parquet");
         }
+        TableWriter.preloadEncoder(file);
         try (var downloads = new DownloadDirectory(client, file.toAbsolutePath().resolveSibling(""), listener);
                 var ids = new DownloadedIds()) {
             var backoff = new Backoff(MAX_POLL_INTERVAL);
@@ -248,7 +255,8 @@ public final class RunResults {
                             file,
                             getSchemaAt(tick),
                             extractCaptures(downloads, snapshot.shards()),
-                            ids.downloadDictionary(graph, downloads));
+                            ids.downloadDictionary(graph, downloads),
+                            writeListener);
                 }
                 backoff.sleepBeforeRetry();
             }

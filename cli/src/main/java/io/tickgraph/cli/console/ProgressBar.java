@@ -53,6 +53,11 @@ public final class ProgressBar implements AutoCloseable {
         return new ProgressBar(label, BYTES, System.err, detectTerminal(), System::nanoTime);
     }
 
+    public static ProgressBar createForPeople(String label) {
+        var people = new Unit(Long::toString, rate -> String.format(Locale.ROOT, "%.0f people/s", rate));
+        return new ProgressBar(label, people, System.err, detectTerminal(), System::nanoTime);
+    }
+
     public static ProgressBar createForRuns(String label) {
         var runs = new Unit(Long::toString, rate -> String.format(Locale.ROOT, "%.1f runs/min", rate * 60));
         return new ProgressBar(label, runs, System.err, detectTerminal(), System::nanoTime);

@@ -2,6 +2,7 @@ package io.tickgraph.cli.graph;
 
 import static io.tickgraph.graph.InputChecks.checkInput;
 
+import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.cli.console.TextTable;
 import io.tickgraph.engine.results.GraphExporter;
 import io.tickgraph.engine.scenario.OutputFormat;
@@ -54,7 +55,9 @@ public final class GraphExportCommand implements Callable<Integer> {
             checkInput(!Files.exists(file), "%s already exists. Delete it, or choose another --output.", file);
         }
         try (Graph graph = Graph.open(graphDirectory)) {
-            GraphExporter.writeTables(graph, edgeFile, peopleFile);
+            try (ProgressBar progressBar = ProgressBar.createForPeople("write")) {
+                GraphExporter.writeTables(graph, edgeFile, peopleFile, progressBar::setProgress);
+            }
             command.commandLine()
                     .getErr()
                     .println("Wrote " + edgeFile + " and " + peopleFile

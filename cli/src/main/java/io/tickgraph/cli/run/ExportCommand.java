@@ -4,6 +4,7 @@ import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.client.RunResults;
 import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.engine.results.ManifestFile;
+import io.tickgraph.engine.results.ProgressListener;
 import io.tickgraph.engine.results.TableColumn;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,11 +35,16 @@ public final class ExportCommand extends ExistingRunCommand {
     @Override
     int executeCommand(ClusterClient client) throws IOException {
         int tick = parseTick(client, tickOrDate);
-        try (ProgressBar download = ProgressBar.createForBytes("download")) {
+        try (ProgressBar download = ProgressBar.createForBytes("download");
+                ProgressBar write = ProgressBar.createForPeople("write")) {
             ProgressBar recomputation = ProgressBar.createForTicks("recompute");
             Set<String> shownReasons = new HashSet<>(Set.of(""));
+            ProgressListener writeListener = (rowCount, totalCount) -> {
+                download.close();
+                write.setProgress(rowCount, totalCount);
+            };
             List<TableColumn> columns = new RunResults(client, runId)
-                    .exportState(tick, outputFile, download::setProgress, snapshot -> {
+                    .exportState(tick, outputFile, download::setProgress, writeListener, snapshot -> {
                         if (snapshot.ready()) {
                             recomputation.close();
                         } else if (shownReasons.add(snapshot.reason())) {

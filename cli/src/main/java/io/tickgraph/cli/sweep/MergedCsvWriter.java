@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.codec.digest.DigestUtils;
@@ -32,12 +33,15 @@ final class MergedCsvWriter implements AutoCloseable {
     private final ExecutorService executor = Executors.newSingleThreadExecutor();
     private final MessageDigest digest = DigestUtils.getSha256Digest();
     private final OutputStream output;
+    private final LongConsumer inputListener;
     private Future<?> lastWrite = CompletableFuture.completedFuture(null);
     private byte[] inputBuffer = new byte[BUFFER_BYTES];
     private byte[] outputBuffer = new byte[BUFFER_BYTES];
     private int outputLength;
 
-    MergedCsvWriter(Path file, List<String> columnNames) throws IOException {
+    /** {@code inputListener} receives the size of each read from an input file. */
+    MergedCsvWriter(Path file, List<String> columnNames, LongConsumer inputListener) throws IOException {
+        this.inputListener = inputListener;
         output = Files.newOutputStream(file);
         byte[] header = columnNames.stream()
                 .map(CsvWriter::encodeText)
@@ -103,7 +107,9 @@ final class MergedCsvWriter implements AutoCloseable {
         if (length == inputBuffer.length) {
             inputBuffer = Arrays.copyOf(inputBuffer, 2 * length);
         }
-        return length + input.readNBytes(inputBuffer, length, inputBuffer.length - length);
+        int readBytes = input.readNBytes(inputBuffer, length, inputBuffer.length - length);
+        inputListener.accept(readBytes);
+        return length + readBytes;
     }
 
     private void splitFields(int start, int end, int[] fieldStarts) {

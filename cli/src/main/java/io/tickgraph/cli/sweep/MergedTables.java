@@ -1,5 +1,6 @@
 package io.tickgraph.cli.sweep;
 
+import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.engine.results.ManifestFile;
 import io.tickgraph.engine.results.PendingFile;
 import io.tickgraph.engine.results.TableColumn;
@@ -16,6 +17,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 
 /** Writes {@code sweep-NAME.csv} for each output table: the rows of all runs, after the columns that identify the run. */
 final class MergedTables {
@@ -45,7 +48,9 @@ final class MergedTables {
 
     /** Lists the files in {@code manifest}, and deletes those that only the manifest at {@code manifestPath} has. */
     void writeTables(Path manifestPath, ManifestFile manifest) throws IOException {
-        checkParts();
+        try (ProgressBar progressBar = ProgressBar.createForBytes("check tables")) {
+            checkParts(observeBytes(progressBar));
+        }
         Optional<ManifestFile> previous = ManifestFile.readFile(manifestPath);
         for (String name : previous.map(ManifestFile::getFileNames).orElse(Set.of())) {
             Path file = manifestPath.resolveSibling(name);
@@ -56,23 +61,45 @@ final class MergedTables {
             }
         }
         List<String> names = List.copyOf(partsByFileName.keySet());
-        List<WrittenFile> files = ShardTasks.mapShards(names.size(), THREAD_COUNT, index -> {
-            String name = names.get(index);
-            return writeTable(manifestPath.resolveSibling(name), Objects.requireNonNull(partsByFileName.get(name)));
-        });
+        List<WrittenFile> files;
+        try (ProgressBar progressBar = ProgressBar.createForBytes("merge tables")) {
+            LongConsumer listener = observeBytes(progressBar);
+            files = ShardTasks.mapShards(names.size(), THREAD_COUNT, index -> {
+                String name = names.get(index);
+                return writeTable(
+                        manifestPath.resolveSibling(name), Objects.requireNonNull(partsByFileName.get(name)), listener);
+            });
+        }
         for (int index = 0; index < names.size(); index++) {
             manifest.addFile(names.get(index), files.get(index));
         }
     }
 
-    private void checkParts() throws IOException {
-        List<Part> parts =
-                partsByFileName.values().stream().flatMap(List::stream).toList();
+    private List<Part> listParts() {
+        return partsByFileName.values().stream().flatMap(List::stream).toList();
+    }
+
+    /** Returns a thread-safe listener that adds sizes to the position in one pass over all parts. */
+    private LongConsumer observeBytes(ProgressBar progressBar) {
+        long totalBytes = listParts().stream()
+                .mapToLong(part -> part.file.toFile().length())
+                .sum();
+        var position = new AtomicLong();
+        return sizeBytes -> {
+            synchronized (position) {
+                progressBar.setProgress(position.addAndGet(sizeBytes), totalBytes);
+            }
+        };
+    }
+
+    private void checkParts(LongConsumer listener) throws IOException {
+        List<Part> parts = listParts();
         ShardTasks.mapShards(parts.size(), THREAD_COUNT, index -> {
             Path file = parts.get(index).file;
             if (!readManifest(file.resolveSibling("")).isIntact(file)) {
                 throw new IOException(file + " is missing or altered. Delete its directory and repeat the command.");
             }
+            listener.accept(Files.size(file));
             return file;
         });
     }
@@ -83,14 +110,14 @@ final class MergedTables {
     }
 
     /** A column that a run lacks is empty in its rows. */
-    private WrittenFile writeTable(Path path, List<Part> parts) throws IOException {
+    private WrittenFile writeTable(Path path, List<Part> parts, LongConsumer listener) throws IOException {
         List<TableColumn> valueColumns =
                 parts.stream().flatMap(part -> part.columns.stream()).distinct().toList();
         var columns = new ArrayList<>(keyColumns);
         valueColumns.forEach(column -> columns.add(
                 parts.stream().allMatch(part -> part.columns.contains(column)) ? column : column.toNullable()));
         try (var file = new PendingFile(path);
-                var csv = new MergedCsvWriter(file.getPartialPath(), TableColumn.listNames(columns))) {
+                var csv = new MergedCsvWriter(file.getPartialPath(), TableColumn.listNames(columns), listener)) {
             for (Part part : parts) {
                 csv.appendFile(
                         part.file,

@@ -39,7 +39,7 @@ class MergedCsvWriterTest {
         Path mergedFile = directory.resolve("merged.csv");
 
         String sha256;
-        try (var writer = new MergedCsvWriter(mergedFile, List.of("key", "a,b"))) {
+        try (var writer = new MergedCsvWriter(mergedFile, List.of("key", "a,b"), _ -> {})) {
             writer.appendFile(inputFile, 2, "é", new int[] {0, 1});
             writer.appendFile(emptyFile, 2, "0", new int[] {0, 1});
             writer.appendFile(inputFile, 2, "1,2", new int[] {1, -1, 0, -1});
@@ -53,7 +53,7 @@ class MergedCsvWriterTest {
     @Test
     void refusesAnIncompleteRow() throws IOException {
         Path inputFile = Files.writeString(directory.resolve("input.csv"), "a\n\"1\n");
-        try (var writer = new MergedCsvWriter(directory.resolve("merged.csv"), List.of("key", "a"))) {
+        try (var writer = new MergedCsvWriter(directory.resolve("merged.csv"), List.of("key", "a"), _ -> {})) {
             var error = assertThrows(IOException.class, () -> writer.appendFile(inputFile, 1, "0", new int[] {0}));
             assertEquals(inputFile + " ends within a row", error.getMessage());
         }

@@ -96,8 +96,7 @@ final class EncodedFile implements AutoCloseable {
         if (lastSync.isDone() && channel.position() - syncedBytes >= SYNC_INTERVAL_BYTES) {
             ResultTasks.awaitResult(lastSync); // The kernel reports a failed write-back only once.
             syncedBytes = channel.position();
-            lastSync =
-                    CompletableFuture.runAsync(() -> Uncheck.run(() -> channel.force(false)), ResultTasks.IO_EXECUTOR);
+            lastSync = ResultTasks.startBlockingTask(() -> channel.force(false));
         }
     }
 }

@@ -20,16 +20,21 @@ public final class GraphExporter {
 
     /**
      * Writes one row per edge, an undirected one in one direction, and one row per vertex. The vertices' id column is
-     * named {@code id}, plus underscores if an attribute has that name.
+     * named {@code id}, plus underscores if an attribute has that name. {@code listener} receives numbers of vertices.
      */
-    public static void writeTables(Graph graph, Path edgeFile, Path peopleFile) throws IOException {
+    public static void writeTables(Graph graph, Path edgeFile, Path peopleFile, ProgressListener listener)
+            throws IOException {
         GraphSchema schema = graph.getManifest().schema();
         IdDictionary ids = graph.getIdDictionary();
         try (var edges = new TableWriter(
                         List.of(edgeFile), listFormats(ids, schema.edgeAttributes(), "source", "target"));
                 var people = new TableWriter(
                         List.of(peopleFile), listFormats(ids, schema.vertexAttributes(), deriveIdColumnName(schema)))) {
+            long vertexCount = graph.getManifest().vertexCount();
+            long writtenCount = 0;
             for (GraphShard shard : graph.getShards()) {
+                listener.reportProgress(writtenCount, vertexCount);
+                writtenCount += shard.getVertexCount();
                 appendEdges(edges, shard, schema);
                 appendPeople(people, shard, schema);
             }
@@ -39,6 +44,7 @@ public final class GraphExporter {
             graph.checkUnchanged();
             edges.commitFiles();
             people.commitFiles();
+            listener.reportProgress(vertexCount, vertexCount);
         }
     }
 

@@ -54,7 +54,7 @@ public final class OutputParts implements AutoCloseable {
      */
     public OutputParts(List<Part> parts) throws IOException {
         List<CompletableFuture<List<OutputRecord>>> tasks = parts.stream()
-                .map(part -> ResultTasks.startTask(() -> readRecords(part)))
+                .map(part -> ResultTasks.startPrefetch(() -> readRecords(part)))
                 .toList();
         try {
             for (var task : tasks) {

@@ -34,6 +34,8 @@ public final class OutputTables implements AutoCloseable {
     /** Decoded rows are up to 8 times larger, and sorting copies them. */
     private static final long MAX_PENDING_BYTES = Runtime.getRuntime().maxMemory() / 128;
 
+    private static final int MIN_PARALLEL_ROW_COUNT = 1 << 13;
+
     private final ResultSelection selection;
     private final IdDictionary ids;
     private final List<OpenTable> tables = new ArrayList<>();
@@ -140,6 +142,7 @@ public final class OutputTables implements AutoCloseable {
             writeOldestTick();
         }
         for (OpenTable open : tables) {
+            ResultTasks.awaitResult(open.lastAppend);
             open.table.finishTable(lastTick, open);
             open.writer.endRows();
         }
@@ -154,6 +157,7 @@ public final class OutputTables implements AutoCloseable {
     @Override
     public void close() throws IOException {
         pendingTicks.forEach(pending -> ResultTasks.awaitEnd(pending.rowsByName()));
+        tables.forEach(open -> ResultTasks.awaitEnd(open.lastAppend));
         IOConsumer.forAll(open -> open.writer.close(), tables);
     }
 
@@ -191,8 +195,12 @@ public final class OutputTables implements AutoCloseable {
         for (OpenTable open : tables) {
             RowList rows = rowsByName.get(open.table.getSourceName());
             if (rows != null && open.table.dependsOnTicks(selection, oldest.tick(), oldest.tick())) {
-                open.table.appendTick(oldest.tick(), rows, open);
+                open.startTick(oldest.tick(), rows);
             }
+        }
+        if (oldest.encodedBytes() >= MAX_PENDING_BYTES) {
+            // The heap may not hold the rows of a second tick.
+            IOConsumer.forEach(tables, open -> ResultTasks.awaitResult(open.lastAppend));
         }
     }
 
@@ -202,12 +210,25 @@ public final class OutputTables implements AutoCloseable {
         private final TableWriter writer;
         private final long[] datedRow;
 
+        /** The table and the writer belong to this task until it ends. */
+        private CompletableFuture<Void> lastAppend = CompletableFuture.completedFuture(null);
+
         OpenTable(ResultTable table, List<Path> files, DateColumn dates) throws IOException {
             this.table = table;
             List<ColumnFormat> columns = dates.appendFormat(table.listColumns());
             writer = new TableWriter(
                     files, table instanceof RowResultTable ? ColumnFormat.deduplicateNames(columns) : columns);
             datedRow = new long[columns.size()];
+        }
+
+        /** A large tick is appended on another thread, so that the tables advance in parallel. */
+        void startTick(int tick, RowList rows) throws IOException {
+            ResultTasks.awaitResult(lastAppend);
+            if (rows.getRowCount() < MIN_PARALLEL_ROW_COUNT) {
+                table.appendTick(tick, rows, this);
+            } else {
+                lastAppend = ResultTasks.startBlockingTask(() -> table.appendTick(tick, rows, this));
+            }
         }
 
         @Override

@@ -8,10 +8,11 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.function.IOSupplier;
 import org.apache.commons.io.function.Uncheck;
 
-/** The threads that decode, sort and encode rows for all writers of a process. No task waits for another one. */
+/** The threads that decode, sort and encode rows for all writers of a process. Only a blocking task waits for another. */
 public final class ResultTasks {
     static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors();
 
@@ -22,10 +23,24 @@ public final class ResultTasks {
     private static final Executor EXECUTOR = Executors.newFixedThreadPool(
             THREAD_COUNT, Thread.ofPlatform().daemon().name("result-", 0).factory());
 
+    /** In the queue of {@link #EXECUTOR}, these long tasks for later ticks would delay those for the current ones. */
+    private static final Executor PREFETCH_EXECUTOR = Executors.newFixedThreadPool(
+            Math.ceilDiv(THREAD_COUNT, 2),
+            Thread.ofPlatform().daemon().name("result-prefetch-", 0).factory());
+
     private ResultTasks() {}
 
     static <T> CompletableFuture<T> startTask(IOSupplier<T> task) {
         return CompletableFuture.supplyAsync(() -> Uncheck.get(task), EXECUTOR);
+    }
+
+    static <T> CompletableFuture<T> startPrefetch(IOSupplier<T> task) {
+        return CompletableFuture.supplyAsync(() -> Uncheck.get(task), PREFETCH_EXECUTOR);
+    }
+
+    /** Starts a task that waits for the disk or for other tasks, on a thread of its own. */
+    static CompletableFuture<Void> startBlockingTask(IORunnable task) {
+        return CompletableFuture.runAsync(() -> Uncheck.run(task), IO_EXECUTOR);
     }
 
     /** Returns the result of {@code task}, or rethrows its exception. */

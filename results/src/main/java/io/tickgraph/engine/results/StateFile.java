@@ -13,9 +13,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Writes the id and the state fields of every vertex, ascending by id. Text ids are ordered by their bytes. */
 public final class StateFile {
+    private static final int PROGRESS_INTERVAL_VALUE_COUNT = 1 << 20;
+
     private StateFile() {}
 
     /** Merges {@code views} into {@code file}: as Parquet if its extension is {@code .parquet}, otherwise as CSV. */
@@ -26,12 +29,15 @@ public final class StateFile {
                 fields,
                 views.stream().mapToLong(StateView::getVertexCount).sum(),
                 views.stream().map(view -> StateCursor.of(view, fields.size())).toList(),
-                ids);
+                ids,
+                ProgressListener.NONE);
     }
 
-    /** Like {@link #writeViews}, for files that each hold one shard's state capture with vertex ids. Returns the columns. */
+    /** Like {@link #writeViews}, for files that each hold one shard's state capture with vertex ids. Returns the columns.
+     * {@code listener} receives numbers of rows. */
     public static List<TableColumn> mergeCaptures(
-            Path file, ResultSchema schema, List<Path> captureFiles, IdDictionary ids) throws IOException {
+            Path file, ResultSchema schema, List<Path> captureFiles, IdDictionary ids, ProgressListener listener)
+            throws IOException {
         var inputs = new ArrayList<InputStream>();
         try {
             var cursors = new ArrayList<StateCursor>();
@@ -42,7 +48,7 @@ public final class StateFile {
                 cursors.add(reader::readRows);
                 vertexCount += reader.getVertexCount();
             }
-            return writeMerged(file, schema.fields(), vertexCount, cursors, ids);
+            return writeMerged(file, schema.fields(), vertexCount, cursors, ids, listener);
         } finally {
             for (InputStream input : inputs) {
                 input.close();
@@ -51,7 +57,12 @@ public final class StateFile {
     }
 
     private static List<TableColumn> writeMerged(
-            Path file, List<Field> fields, long vertexCount, List<StateCursor> cursors, IdDictionary ids)
+            Path file,
+            List<Field> fields,
+            long vertexCount,
+            List<StateCursor> cursors,
+            IdDictionary ids,
+            ProgressListener listener)
             throws IOException {
         var formats = new ArrayList<>(List.of(ColumnFormat.ofVertexIds("id", ids)));
         fields.forEach(field -> formats.add(createFormat(field, ids)));
@@ -60,15 +71,41 @@ public final class StateFile {
                     cursors.stream().map(cursor -> extendSigns(cursor, fields)).toList(), formats.size());
             if (ids.hasTextIds()) {
                 try (var sorter = new TextSorter(file.resolveSibling(""), formats.size(), vertexCount, ids)) {
-                    merger.mergeRows(sorter::addRows);
-                    sorter.readSortedRows(table::appendRows);
+                    // Each of the two passes counts half.
+                    merger.mergeRows(observeRows(
+                            sorter::addRows, formats.size(), count -> listener.reportProgress(count / 2, vertexCount)));
+                    sorter.readSortedRows(observeRows(
+                            table::appendRows,
+                            formats.size(),
+                            count -> listener.reportProgress((vertexCount + count) / 2, vertexCount)));
                 }
             } else {
-                merger.mergeRows(table::appendRows);
+                merger.mergeRows(observeRows(
+                        table::appendRows, formats.size(), count -> listener.reportProgress(count, vertexCount)));
             }
             table.commitFiles();
+            listener.reportProgress(vertexCount, vertexCount);
         }
         return formats.stream().map(ColumnFormat::column).toList();
+    }
+
+    /** Passes the number of rows so far to {@code listener}, at intervals. */
+    private static StateMerger.RowConsumer observeRows(
+            StateMerger.RowConsumer consumer, int rowLength, LongConsumer listener) {
+        return new StateMerger.RowConsumer() {
+            private long valueCount;
+            private long nextReportedCount;
+
+            @Override
+            public void acceptRows(long[] values, int start, int end) throws IOException {
+                if (valueCount >= nextReportedCount) {
+                    listener.accept(valueCount / rowLength);
+                    nextReportedCount = valueCount + PROGRESS_INTERVAL_VALUE_COUNT;
+                }
+                consumer.acceptRows(values, start, end);
+                valueCount += end - start;
+            }
+        };
     }
 
     private static StateCursor extendSigns(StateCursor cursor, List<Field> fields) {

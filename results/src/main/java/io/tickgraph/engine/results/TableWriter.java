@@ -2,6 +2,7 @@ package io.tickgraph.engine.results;
 
 import io.tickgraph.engine.scenario.OutputFormat;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -42,12 +43,26 @@ public final class TableWriter implements AutoCloseable {
         block = new long[rowLength];
         try {
             for (Path path : paths) {
-                boolean isParquet = path.toString().toLowerCase(Locale.ROOT).endsWith(".parquet");
-                files.put(path, new EncodedFile(path, isParquet ? OutputFormat.PARQUET : OutputFormat.CSV, formats));
+                files.put(
+                        path,
+                        new EncodedFile(path, isParquet(path) ? OutputFormat.PARQUET : OutputFormat.CSV, formats));
             }
         } catch (IOException | RuntimeException exception) {
             close();
             throw exception;
+        }
+    }
+
+    /** Loads the classes that write {@code path} in the background, which takes 0.4 s for Parquet. */
+    public static void preloadEncoder(Path path) {
+        if (isParquet(path)) {
+            // A failure recurs in the real writer, which reports it.
+            var _ = ResultTasks.startBlockingTask(() -> {
+                var encoder = new ParquetEncoder(
+                        List.of(ColumnFormat.ofNumbers(TableColumn.TICK)), OutputStream.nullOutputStream());
+                encoder.encodeBlock(new long[1], 1).run();
+                encoder.writeFooter();
+            });
         }
     }
 
@@ -101,6 +116,10 @@ public final class TableWriter implements AutoCloseable {
     @Override
     public void close() throws IOException {
         IOConsumer.forAll(EncodedFile::close, files.values());
+    }
+
+    private static boolean isParquet(Path path) {
+        return path.toString().toLowerCase(Locale.ROOT).endsWith(".parquet");
     }
 
     private void submitBlock() throws IOException {

@@ -65,7 +65,12 @@ class ShardedResultFilesTest {
         }
 
         Collections.shuffle(parts, new Random(1));
-        StateFile.mergeCaptures(actual.resolve("state-40.csv"), model, captureFiles.reversed(), IdDictionary.EMPTY);
+        StateFile.mergeCaptures(
+                actual.resolve("state-40.csv"),
+                model,
+                captureFiles.reversed(),
+                IdDictionary.EMPTY,
+                ProgressListener.NONE);
         var files = new ArrayList<OutputParts.Part>();
         for (byte[] part : parts) {
             files.add(writePart(part));
