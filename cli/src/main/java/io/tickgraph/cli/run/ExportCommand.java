@@ -39,10 +39,7 @@ public final class ExportCommand extends ExistingRunCommand {
                 ProgressBar write = ProgressBar.createForPeople("write")) {
             ProgressBar recomputation = ProgressBar.createForTicks("recompute");
             Set<String> shownReasons = new HashSet<>(Set.of(""));
-            ProgressListener writeListener = (rowCount, totalCount) -> {
-                download.close();
-                write.setProgress(rowCount, totalCount);
-            };
+            ProgressListener writeListener = showAfterDownload(download, write);
             List<TableColumn> columns = new RunResults(client, runId)
                     .exportState(tick, outputFile, download::setProgress, writeListener, snapshot -> {
                         if (snapshot.ready()) {
@@ -58,5 +55,12 @@ public final class ExportCommand extends ExistingRunCommand {
             }
         }
         return ExitCode.OK;
+    }
+
+    private static ProgressListener showAfterDownload(ProgressBar download, ProgressBar write) {
+        return (rowCount, totalCount) -> {
+            download.close();
+            write.setProgress(rowCount, totalCount);
+        };
     }
 }
