@@ -48,7 +48,7 @@ public final class ShardRunner {
     /** From the request of a capture until its release. */
     private boolean isCapturing;
 
-    private record Operation(Consumer<LoadedShard> start, Runnable onAbort, long requestNanos) {}
+    private record Operation(Consumer<LoadedShard> start, Runnable onAbort, boolean isCapture, long requestNanos) {}
 
     public ShardRunner(
             Environment environment,
@@ -130,12 +130,18 @@ public final class ShardRunner {
 
     /** Runs a task between two ticks, on verified state. Exactly one of the callbacks runs. */
     <T> void runExclusively(Function<LoadedShard, Callable<T>> createTask, Consumer<T> onSuccess, Runnable onAbort) {
+        addOperation(false, createTask, onSuccess, onAbort);
+    }
+
+    private <T> void addOperation(
+            boolean isCapture, Function<LoadedShard, Callable<T>> createTask, Consumer<T> onSuccess, Runnable onAbort) {
         operations.add(new Operation(
                 loaded -> slot.runTask(selectLane(), createTask.apply(loaded), onSuccess, failure -> {
                     faults.handleFailure(loaded.getPosition().tick() + 1, failure);
                     onAbort.run();
                 }),
                 onAbort,
+                isCapture,
                 environment.getNanos()));
         startNextTask();
     }
@@ -162,7 +168,8 @@ public final class ShardRunner {
     /** Captures the state for a file with {@code runKey}. Requires {@link #canCapture}. */
     void captureState(long runKey, Consumer<Capture> onSuccess, Runnable onAbort) {
         isCapturing = true;
-        runExclusively(
+        addOperation(
+                true,
                 loaded -> loaded.createCaptureTask(shard, runKey, failure -> {
                     failure.ifPresent(this::handleWriteFailure);
                     loaded.closeCapture();
@@ -244,10 +251,11 @@ public final class ShardRunner {
         }
     }
 
-    /** A capture undoes the early work of the next tick, so it waits briefly for that tick to be executed. */
+    /** A capture undoes the early work of the next tick, so it waits briefly for that tick to be executed, unless another operation waits behind it. */
     private boolean isOperationDue(LoadedShard loaded) {
         return !operations.isEmpty()
-                && (!isCapturing
+                && (operations.size() > 1
+                        || !operations.getFirst().isCapture()
                         || loaded.needsPreparation()
                         || environment.getNanos() - operations.getFirst().requestNanos()
                                 > environment.getSettings().worker().maxDeferralNanos());
