@@ -10,7 +10,8 @@ package io.tickgraph.api;
  * <ul>
  *   <li>{@link SignalType#wakingOnly} drops the signal.
  *   <li>The type has a {@linkplain SignalType#findWakeFunction wake function}, its signals do not wake the recipient in
- *       that tick, and the recipient does not read them. A failed signal has the wake function's probability, or 1 if
+ *       that tick, and the recipient does not read them or they are {@linkplain RandomWake#dropsUnlessWoken dropped}.
+ *       A failed signal has the wake function's probability, or 1 if
  *       that function fails too.
  * </ul>
  */

@@ -12,14 +12,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param probability the wake probability of a signal, unless {@link EdgeSignal#setWakeProbability} replaces it
  * @param scale multiplies a sum that is below 1; null for none
+ * @param dropsUnlessWoken whether a vertex that the signals do not wake sees none, even if something else wakes it
  */
 public record RandomWake(
-        RandomStream stream, double probability, @Nullable WakeScale scale) {
+        RandomStream stream, double probability, @Nullable WakeScale scale, boolean dropsUnlessWoken) {
     public static final int UNIT_BITS = 15;
     public static final int UNIT_COUNT = 1 << UNIT_BITS;
 
     public RandomWake(RandomStream stream, double probability) {
         this(stream, probability, null);
+    }
+
+    public RandomWake(RandomStream stream, double probability, @Nullable WakeScale scale) {
+        this(stream, probability, scale, false);
     }
 
     /**

@@ -109,7 +109,20 @@ public record SignalType(
             if (randomWake == null) {
                 throw createError("scaleWakeBy must follow wakeWithProbability");
             }
-            randomWake = new RandomWake(randomWake.stream(), randomWake.probability(), scale);
+            randomWake =
+                    new RandomWake(randomWake.stream(), randomWake.probability(), scale, randomWake.dropsUnlessWoken());
+            return this;
+        }
+
+        /**
+         * Drops the signals of a vertex that they do not wake, which saves their evaluation if something else wakes it. It requires a
+         * wake function, and must follow {@link #wakeWithProbability}.
+         */
+        public Builder dropUnlessWoken() {
+            if (randomWake == null) {
+                throw createError("dropUnlessWoken must follow wakeWithProbability");
+            }
+            randomWake = new RandomWake(randomWake.stream(), randomWake.probability(), randomWake.scale(), true);
             return this;
         }
 
@@ -140,8 +153,11 @@ public record SignalType(
                 throw createError("without an edge function, payloadBytes=" + payloadBytes + " requires "
                         + payloadWordCount + " words or combiners, found " + wordCount);
             }
-            if (randomWake != null && randomWake.scale() != null && !(edgeFunction instanceof StaticWakeEdgeFunction)) {
-                throw createError("scaleWakeBy requires a wake function");
+            if (randomWake != null
+                    && (randomWake.scale() != null || randomWake.dropsUnlessWoken())
+                    && !(edgeFunction instanceof StaticWakeEdgeFunction)) {
+                throw createError((randomWake.dropsUnlessWoken() ? "dropUnlessWoken" : "scaleWakeBy")
+                        + " requires a wake function");
             }
             if (edgeFunction != null && perEdge) {
                 throw createError("a per-edge type cannot have an edge function");

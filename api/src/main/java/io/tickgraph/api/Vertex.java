@@ -31,7 +31,7 @@ public interface Vertex extends VertexState, TickView {
     /**
      * Sets whether signals of {@code type} wake this vertex from now on; initially they do. Signals that do not wake it
      * are still counted, and are visible if it is updated in their tick of delivery for another reason (unless
-     * {@link SignalType#wakingOnly}). They are never kept for a later tick.
+     * {@link SignalType#wakingOnly} or {@link RandomWake#dropsUnlessWoken}). They are never kept for a later tick.
      */
     void setWakeOnSignal(SignalType type, boolean wakes);
 

@@ -5,6 +5,7 @@ import io.tickgraph.api.EdgeFunction;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.Reduction;
+import io.tickgraph.api.ScaledWakeFunction;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
 import io.tickgraph.api.WakeFunction;
@@ -14,6 +15,7 @@ import io.tickgraph.graph.GraphShard;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.LongToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a model's edge function and wake function to batches of edges. */
@@ -34,6 +36,7 @@ final class EdgeEvaluator {
     private final SignalType type;
     private final EdgeLoop loop;
     private final int defaultWakeUnits;
+    private final @Nullable ScaledWakeFunction scaledFunction;
 
     // What each function has read before, as in ShardEdge.readAttributes.
     private long edgeFunctionAttributes;
@@ -58,6 +61,7 @@ final class EdgeEvaluator {
         RandomWake randomWake = type.randomWake();
         defaultWakeUnits = randomWake == null ? 0 : RandomWake.convertToUnits(randomWake.probability());
         payloadWordCount = type.getPayloadWordCount();
+        scaledFunction = type.findWakeFunction() instanceof ScaledWakeFunction scaled ? scaled : null;
         bounds = new Combiner[type.wordCount()];
         Arrays.setAll(bounds, word -> type.combined() ? type.combiners().get(word) : Combiner.of(Reduction.SUM));
     }
@@ -75,12 +79,19 @@ final class EdgeEvaluator {
         if (hasRowLevels && !loop.computeRowLevels(this, batch, sign, levels)) {
             hasRowLevels = false;
         }
+        if (hasRowLevels && scaledFunction != null) {
+            int[] factors = computeFactors(batch, sign);
+            for (int row = 0; row < batch.rowCount; row++) {
+                levels[row] = Levels.scaleBase(levels[row], factors[row]);
+            }
+        }
+        applySign(sign, levels, batch.rowCount);
         return hasRowLevels;
     }
 
-    /** Returns whether every level so far has depended on nothing but a payload. */
+    /** Returns whether every level so far has been {@link Levels#convertToLevel} of a function of the payload alone. */
     boolean hasRowLevels() {
-        return hasRowLevels && wakeFunctionAttributes == 0;
+        return hasRowLevels && !isScaled() && wakeFunctionAttributes == 0;
     }
 
     void disableRowLevels() {
@@ -99,8 +110,62 @@ final class EdgeEvaluator {
 
     /** Stores {@code sign} times the level of each edge of {@code batch}. */
     void computeLevels(EdgeBatch batch, int sign, int[] levels) {
+        computeValues(batch, sign, levels);
+        convertValues(batch, sign, levels);
+    }
+
+    /** Returns whether a <b>value</b>, which the wake function gives an edge, is a {@linkplain Levels base} instead of a level. */
+    boolean isScaled() {
+        return scaledFunction != null;
+    }
+
+    /** Returns the value of the highest level. */
+    int getMaxValue() {
+        return isScaled() ? Levels.MAX_BASE : Levels.MAX_LEVEL;
+    }
+
+    /** Returns the bits of a payload on which a value depends. */
+    long getValueMask() {
+        return scaledFunction == null ? -1 : scaledFunction.baseMask();
+    }
+
+    /** Stores the value of each edge of {@code batch}; 0 for a removal whose function fails. */
+    void computeValues(EdgeBatch batch, int sign, int[] values) {
         batch.touchEdgeValues(graph, wakeFunctionAttributes);
-        wakeFunctionAttributes |= loop.computeLevels(this, batch, sign, levels);
+        wakeFunctionAttributes |= loop.computeLevels(this, batch, sign, values);
+    }
+
+    /** Replaces the value of each edge of {@code batch} with {@code sign} times its level. */
+    void convertValues(EdgeBatch batch, int sign, int[] values) {
+        if (isScaled()) {
+            int[] factors = computeFactors(batch, sign);
+            int[] rows = batch.findTargetRows();
+            for (int position = 0; position < batch.targetCount; position++) {
+                values[position] = Levels.scaleBase(values[position], factors[rows[position]]);
+            }
+        }
+        applySign(sign, values, batch.targetCount);
+    }
+
+    /** Returns the {@linkplain Levels factor} of each row. A failure is treated like that of a value. Requires {@link #isScaled}. */
+    int[] computeFactors(EdgeBatch batch, int sign) {
+        LongToDoubleFunction function = Objects.requireNonNull(scaledFunction).factor();
+        int[] factors = Workspace.getCurrent().cursorBuffers.factors().resize(batch.rowCount);
+        for (int row = 0; row < batch.rowCount; row++) {
+            try {
+                factors[row] = Levels.convertToFactor(
+                        function.applyAsDouble(payloadWordCount == 0 ? 0 : batch.words[row * payloadWordCount]));
+            } catch (Throwable _) {
+                factors[row] = sign > 0 ? Levels.MAX_FACTOR : 0;
+            }
+        }
+        return factors;
+    }
+
+    static void applySign(int sign, int[] levels, int count) {
+        for (int index = 0; sign < 0 && index < count; index++) {
+            levels[index] = -levels[index];
+        }
     }
 
     /** Returns all that the wake function has read in {@link #computeLevels}, as in {@link ShardEdge#readAttributes}. */

@@ -7,12 +7,12 @@ interface EdgeLoop {
     /** Evaluates the first {@code count} edges of {@code cursor}, and stores 1 for each accepted signal, otherwise 0. */
     void evaluateEdges(EdgeEvaluator evaluator, SignalCursor cursor, int count, byte[] acceptFlags);
 
-    /** Stores {@code sign} times the level of each edge of {@code batch}, and returns {@link ShardEdge#readAttributes}. */
+    /** Implements {@link EdgeEvaluator#computeValues}, and returns {@link ShardEdge#readAttributes}. */
     long computeLevels(EdgeEvaluator evaluator, EdgeBatch batch, int sign, int[] levels);
 
     /** Returns whether the edge function accepts {@code signal}. */
     boolean evaluateSignal(EdgeSignal signal);
 
-    /** Stores {@code sign} times the level of each row, or returns false if the wake function reads its edge. */
+    /** Stores the value of each row, or returns false if the wake function reads its edge. */
     boolean computeRowLevels(EdgeEvaluator evaluator, EdgeBatch batch, int sign, int[] levels);
 }

@@ -3,6 +3,7 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.api.Edge;
 import io.tickgraph.api.EdgeFunction;
 import io.tickgraph.api.EdgeSignal;
+import io.tickgraph.api.ScaledWakeFunction;
 import io.tickgraph.api.StaticWakeEdgeFunction;
 import io.tickgraph.api.WakeFunction;
 import io.tickgraph.engine.jit.Specializer;
@@ -68,12 +69,14 @@ final class EdgeLoopTemplate implements EdgeLoop {
     private int computeLevel(EdgeEvaluator evaluator, Edge cursor, long payload, int sign) {
         WakeFunction wakeFunction = ((StaticWakeEdgeFunction) (CONSTANT == null ? function : CONSTANT)).wakeFunction();
         try {
-            return sign * Levels.convertToLevel(wakeFunction.computeProbability(cursor, payload));
+            return wakeFunction instanceof ScaledWakeFunction scaled
+                    ? Levels.convertToBase(scaled.base().computeProbability(cursor, payload & scaled.baseMask()))
+                    : Levels.convertToLevel(wakeFunction.computeProbability(cursor, payload));
         } catch (Throwable _) {
             evaluator.disableRowLevels();
             // The pull reports the failure if it counts. It may also be a lack of memory, which would not recur when
             // the signal is removed. Subtracting nothing keeps the sum an upper bound in either case.
-            return sign > 0 ? Levels.MAX_LEVEL : 0;
+            return sign > 0 ? evaluator.getMaxValue() : 0;
         }
     }
 }

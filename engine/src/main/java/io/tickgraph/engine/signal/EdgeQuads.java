@@ -92,6 +92,30 @@ final class EdgeQuads {
         return sum;
     }
 
+    /** Replaces the {@linkplain Levels bases} of the quads with their levels under the factors of their rows, and returns the sum. */
+    static long scaleBases(RowBatch batch, int[] factors, int[] values) {
+        long sum = 0;
+        int index = 0;
+        for (int row = 0; row < batch.rowCount; row++) {
+            int factor = factors[row];
+            for (int end = index + countQuads(batch.getRowLength(row)) * LENGTH;
+                    RowBatch.isBefore(index, end);
+                    index += LENGTH) {
+                sum += scaleBase(values, index, factor)
+                        + scaleBase(values, index + 1, factor)
+                        + scaleBase(values, index + 2, factor)
+                        + scaleBase(values, index + 3, factor);
+            }
+        }
+        return sum;
+    }
+
+    private static int scaleBase(int[] values, int index, int factor) {
+        int level = Levels.scaleBase(values[index], factor);
+        values[index] = level;
+        return level;
+    }
+
     private void fillQuads(long start, long end, long rowAddress, int firstEdge, long key) {
         long[] addressOutput = addresses;
         long[] keyOutput = keys;

@@ -12,7 +12,7 @@ import org.agrona.UnsafeApi;
 
 /**
  * Memoizes a wake function that reads only attributes with few distinct values, such as a layer and a rounded
- * weight, for a few payloads. For any other function, the table disables itself.
+ * weight, for a few payloads or their masked bits. For any other function, the table disables itself.
  */
 final class LevelTable implements CheckedState {
     // Together, these limit an index into the table to 16 bits.
@@ -32,7 +32,7 @@ final class LevelTable implements CheckedState {
 
     private int keyBits;
 
-    /** By one plus the index of the payload, then by key. The zeros before the first payload are for padding. */
+    /** The {@linkplain EdgeEvaluator#isScaled values} by one plus the index of the payload, then by key. The zeros before the first payload are for padding. */
     private int[] levels = new int[0];
 
     private long checksum;
@@ -70,10 +70,12 @@ final class LevelTable implements CheckedState {
         int[] addends = workspace.positions.resize(quads.quadCount * EdgeQuads.LENGTH);
         // The keys index the table without a bounds check.
         Objects.checkIndex(((payloads.size() + 1) << shift) - 1, keyBits == shift ? levels.length : 0);
-        counts.addToChecksum(sign * quads.lookUpKeys(levels, addends));
-        for (int index = 0; sign < 0 && index < quads.quadCount * EdgeQuads.LENGTH; index++) {
-            addends[index] = -addends[index];
+        long levelSum = quads.lookUpKeys(levels, addends);
+        if (evaluator.isScaled()) {
+            levelSum = EdgeQuads.scaleBases(batch, evaluator.computeFactors(batch, sign), addends);
         }
+        counts.addToChecksum(sign * levelSum);
+        EdgeEvaluator.applySign(sign, addends, quads.quadCount * EdgeQuads.LENGTH);
         IndexList deferredQuads = workspace.deferredQuads;
         deferredQuads.resize(0);
         for (int quad = addUntilWrap(quads, 0, addends);
@@ -93,7 +95,8 @@ final class LevelTable implements CheckedState {
     @Override
     public boolean isIntact() {
         long sum = attributeMask + keyBits + payloads.longStream().sum();
-        return !corrupt && checksum == sum + SourceList.sumValues(levels, 0, levels.length) - levels.length;
+        return !corrupt
+                && checksum == sum + Arrays.stream(levels).asLongStream().sum();
     }
 
     @Override
@@ -122,7 +125,8 @@ final class LevelTable implements CheckedState {
         int wordCount = evaluator.payloadWordCount;
         Arrays.fill(rowOffsets, 0, batch.rowCount, -1);
         for (int index = 0, row = 0; row < batch.rowCount; index++) {
-            if (index == payloads.size() && !addPayload(wordCount == 0 ? 0 : batch.words[row * wordCount])) {
+            if (index == payloads.size()
+                    && !addPayload(wordCount == 0 ? 0 : batch.words[row * wordCount] & evaluator.getValueMask())) {
                 return false;
             }
             markRows(batch, payloads.getLong(index), (index + 1) << keyBits, rowOffsets);
@@ -136,8 +140,9 @@ final class LevelTable implements CheckedState {
     /** Sets the offset of each row with {@code payload}. A search per row would mispredict a branch. */
     private void markRows(EdgeBatch batch, long payload, int offset, int[] rowOffsets) {
         int wordCount = evaluator.payloadWordCount;
+        long mask = evaluator.getValueMask();
         for (int row = 0; row < batch.rowCount; row++) {
-            long difference = wordCount == 0 ? 0 : batch.words[row * wordCount] - payload;
+            long difference = wordCount == 0 ? 0 : (batch.words[row * wordCount] & mask) - payload;
             rowOffsets[row] &= offset | (int) ((difference | -difference) >> (Long.SIZE - 1));
         }
     }
@@ -148,8 +153,8 @@ final class LevelTable implements CheckedState {
             payloads.add(payload);
             int oldLength = levels.length;
             levels = Arrays.copyOf(levels, oldLength + (1 << keyBits));
-            Arrays.fill(levels, oldLength, levels.length, UNKNOWN);
-            checksum += payload + ((long) UNKNOWN << keyBits);
+            Arrays.fill(levels, oldLength, levels.length, evaluator.getMaxValue());
+            checksum += payload + ((long) evaluator.getMaxValue() << keyBits);
         }
         return !disabled;
     }
@@ -209,16 +214,17 @@ final class LevelTable implements CheckedState {
         EdgeBatch edges = workspace.neighbors;
         int[] keys = listDeferredEdges(edges, workspace);
         int[] addends = workspace.positions.resize(edges.targetCount);
-        evaluator.computeLevels(edges, sign, addends);
-        counts.addToEach(edges.targets, edges.targetCount, addends);
+        evaluator.computeValues(edges, sign, addends);
+        int unknown = evaluator.getMaxValue();
         for (int edge = 0; edge < edges.targetCount && evaluator.getWakeFunctionAttributes() == attributeMask; edge++) {
-            int level = sign * addends[edge];
-            // Level 0 stands for an exception, which need not recur.
-            if (levels[keys[edge]] == UNKNOWN && level > 0) {
-                levels[keys[edge]] = level;
-                checksum += level - UNKNOWN;
+            // Value 0 stands for an exception, which need not recur.
+            if (levels[keys[edge]] == unknown && addends[edge] > 0) {
+                levels[keys[edge]] = addends[edge];
+                checksum += addends[edge] - unknown;
             }
         }
+        evaluator.convertValues(edges, sign, addends);
+        counts.addToEach(edges.targets, edges.targetCount, addends);
     }
 
     /** Gives {@code output} a row for each edge of the deferred quads, and returns their keys. */

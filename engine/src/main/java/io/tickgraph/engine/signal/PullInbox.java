@@ -4,6 +4,7 @@ import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.TickView;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ModelException;
+import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -24,6 +25,7 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
     private final Broadcasts localBroadcasts;
     private final Broadcasts repeatingGroups;
     private final Broadcasts onceGroups;
+    private final boolean dropsUnlessWoken;
     private boolean hasOnceGroups;
 
     /** Null unless the type has a wake scale. */
@@ -38,8 +40,8 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
     private PullSlots slots = new PullSlots();
     private IndexSet activeVertices = new IndexSet(0);
 
-    /** Whether {@link PullSlots#remoteEntries} has the entries of all {@link #activeVertices}. */
-    private boolean hasActiveEntries;
+    /** Whether the active vertices that are no candidates have slots in the current tick. */
+    private boolean hasReaderSlots;
 
     /** Creates an inbox of the given broadcasts, which must not change while model code runs. */
     PullInbox(
@@ -53,6 +55,7 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         this.incomingEdges = incomingEdges;
         this.localBroadcasts = localBroadcasts;
         this.repeatingGroups = repeatingGroups;
+        dropsUnlessWoken = Objects.requireNonNull(type.randomWake()).dropsUnlessWoken();
         onceGroups = Broadcasts.createForGroups(type, graph, arena, parts);
         remoteSignals = parts.addPart(new RemoteSignals(graph.getGroupCount(), arena, parts));
         evaluator = new EdgeEvaluator(plan, graph);
@@ -66,15 +69,18 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
 
     @Override
     int countSignals(int vertex) {
+        if (dropsUnlessWoken && !slots.wokenVertices.contains(vertex)) {
+            return 0;
+        }
         if (uniformLevel != 0) {
-            return (int) (counts.getCount(vertex) / uniformLevel);
+            return countUniformSignals(vertex);
         }
         int slot = slots.findSlot(vertex);
         if (slot == NO_SLOT) {
             if (counts.getCount(vertex) == 0) {
                 return 0;
             }
-            slot = pullActiveVertices(vertex);
+            slot = pullReaders(vertex);
         }
         checkFailure(slot);
         return slots.countSignals(slot);
@@ -84,7 +90,7 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
     int getSlot(int vertex) {
         int slot = slots.findSlot(vertex);
         if (slot == NO_SLOT) {
-            slot = pullActiveVertices(vertex); // Uniform signals are counted without a slot.
+            slot = pullReaders(vertex); // Uniform signals are counted without a slot.
             checkFailure(slot);
         }
         return slot;
@@ -171,13 +177,11 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
                     vertex -> counts.getCount(vertex) * Levels.UNITS_PER_LEVEL,
                     slots.minUnits);
         }
-        hasActiveEntries = false;
+        hasReaderSlots = false;
         double uniformProbability = uniformSignals.findProbability();
         uniformLevel = Double.isNaN(uniformProbability) ? 0 : Levels.convertToLevel(uniformProbability);
         if (uniformLevel == 0) {
-            slots.assignSlots(0);
-            remoteSignals.selectEntries(slots.getVertexSet(), workspace.positions, slots.remoteEntries);
-            pullSignals(0, workspace);
+            pullSignals(slots.assignCandidateSlots(), 0, workspace);
         } else {
             sumUniformUnits(RandomWake.convertToUnits(uniformProbability));
         }
@@ -222,11 +226,16 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         }
     }
 
+    private int countUniformSignals(int vertex) {
+        return (int) (counts.getCount(vertex) / uniformLevel);
+    }
+
     private void sumUniformUnits(int signalUnits) {
         int[] vertices = slots.vertices.getValues();
         int[] unitSums = slots.wakeUnits.resize(slots.vertices.getSize());
         for (int slot = 0; slot < slots.vertices.getSize(); slot++) {
-            unitSums[slot] = (int) Math.min(RandomWake.UNIT_COUNT, (long) signalUnits * countSignals(vertices[slot]));
+            unitSums[slot] =
+                    (int) Math.min(RandomWake.UNIT_COUNT, (long) signalUnits * countUniformSignals(vertices[slot]));
         }
     }
 
@@ -240,6 +249,9 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
                     && filter.drawUnits(tickKey, vertices[slot]) < units) {
                 checkFailure(slot);
                 active.add(vertices[slot]);
+                if (dropsUnlessWoken) {
+                    slots.wokenVertices.add(vertices[slot]);
+                }
             }
         }
     }
@@ -262,42 +274,36 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         }
     }
 
-    /**
-     * Pulls the signals of {@code reader} and returns its slot. The next active vertices are likely to read theirs too,
-     * so they are included, which overlaps their cache misses.
-     */
-    private int pullActiveVertices(int reader) {
-        int firstSlot = slots.vertices.getSize();
-        slots.vertices.append(reader);
-        for (int word = reader >>> IndexSet.WORD_SHIFT;
-                word < activeVertices.getWordCount()
-                        && slots.vertices.getSize() + Long.SIZE <= firstSlot + EdgeBatch.TARGET_ROW_COUNT;
-                word = activeVertices.findNextWord(word + 1)) {
-            long bits = activeVertices.getWord(word)
-                    & (type.wakingOnly() ? ~flags.getNonWaking().getWord(word) : -1);
-            for (; bits != 0; bits &= bits - 1) {
-                int vertex = (word << IndexSet.WORD_SHIFT) + Long.numberOfTrailingZeros(bits);
-                if (vertex > reader && counts.getCount(vertex) > 0 && slots.findSlot(vertex) == NO_SLOT) {
+    /** Pulls the signals of all active vertices without a slot, which overlaps their cache misses. Returns that of {@code reader}. */
+    private int pullReaders(int reader) {
+        if (!hasReaderSlots) {
+            hasReaderSlots = true;
+            Workspace workspace = Workspace.getCurrent();
+            IndexList members = workspace.positions;
+            (dropsUnlessWoken ? slots.wokenVertices : activeVertices).listMembers(members);
+            int firstSlot = slots.vertices.getSize();
+            for (int index = 0; index < members.getSize(); index++) {
+                int vertex = members.getValues()[index];
+                if (isVisible(vertex) && slots.findSlot(vertex) == NO_SLOT && counts.getCount(vertex) > 0) {
                     slots.vertices.append(vertex);
                 }
             }
+            pullSignals(slots.assignReaderSlots(firstSlot), firstSlot, workspace);
         }
-        Workspace workspace = Workspace.getCurrent();
-        if (!hasActiveEntries) {
-            hasActiveEntries = true;
-            remoteSignals.selectEntries(activeVertices, workspace.positions, slots.remoteEntries);
+        int slot = slots.findSlot(reader);
+        if (slot == NO_SLOT) {
+            throw new CorruptStateException(graph.getShardIndex(), "signals " + type.name());
         }
-        slots.assignSlots(firstSlot);
-        pullSignals(firstSlot, workspace);
-        return firstSlot;
+        return slot;
     }
 
-    /** Evaluates the signals of the ascending {@link PullSlots#vertices} from index {@code firstSlot}. */
-    private void pullSignals(int firstSlot, Workspace workspace) {
+    /** Evaluates the signals of {@code recipients}, which are the {@link PullSlots#vertices} from index {@code firstSlot}. */
+    private void pullSignals(IndexSet recipients, int firstSlot, Workspace workspace) {
         int slotCount = slots.vertices.getSize();
         if (firstSlot == slotCount) {
             return;
         }
+        remoteSignals.selectEntries(recipients, workspace.positions, slots.remoteEntries);
         words.clearRange(firstSlot, slotCount);
         for (int start = firstSlot;
                 start < slotCount && !localBroadcasts.sources().isEmpty();
@@ -308,25 +314,22 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         int[] vertices = slots.vertices.getValues();
         for (int start = firstSlot; start < slotCount; start += EdgeBatch.TARGET_GROUP_COUNT) {
             int last = Math.min(slotCount, start + EdgeBatch.TARGET_GROUP_COUNT) - 1;
-            pullRemoteSignals(vertices[start], vertices[last], firstSlot, workspace);
+            pullRemoteSignals(vertices[start], vertices[last], workspace);
         }
     }
 
-    /** Evaluates the signals on cut edges to the vertices {@code first..last} that have a slot from {@code firstSlot}. */
-    private void pullRemoteSignals(int first, int last, int firstSlot, Workspace workspace) {
-        long[] entries = slots.remoteEntries.elements();
+    /** Evaluates the signals of the {@link PullSlots#remoteEntries} whose target is in {@code first..last}. */
+    private void pullRemoteSignals(int first, int last, Workspace workspace) {
         int start = RemoteSignals.countEntries(slots.remoteEntries, first - 1);
-        int end = RemoteSignals.countEntries(slots.remoteEntries, last);
-        long[] selected = workspace.reserveLongs(end - start);
-        int[] edgeSlots = workspace.sources.resize(end - start);
-        int count = 0;
-        for (int index = start; index < end; index++) {
-            selected[count] = entries[index];
-            edgeSlots[count] = slots.findSlot(RemoteSignals.getTarget(entries[index]));
-            count += edgeSlots[count] >= firstSlot ? 1 : 0;
-        }
+        int count = RemoteSignals.countEntries(slots.remoteEntries, last) - start;
         if (count == 0) {
             return;
+        }
+        long[] selected = workspace.reserveLongs(count);
+        slots.remoteEntries.getElements(start, selected, 0, count);
+        int[] edgeSlots = workspace.sources.resize(count);
+        for (int index = 0; index < count; index++) {
+            edgeSlots[index] = slots.findSlot(RemoteSignals.getTarget(selected[index]));
         }
         EdgeBatch signals = workspace.edges;
         incomingEdges.findRemoteSignals(selected, count, evaluator.payloadWordCount, signals);

@@ -3,7 +3,6 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.graph.RowBatch;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
@@ -19,47 +18,54 @@ final class PullSlots {
     private final IndexList runLengths = new IndexList();
     private final IndexList runEnds = new IndexList();
 
-    /** The ascending entries of {@link RemoteSignals} from which the next slots take theirs. */
+    /** The ascending entries of {@link RemoteSignals} of the newest slots. */
     final LongArrayList remoteEntries = new LongArrayList();
 
-    /** The vertices that have a slot. */
-    private IndexSet vertexSet = new IndexSet(0);
+    /** The vertices that the signals have woken. Only a type that drops the signals of the others sets it. */
+    IndexSet wokenVertices = new IndexSet(0);
 
-    /** The slot of each member of {@link #vertexSet}. */
-    private int[] slotsByVertex = IntArrays.EMPTY_ARRAY;
+    // The vertices that the signals may wake have the first slots, and the others that may read them the rest.
+    private SlotIndex candidates = new SlotIndex(0);
+    private SlotIndex readers = new SlotIndex(0);
 
     int findSlot(int vertex) {
-        return vertexSet.contains(vertex) ? slotsByVertex[vertex] : Inbox.NO_SLOT;
+        int slot = candidates.findSlot(vertex);
+        return slot != Inbox.NO_SLOT ? slot : readers.findSlot(vertex);
     }
 
-    /** Sorts {@link #vertices} and removes its duplicates. No vertex has a slot afterwards. */
+    /** Sorts {@link #vertices} and removes its duplicates. No vertex has a slot or is woken afterwards. */
     void sortVertices(int vertexCount) {
-        if (slotsByVertex.length < vertexCount) {
-            slotsByVertex = new int[vertexCount];
-            vertexSet = new IndexSet(vertexCount);
+        if (wokenVertices.getWordCount() < IndexSet.countWords(vertexCount)) {
+            wokenVertices = new IndexSet(vertexCount);
+            candidates = new SlotIndex(vertexCount);
+            readers = new SlotIndex(vertexCount);
         }
-        vertexSet.clear();
-        for (int index = 0; index < vertices.getSize(); index++) {
-            vertexSet.add(vertices.getValues()[index]);
-        }
-        vertexSet.listMembers(vertices);
-        vertexSet.clear();
+        wokenVertices.clear();
+        readers.getMembers().clear();
+        IndexSet members = candidates.getMembers();
+        members.clear();
+        members.addIndexes(vertices.getValues(), vertices.getSize());
+        members.listMembers(vertices);
+        members.clear();
     }
 
-    IndexSet getVertexSet() {
-        return vertexSet;
+    /** Gives an empty slot to each element of {@link #vertices}, and returns their set. */
+    IndexSet assignCandidateSlots() {
+        return assignSlots(candidates, 0);
     }
 
-    /** Gives an empty slot to each element of {@link #vertices} from index {@code firstSlot}. */
-    void assignSlots(int firstSlot) {
+    /** Like {@link #assignCandidateSlots}, for the elements from index {@code firstSlot}. */
+    IndexSet assignReaderSlots(int firstSlot) {
+        return assignSlots(readers, firstSlot);
+    }
+
+    private IndexSet assignSlots(SlotIndex index, int firstSlot) {
         int slotCount = vertices.getSize();
-        for (int slot = firstSlot; slot < slotCount; slot++) {
-            slotsByVertex[vertices.getValues()[slot]] = slot;
-            vertexSet.add(vertices.getValues()[slot]);
-        }
+        index.assignSlots(vertices, firstSlot);
         Arrays.fill(wakeUnits.resize(slotCount), firstSlot, slotCount, 0);
         Arrays.fill(runLengths.resize(2 * slotCount), 2 * firstSlot, 2 * slotCount, 0);
         runEnds.resize(2 * slotCount);
+        return index.getMembers();
     }
 
     /** Adds the consecutive messages from {@code firstMessage} to the ascending slots that {@code signals} targets. */

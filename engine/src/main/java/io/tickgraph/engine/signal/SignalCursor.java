@@ -9,6 +9,7 @@ import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.TickView;
 import io.tickgraph.api.Trigger;
+import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.Column;
 import java.util.Objects;
@@ -32,6 +33,7 @@ final class SignalCursor extends ShardEdge implements EdgeSignal {
             byte[] acceptFlags,
             int[] edges,
             long[] attributeValues,
+            IndexList factors,
             EdgeBatch output) {
         Buffers() {
             this(
@@ -41,6 +43,7 @@ final class SignalCursor extends ShardEdge implements EdgeSignal {
                     new byte[MAX_EDGE_COUNT],
                     new int[MAX_EDGE_COUNT],
                     new long[MAX_LOADED_ATTRIBUTE_COUNT * MAX_EDGE_COUNT],
+                    new IndexList(),
                     new EdgeBatch());
         }
     }

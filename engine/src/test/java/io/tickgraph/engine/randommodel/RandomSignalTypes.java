@@ -12,10 +12,12 @@ import io.tickgraph.api.Field;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.RandomStream;
 import io.tickgraph.api.Reduction;
+import io.tickgraph.api.ScaledWakeFunction;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Timer;
 import io.tickgraph.api.WakeFunction;
 import io.tickgraph.api.WakeScale;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -23,6 +25,8 @@ import java.util.stream.Stream;
 /** Declares the signal types of a {@link RandomModel}, with their edge functions, wake functions and wake scales. */
 final class RandomSignalTypes {
     private static final double[] WAKE_SCALES = {0, 0.01, 0.3, 0.9, 1, 1, 4, Double.NaN};
+
+    private static final double[] PAYLOAD_FACTORS = {0.7, 0, 1e-9, 0.01, 1, 2.5, 40, 1e7, 0.3};
 
     private final RandomGlobals globals;
     private final Field hashField;
@@ -54,9 +58,14 @@ final class RandomSignalTypes {
         Combiner[] combiners = Stream.generate(() -> createCombiner(words, sumsOnly))
                 .limit(hasFunction ? selectInt(words, 0, 1, 1, 2, 3, 12) : Math.ceilDiv(payloadBytes, Long.BYTES))
                 .toArray(Combiner[]::new);
+        // A generator of its own leaves the other choices of a seed as they are.
+        var extraOptions =
+                new SplittableRandom(Arrays.toString(combiners).hashCode() + 31L * name.hashCode() + payloadBytes);
         boolean hasWakeFunction = hasFunction && options.nextInt(3) > 0;
         if (hasWakeFunction) {
-            type.withEdgeFunction(createEdgeFunction(payloadBytes, combiners, options), createWakeFunction(options));
+            type.withEdgeFunction(
+                    createEdgeFunction(payloadBytes, combiners, options),
+                    scaleAtRandom(createWakeFunction(options), extraOptions));
         } else if (hasFunction) {
             type.withEdgeFunction(createEdgeFunction(payloadBytes, combiners, options));
         }
@@ -64,6 +73,9 @@ final class RandomSignalTypes {
             type.wakeWithProbability(selectElement(options, streams), selectDouble(options, 0, 0.001, 0.1, 0.4, 1));
             if (hasWakeFunction && options.nextBoolean()) {
                 type.scaleWakeBy(createWakeScale());
+            }
+            if (hasWakeFunction && extraOptions.nextInt(3) == 0) {
+                type.dropUnlessWoken();
             }
         }
         if (options.nextBoolean()) {
@@ -116,6 +128,14 @@ final class RandomSignalTypes {
                         RandomStream.toUnitInterval(
                                 RandomStream.drawWithKey(edge.getSourceId(), edge.getTargetId() + payload));
                 };
+    }
+
+    private static WakeFunction scaleAtRandom(WakeFunction base, SplittableRandom options) {
+        var scaled = new ScaledWakeFunction(
+                base, options.nextInt(8), payload -> PAYLOAD_FACTORS[Math.floorMod(payload, PAYLOAD_FACTORS.length)]);
+        // This hides the factor from an engine.
+        WakeFunction opaque = (edge, payload) -> scaled.computeProbability(edge, payload);
+        return selectElement(options, List.of(base, base, base, scaled, scaled, opaque));
     }
 
     private WakeScale createWakeScale() {

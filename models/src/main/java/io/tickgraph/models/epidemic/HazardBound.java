@@ -2,6 +2,7 @@ package io.tickgraph.models.epidemic;
 
 import io.tickgraph.api.Edge;
 import io.tickgraph.api.EdgeAttribute;
+import io.tickgraph.api.ScaledWakeFunction;
 import io.tickgraph.api.WakeFunction;
 import io.tickgraph.models.EdgeWeights;
 import java.util.Arrays;
@@ -11,21 +12,20 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An upper bound on the hazard of a signal in any tick.
+ * An upper bound on the hazard of a signal in any tick, for an infectivity of 1.
  *
  * @param unitBounds the bounds for weight 1, by sender state, then by layer and the sender's isolation bit
  */
 record HazardBound(
-        double[][] unitBounds,
-        Layers layers,
-        @Nullable EdgeAttribute weight,
-        boolean hasInfectivity,
-        @Nullable InheritedInfectivity inheritedInfectivity)
-        implements WakeFunction {
+        double[][] unitBounds, Layers layers, @Nullable EdgeAttribute weight) implements WakeFunction {
     /** Keeps the products with further multipliers finite. */
     private static final double MAX_BOUND = 1e200;
 
-    static HazardBound computeBound(ExposureFunction function, TransmissionTable table, InfectionTrial trial) {
+    /** Keeps the product with an infectivity from becoming 0 or NaN. */
+    private static final double MIN_INFECTIVITY = 0x1p-40;
+
+    /** Returns the bound for any infectivity. */
+    static WakeFunction computeBound(ExposureFunction function, TransmissionTable table, InfectionTrial trial) {
         double[] classBounds = IntStream.range(0, table.classCount())
                 .mapToDouble(contactClass -> trial.computeHazardBound(table, contactClass))
                 .toArray();
@@ -50,12 +50,22 @@ record HazardBound(
                                         layerFactors[index / 2] * classBounds[classes[index / 2]] * maxFactors[index]))
                         .toArray())
                 .toArray(double[][]::new);
-        return new HazardBound(
+        var bound = new HazardBound(
                 bounds,
                 Stream.of(bounds).anyMatch(HazardBound::dependsOnLayer) ? function.layers() : Layers.SINGLE,
-                function.strength().weight(),
-                current.format().isExtended() || inherited.format().isExtended(),
-                function.inheritedInfectivity());
+                function.strength().weight());
+        InheritedInfectivity change = function.inheritedInfectivity();
+        return current.format().isExtended() || inherited.format().isExtended() || change != null
+                ? new ScaledWakeFunction(
+                        bound,
+                        Exposure.encodePayload(Exposure.getIndex(-1), Restrictions.ISOLATION_BIT),
+                        payload -> computeMaxInfectivity(payload, change))
+                : bound;
+    }
+
+    private static double computeMaxInfectivity(long payload, @Nullable InheritedInfectivity change) {
+        double infectivity = Math.max(MIN_INFECTIVITY, ExposureFormat.getInfectivity(payload));
+        return change == null ? infectivity : Math.max(infectivity, change.computeInfectivity(payload));
     }
 
     private static boolean dependsOnLayer(double[] stateBounds) {
@@ -101,10 +111,6 @@ record HazardBound(
         int index = 2 * layers.getIndex(edge) + (Exposure.getMask(payload) & Restrictions.ISOLATION_BIT);
         double[] bounds = unitBounds[Exposure.getIndex(payload)];
         double bound = index < bounds.length ? bounds[index] : 0;
-        double infectivity = hasInfectivity ? ExposureFormat.getInfectivity(payload) : 1;
-        bound *= inheritedInfectivity == null
-                ? infectivity
-                : Math.max(infectivity, inheritedInfectivity.computeInfectivity(payload));
         // The summand covers a product that underflows.
         return Double.MIN_NORMAL + (weight == null ? bound : bound * EdgeWeights.getWeight(edge, weight));
     }

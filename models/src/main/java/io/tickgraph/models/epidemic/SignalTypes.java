@@ -4,6 +4,7 @@ import io.tickgraph.api.EdgeFunction;
 import io.tickgraph.api.EdgeSignal;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.SignalType;
+import io.tickgraph.api.WakeFunction;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +33,7 @@ record SignalTypes(SignalType counted, BySendingTick<SignalType> detailed, BySen
             @Nullable Variants variants) {
         RecipientBound scale = RecipientBound.createBound(trial, variants);
         ModelBuilder builder = configuration.builder();
-        var bound = HazardBound.computeBound(function, table, trial);
+        WakeFunction bound = HazardBound.computeBound(function, table, trial);
         var tracingBySize = new HashMap<Integer, SignalType>();
         var detailedBySize = new HashMap<Integer, SignalType>();
         IntFunction<SignalType> declareTracing = sizeBytes -> tracingBySize.computeIfAbsent(
@@ -45,7 +46,8 @@ record SignalTypes(SignalType counted, BySendingTick<SignalType> detailed, BySen
                             sizeBytes == Exposure.PAYLOAD_BYTES ? "exposure" : "exposure_" + sizeBytes, sizeBytes)
                     .withEdgeFunction(function, bound)
                     .deliverToWakingOnly()
-                    .wakeWithProbability(trial.stream(), 1);
+                    .wakeWithProbability(trial.stream(), 1)
+                    .dropUnlessWoken();
             return (scale == null ? type : type.scaleWakeBy(scale)).buildUncombined(countWords(sizeBytes));
         });
         var tracing = new ArrayList<>(List.of(declareTracing.apply(1)));

@@ -25,6 +25,9 @@ final class Channel {
     /** For each recipient of a failed signal that counts only if it is observed, an evaluation of it, which throws. */
     private final Map<Integer, Runnable> failedSignals = new ConcurrentHashMap<>();
 
+    /** If the type drops its signals unless they wake the recipient, 1 for each vertex that they wake; otherwise null. */
+    private final byte @Nullable [] wokenFlags;
+
     /** Allocated when the first signal is delivered. */
     private @Nullable Inbox inbox;
 
@@ -39,6 +42,9 @@ final class Channel {
         this.ranges = ranges;
         this.outbox = outbox;
         this.wakeFlags = wakeFlags;
+        wokenFlags = type.randomWake() != null && type.randomWake().dropsUnlessWoken()
+                ? new byte[graph.getVertexCount()]
+                : null;
     }
 
     /** Returns a channel with this one's outbox and wake flags, and an empty inbox. */
@@ -57,6 +63,9 @@ final class Channel {
 
     /** Every read of a vertex's signals starts with this call. */
     int getSignalCount(int vertex) {
+        if (wokenFlags != null && wokenFlags[vertex] == 0) {
+            return 0;
+        }
         throwIfSignalFailed(vertex);
         return inbox == null ? 0 : inbox.getCount(vertex);
     }
@@ -88,6 +97,9 @@ final class Channel {
                         && units >= randomWake.computeMinUnits(cursor, tick)) {
                     throwIfSignalFailed(vertex);
                     awake[vertex - start] = 1;
+                    if (wokenFlags != null) {
+                        wokenFlags[vertex] = 1;
+                    }
                 }
             }
         }
@@ -96,6 +108,9 @@ final class Channel {
     /** Replaces the inbox by the signals that were sent in {@code sendingTick}. */
     void deliverSignals(TickView sendingTick) {
         failedSignals.clear();
+        if (wokenFlags != null && inbox != null) {
+            Arrays.fill(wokenFlags, (byte) 0);
+        }
         if (inbox == null && outbox.hasSentSignals()) {
             inbox = new Inbox(type, graph.getVertexCount(), ranges.getRangeCount());
         }
