@@ -11,12 +11,15 @@ public interface CheckedState {
     /** Fault injection: inverts the bit at the non-negative {@code bitIndex}, modulo the size, but not the checksum. */
     void flipBit(long bitIndex);
 
-    /** Returns the checksum of {@code words[start..end)}. */
+    /**
+     * Returns the checksum of {@code words[start..end)}. C2 does not vectorize a loop that only reduces, so the loop
+     * inverts each word's highest bit, and the last term undoes that (journal/update-passes.md).
+     */
     static long sumRange(long[] words, int start, int end) {
         long sum = 0;
         for (int index = start; index < end; index++) {
-            sum += words[index];
+            sum += words[index] ^ Long.MIN_VALUE;
         }
-        return sum;
+        return sum + (end - start) * Long.MIN_VALUE;
     }
 }

@@ -44,6 +44,10 @@ public final class NativeMemory {
         UnsafeApi.putLong(array, LONG_ARRAY_OFFSET + index * Long.BYTES, value);
     }
 
+    public static void setElement(int[] array, long index, int value) {
+        UnsafeApi.putInt(array, INT_ARRAY_OFFSET + index * Integer.BYTES, value);
+    }
+
     public static long getUnsigned(long address, int sizeShift) {
         if (sizeShift == 0) {
             return Byte.toUnsignedLong(UnsafeApi.getByte(address));
@@ -80,14 +84,14 @@ public final class NativeMemory {
         }
     }
 
-    /** Returns the wrapping sum of {@code wordCount} 64-bit words. */
+    /** Returns the wrapping sum of {@code wordCount} 64-bit words, like {@link CheckedState#sumRange}. */
     public static long sumWords(long address, int wordCount) {
         MemorySegment view = createView(address, wordCount);
         long sum = 0;
         for (int index = 0; index < wordCount; index++) {
-            sum += getWord(view, index);
+            sum += getWord(view, index) ^ Long.MIN_VALUE;
         }
-        return sum;
+        return sum + wordCount * Long.MIN_VALUE;
     }
 
     /** Reads one byte per cache line of a range, as a prefetch. The caller must store the returned checksum. */

@@ -31,11 +31,7 @@ public class StateColumn extends CheckedArray {
 
     /** Like {@link #setBits} for {@code count} ascending vertices. {@code oldBits} gets the previous values. */
     public final void setAllBits(int[] vertices, long[] oldBits, long[] newBits, int count) {
-        long usedBits = 0;
-        for (int position = 0; position < count; position++) {
-            usedBits |= newBits[position];
-        }
-        ensureFits(usedBits);
+        ensureFits(findUsedBits(newBits, count));
         if (!isAllocated() || count == 0) {
             Arrays.fill(oldBits, 0, count, 0);
             return;
@@ -77,6 +73,15 @@ public class StateColumn extends CheckedArray {
         int valueBytes = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(bits), Byte.SIZE);
         widenElements(compact ? valueBytes : 1 << format.sizeShift());
         setPreservedPages(preservedPages);
+    }
+
+    /** Returns the bitwise OR of {@code values[0..count)}. Without the inversions, C2 would not vectorize the loop. */
+    private static long findUsedBits(long[] values, int count) {
+        long unusedBits = -1;
+        for (int position = 0; position < count; position++) {
+            unusedBits &= ~values[position];
+        }
+        return ~unusedBits;
     }
 
     /** Returns false if the write would change nothing. */
