@@ -291,26 +291,6 @@ public final class IndexSet implements CheckedState {
         }
     }
 
-    /** Copies a set with the same capacity, lists the members that this adds and returns the number of all members. */
-    public int replaceMembers(IndexSet source, IndexList addedMembers) {
-        int size = 0;
-        int memberCount = 0;
-        for (int region = 0; region < summary.length; region++) {
-            long bits = summary[region] | source.summary[region];
-            checksum += replaceWord(summary, region, source.summary[region]);
-            int[] values = addedMembers.resize(size + Long.bitCount(bits) * Long.SIZE);
-            for (; bits != 0; bits &= bits - 1) {
-                int wordIndex = getWordIndex(region, bits);
-                long word = source.words[wordIndex];
-                size = IndexList.writeBits(wordIndex << WORD_SHIFT, word & ~words[wordIndex], values, size);
-                checksum += replaceWord(words, wordIndex, word);
-                memberCount += Long.bitCount(word);
-            }
-        }
-        addedMembers.resize(size);
-        return memberCount;
-    }
-
     /** Replaces the content of {@code output} with the members in a range of words. */
     public void listWords(int firstWord, int endWord, IndexList output) {
         output.resize(0);
