@@ -128,7 +128,7 @@ public final class FieldColumn extends StateColumn {
         if (!isAllocated()) {
             return;
         }
-        undoLog.recordWrites(this, vertices, oldBits, count);
+        undoLog.recordWrites(this, vertices, oldBits, scratch.salts, count);
         if (digest != null) {
             digest.add(StateDigest.sumChanges(vertexIds, field.index(), oldBits, newBits, scratch.salts, count));
         }

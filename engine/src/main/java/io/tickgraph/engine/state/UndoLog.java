@@ -2,23 +2,24 @@ package io.tickgraph.engine.state;
 
 import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.graph.GraphShard;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The previous values of the fields and timers that an open transaction has written. */
+/**
+ * The previous values of the fields and timers that an open transaction has written. A <b>segment</b> has the writes of
+ * one call: for a 64-bit field the previous values, then for any field one entry per write, then the number of entries.
+ * An entry has the vertex in its high half, and the low half of the previous value.
+ */
 public final class UndoLog implements CheckedState {
+    private static final long LOW_HALF = 0xFFFF_FFFFL;
+
     private final GraphShard graph;
-
-    // A segment is a range of entries of one column.
     private final List<FieldColumn> segmentColumns = new ArrayList<>();
-    private final IntArrayList segmentStarts = new IntArrayList();
+    private final LongArrayList words = new LongArrayList();
+    private int entryCount;
 
-    private final IntArrayList vertices = new IntArrayList();
-    private final LongArrayList oldBits = new LongArrayList();
-
-    /** The value that {@link #sumEntries} has if no entry is corrupt. */
+    /** The sum of {@link #words} if none is corrupt. */
     private long checksum;
 
     private boolean open;
@@ -33,28 +34,24 @@ public final class UndoLog implements CheckedState {
     }
 
     public int getEntryCount() {
-        return vertices.size();
+        return entryCount;
     }
 
     public void commitTransaction() {
         open = false;
         checksum = 0;
+        entryCount = 0;
         segmentColumns.clear();
-        segmentStarts.clear();
-        vertices.clear();
-        oldBits.clear();
+        words.clear();
     }
 
     /** Restores the values and the digest. If the log is corrupt, it fails {@link #isIntact} instead. */
     public void rollBackTransaction() {
         open = false;
-        corrupt |= checksum != sumEntries();
-        int entry = vertices.size() - 1;
+        corrupt |= checksum != CheckedState.sumRange(words.elements(), 0, words.size());
+        int end = words.size();
         for (int segment = segmentColumns.size() - 1; !corrupt && segment >= 0; segment--) {
-            for (; entry >= segmentStarts.getInt(segment); entry--) {
-                int vertex = vertices.getInt(entry);
-                segmentColumns.get(segment).writeValue(vertex, graph.getVertexId(vertex), oldBits.getLong(entry));
-            }
+            end = rollBackSegment(segmentColumns.get(segment), end);
         }
         commitTransaction();
     }
@@ -67,45 +64,72 @@ public final class UndoLog implements CheckedState {
 
     @Override
     public void flipBit(long bitIndex) {
-        if (!oldBits.isEmpty()) {
-            oldBits.elements()[(int) (bitIndex / Long.SIZE % oldBits.size())] ^= 1L << bitIndex;
+        if (!words.isEmpty()) {
+            words.elements()[(int) (bitIndex / Long.SIZE % words.size())] ^= 1L << bitIndex;
         }
     }
 
-    void recordWrite(FieldColumn column, int vertex, long bits) {
+    void recordWrite(FieldColumn column, int vertex, long oldBits) {
         if (open) {
-            beginSegment(column);
-            vertices.add(vertex);
-            oldBits.add(bits);
-            checksum += vertex + bits;
+            if (isWide(column)) {
+                appendWord(oldBits);
+            }
+            appendWord(encodeEntry(vertex, oldBits));
+            finishSegment(column, 1);
         }
     }
 
-    void recordWrites(FieldColumn column, int[] writtenVertices, long[] bits, int count) {
+    /** {@code entries} is scratch space. */
+    void recordWrites(FieldColumn column, int[] vertices, long[] oldBits, long[] entries, int count) {
         if (open) {
-            beginSegment(column);
-            vertices.addElements(vertices.size(), writtenVertices, 0, count);
-            oldBits.addElements(oldBits.size(), bits, 0, count);
-            checksum += sumPairs(writtenVertices, bits, count);
+            if (isWide(column)) {
+                appendWords(oldBits, count);
+            }
+            encodeEntries(vertices, oldBits, entries, count);
+            appendWords(entries, count);
+            finishSegment(column, count);
         }
     }
 
-    private void beginSegment(FieldColumn column) {
+    /** Undoes the segment that ends before the index {@code end}, and returns its start. */
+    private int rollBackSegment(FieldColumn column, int end) {
+        int count = (int) words.getLong(end - 1);
+        int firstEntry = end - 1 - count;
+        for (int index = firstEntry; index < end - 1; index++) {
+            int vertex = (int) (words.getLong(index) >>> Integer.SIZE);
+            long oldBits = isWide(column) ? words.getLong(index - count) : words.getLong(index) & LOW_HALF;
+            column.writeValue(vertex, graph.getVertexId(vertex), oldBits);
+        }
+        return isWide(column) ? firstEntry - count : firstEntry;
+    }
+
+    private void finishSegment(FieldColumn column, int count) {
         segmentColumns.add(column);
-        segmentStarts.add(vertices.size());
-        checksum += vertices.size();
+        appendWord(count);
+        entryCount += count;
     }
 
-    private long sumEntries() {
-        return segmentStarts.intStream().asLongStream().sum()
-                + sumPairs(vertices.elements(), oldBits.elements(), vertices.size());
+    private void appendWord(long word) {
+        words.add(word);
+        checksum += word;
     }
 
-    private static long sumPairs(int[] indexes, long[] values, int count) {
-        long sum = 0;
+    private void appendWords(long[] values, int count) {
+        words.addElements(words.size(), values, 0, count);
+        checksum += CheckedState.sumRange(values, 0, count);
+    }
+
+    private static boolean isWide(FieldColumn column) {
+        return column.getField().type().getSizeBytes() > Integer.BYTES;
+    }
+
+    private static void encodeEntries(int[] vertices, long[] oldBits, long[] entries, int count) {
         for (int position = 0; position < count; position++) {
-            sum += indexes[position] + values[position];
+            entries[position] = encodeEntry(vertices[position], oldBits[position]);
         }
-        return sum;
+    }
+
+    private static long encodeEntry(int vertex, long oldBits) {
+        return ((long) vertex << Integer.SIZE) | (oldBits & LOW_HALF);
     }
 }
