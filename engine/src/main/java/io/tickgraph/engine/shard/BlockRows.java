@@ -1,5 +1,6 @@
 package io.tickgraph.engine.shard;
 
+import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.engine.state.ColumnCache;
 import org.jspecify.annotations.Nullable;
 
@@ -8,7 +9,7 @@ final class BlockRows {
     private final int[] ownVertices = new int[ColumnCache.BATCH_SIZE];
     private final long[] ownIds = new long[ColumnCache.BATCH_SIZE];
 
-    /** The parent's row for each row. */
+    /** The parent's row for each row, unless the block has all of them. */
     private final int[] parentRows = new int[ColumnCache.BATCH_SIZE];
 
     private @Nullable BlockRows parent;
@@ -26,14 +27,11 @@ final class BlockRows {
     }
 
     void selectRows(BlockRows source, long[] conditions) {
-        int[] rows = parentRows;
-        int selectedCount = 0;
-        for (int row = 0; row < source.count; row++) {
-            rows[selectedCount] = row;
-            selectedCount += (int) ((conditions[row] | -conditions[row]) >>> (Long.SIZE - 1));
-        }
         parent = source;
-        count = selectedCount;
+        count = countNonZero(conditions, source.count);
+        if (count > 0 && !hasAllRows()) {
+            listNonZero(conditions, source.count, parentRows);
+        }
         vertices = null;
         ids = null;
     }
@@ -44,7 +42,7 @@ final class BlockRows {
 
     /** Returns the position of {@code row} in the batch. */
     int getPosition(int row) {
-        return parent == null ? row : parent.getPosition(parentRows[row]);
+        return parent == null ? row : parent.getPosition(hasAllRows() ? row : parentRows[row]);
     }
 
     int[] getVertices() {
@@ -87,6 +85,27 @@ final class BlockRows {
                 parentColumn[parentRows[row]] = column[row];
             }
         }
+    }
+
+    /** Is vectorized, and most selections have no row or all rows. */
+    private static int countNonZero(long[] conditions, int rowCount) {
+        long sum = 0;
+        for (int row = 0; row < rowCount; row++) {
+            sum += testNonZero(conditions[row]);
+        }
+        return (int) sum;
+    }
+
+    private static void listNonZero(long[] conditions, int rowCount, int[] rows) {
+        long size = 0;
+        for (int row = 0; row < rowCount; row++) {
+            NativeMemory.setElement(rows, size, row);
+            size += testNonZero(conditions[row]);
+        }
+    }
+
+    private static long testNonZero(long value) {
+        return (value | -value) >>> (Long.SIZE - 1);
     }
 
     private boolean hasAllRows() {

@@ -58,24 +58,30 @@ final class DwellTable {
         long[] indexes = hasStrata ? findDistributions(block, transitions) : transitions;
         long[] exitTicks = block.createColumn();
         int rowCount = block.getRowCount();
-        lookUpTicks(indexes, draws, rowCount, exitTicks);
-        for (int row = 0; row < rowCount; row++) {
-            if (exitTicks[row] < 0) {
-                exitTicks[row] = Objects.requireNonNull(distributions.get((int) indexes[row]))
-                        .sampleTicks(draws[row]);
-            }
+        computeGuideIndexes(indexes, draws, rowCount, exitTicks);
+        for (int row = lookUpTicks(exitTicks, 0, rowCount);
+                row < rowCount;
+                row = lookUpTicks(exitTicks, row + 1, rowCount)) {
+            exitTicks[row] = Objects.requireNonNull(distributions.get((int) indexes[row]))
+                    .sampleTicks(draws[row]);
         }
         addTick(block.getTick(), rowCount, exitTicks);
         return exitTicks;
     }
 
-    private void lookUpTicks(long[] indexes, long[] draws, int rowCount, long[] tickCounts) {
+    private void computeGuideIndexes(long[] indexes, long[] draws, int rowCount, long[] output) {
         for (int row = 0; row < rowCount; row++) {
-            tickCounts[row] = (indexes[row] << guideBits) | (draws[row] >>> -guideBits);
+            output[row] = (indexes[row] << guideBits) | (draws[row] >>> -guideBits);
         }
-        for (int row = 0; row < rowCount; row++) {
-            tickCounts[row] = guide[(int) tickCounts[row]];
+    }
+
+    /** Replaces indexes of {@link #guide} with its elements. Stops at the first negative one, and returns that row. */
+    private int lookUpTicks(long[] values, int firstRow, int rowCount) {
+        int row = firstRow;
+        for (short tickCount; row < rowCount && (tickCount = guide[(int) values[row]]) >= 0; row++) {
+            values[row] = tickCount;
         }
+        return row;
     }
 
     /** Like {@link PersonFields#addTicks} for each element that is not 0, in a form that is vectorized. */
