@@ -6,6 +6,7 @@ import io.tickgraph.api.Hashing;
 import io.tickgraph.api.VertexState;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.CheckedState;
+import io.tickgraph.engine.state.ColumnCache;
 import io.tickgraph.graph.GraphShard;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The counter deltas of one {@link CounterTable} in the current tick, by group. It keeps nothing between ticks. */
 final class GroupedCounters {
-    private static final int BATCH_SIZE = 512;
+    private static final int BATCH_SIZE = ColumnCache.BATCH_SIZE;
     private static final int MIN_GROUP_CAPACITY = 16;
     private static final int RETAINED_WORD_COUNT = 1 << 16;
 

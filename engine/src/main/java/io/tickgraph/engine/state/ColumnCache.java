@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * accesses go to the column itself. Positions in the batch are not checked.
  */
 public final class ColumnCache {
-    public static final int BATCH_SIZE = 512;
+    public static final int BATCH_SIZE = 1024;
     public static final int SLOT_COUNT = 32;
 
     /** A column is loaded if it has been accessed once per this many vertices. */
