@@ -276,21 +276,6 @@ public final class IndexSet implements CheckedState {
         output.resize(size);
     }
 
-    /** Adds the members of a set with the same capacity to this empty set. */
-    public void copyMembers(IndexSet source) {
-        for (int region = 0; region < summary.length; region++) {
-            long bits = source.summary[region];
-            if (bits != 0) {
-                int start = getWordIndex(region, bits);
-                int end = getEndWord(region, bits);
-                checksum += replaceWord(summary, region, bits)
-                        + CheckedState.sumRange(source.words, start, end)
-                        - CheckedState.sumRange(words, start, end);
-                System.arraycopy(source.words, start, words, start, end - start);
-            }
-        }
-    }
-
     /** Replaces the content of {@code output} with the members in a range of words. */
     public void listWords(int firstWord, int endWord, IndexList output) {
         output.resize(0);

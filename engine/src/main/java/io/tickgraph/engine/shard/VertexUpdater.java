@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class VertexUpdater {
     /** The regions whose active vertices are listed at once. */
-    private static final int STRIPE_REGION_COUNT = 16;
+    private static final int STRIPE_REGION_COUNT = 64;
 
     /** After each consecutive abort, early updates are skipped for twice as many ticks, up to this number. */
     private static final int MAX_BACKOFF_TICKS = 255;
@@ -90,9 +90,8 @@ final class VertexUpdater {
         undoLog.beginTransaction();
         beginEffects(predictedView);
         cursor.setPhase(ShardVertex.Phase.EARLY);
-        schedule.addDueVertices(tick, activeVertices);
+        schedule.addDueVertices(tick, earlyVertices);
         if (attemptEarlyUpdates(tick)) {
-            earlyVertices.copyMembers(activeVertices);
             signals.prepareCalls();
             output.suspendTick();
             backoffTicks = 0;
@@ -107,9 +106,8 @@ final class VertexUpdater {
     void rollBackEarlyUpdates() {
         if (earlyView != null) {
             undoLog.rollBackTransaction();
-            schedule.abandonTick(earlyView.tick(), activeVertices);
+            schedule.abandonTick(earlyView.tick(), earlyVertices);
             signals.beginTick();
-            activeVertices.clear();
             earlyVertices.clear();
             earlyView = null;
         }
@@ -144,7 +142,7 @@ final class VertexUpdater {
         cursor.setPhase(phase);
         schedule.getTriggerWakes().discardDeferrals();
         activeVertices.addRange(0, graph.getVertexCount());
-        visitVertices(tick, loop);
+        visitVertices(tick, activeVertices, loop);
         activeVertices.clear();
     }
 
@@ -160,7 +158,7 @@ final class VertexUpdater {
         signals.wakeRecipients(view.tick(), activeVertices); // Last: it prepares the signals of all readers.
         earlyView = null;
         cursor.setPhase(ShardVertex.Phase.REGULAR);
-        visitVertices(view.tick(), selections.length == 0 ? loops.update() : this::updateAndClassify);
+        visitVertices(view.tick(), activeVertices, selections.length == 0 ? loops.update() : this::updateAndClassify);
         earlyVertices.clear();
         activeVertices.clear();
     }
@@ -214,7 +212,7 @@ final class VertexUpdater {
     private boolean attemptEarlyUpdates(int tick) {
         int undoCapacity = Math.max(MIN_UNDO_CAPACITY, graph.getVertexCount() / 3);
         try {
-            visitVertices(tick, (vertex, count) -> {
+            visitVertices(tick, earlyVertices, (vertex, count) -> {
                 if (undoLog.getEntryCount() > undoCapacity) {
                     vertex.abortIfEarly();
                 }
@@ -235,15 +233,13 @@ final class VertexUpdater {
         return view.tick() == predictedView.tick();
     }
 
-    /** Visits the active vertices that have not had an early update. */
-    private void visitVertices(int tick, UpdateLoop loop) {
+    /** Visits the members of {@code members} that have not had an early update. */
+    private void visitVertices(int tick, IndexSet members, UpdateLoop loop) {
         IndexList vertices = VERTEX_LIST.get();
-        for (int region = 0; region < activeVertices.getRegionCount(); region += STRIPE_REGION_COUNT) {
-            activeVertices.listDifference(
-                    earlyVertices,
-                    region,
-                    Math.min(activeVertices.getRegionCount(), region + STRIPE_REGION_COUNT),
-                    vertices);
+        IndexSet excluded = members == earlyVertices || earlyVertices.isEmpty() ? null : earlyVertices;
+        for (int region = 0; region < members.getRegionCount(); region += STRIPE_REGION_COUNT) {
+            members.listDifference(
+                    excluded, region, Math.min(members.getRegionCount(), region + STRIPE_REGION_COUNT), vertices);
             if (vertices.getSize() == 0) {
                 continue;
             }
