@@ -22,6 +22,9 @@ public final class JvmOptions {
                 "-XX:ParallelGCThreads=2",
                 "-XX:NewSize=128m",
                 "-XX:MaxNewSize=128m",
+                // In a smaller heap, every third collection starts a marking cycle, whose pauses delay all workers.
+                "-XX:MinHeapFreeRatio=80",
+                "-XX:MaxHeapFreeRatio=100",
                 "-XX:Tier3InvocationThreshold=1000",
                 "-XX:Tier3MinInvocationThreshold=500",
                 "-XX:Tier3CompileThreshold=10000",
