@@ -39,6 +39,8 @@ class FaultLoad:
     def __init__(self, cluster: dict[str, Any], seed: int, processes: Processes, kinds: set[str]) -> None:
         """kinds is a subset of 'pause', 'crash' and 'coordinator'."""
         self._reader = ClusterReader(cluster)
+        # Only the run's coordinator has tick times. With one reader, every machine would then poll that coordinator.
+        self._tick_time_reader = ClusterReader(cluster)
         self._seed = seed
         self._processes = processes
         self._kinds = kinds
@@ -99,7 +101,7 @@ class FaultLoad:
 
     def _read_tick_time(self, path: str, tick: int) -> float:
         """Returns the same time on all machines, unless the run's coordinator has just failed."""
-        for tick_times in self._reader.ask_each_coordinator(f"{path}/tick-times?from={tick}"):
+        for tick_times in self._tick_time_reader.ask_each_coordinator(f"{path}/tick-times?from={tick}"):
             if tick_times:
                 return float(tick_times[0]["epoch_millis"] / 1000)
         return time.time()
