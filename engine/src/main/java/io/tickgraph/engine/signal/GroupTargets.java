@@ -7,32 +7,34 @@ import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeArray;
 import io.tickgraph.graph.GraphShard;
-import it.unimi.dsi.fastutil.floats.FloatArrays;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import io.tickgraph.engine.memory.NativeMemory;
+import java.util.Objects;
 import org.agrona.UnsafeApi;
 
 /**
- * For each incoming group its target if it has one edge, as most have, or its first edge if it has two. This spares the
- * cache miss of the graph's edge starts (journal/remote-edge-visits.md). Each element has a parity bit, which is checked when it is read.
+ * For each incoming group a 64-bit element with its targets, if it has at most three, as almost all have. This spares one of
+ * the two cache misses in the graph, and a loop per group (journal/remote-edge-visits.md). Each element has a parity bit,
+ * which is checked when it is read.
  */
 final class GroupTargets implements CheckedState {
-    private static final int TARGET_MASK = GraphShard.MAX_VERTEX_COUNT - 1;
-    private static final int SINGLE_EDGE_SHIFT = Integer.SIZE - 1;
-    private static final int PARITY_SHIFT = Integer.SIZE - 2;
-    private static final int TWO_EDGES_SHIFT = Integer.SIZE - 3;
+    /** The targets are below this bit. Their number, or 0 if they do not fit, is in the two bits from it. */
+    private static final int COUNT_SHIFT = 60;
 
-    /** Bit 28 of an element is zero, so that it is no NaN. */
-    private static final int EDGE_MASK = (1 << 28) - 1;
+    private static final int MAX_TARGET_COUNT = 3;
+
+    /** The bit below it is zero, so that an element is no NaN. */
+    private static final int PARITY_SHIFT = Long.SIZE - 1;
 
     /** The memory of a lookup. It belongs to the thread's workspace. */
     static final class Buffers {
         /** More cache misses overlap in floating-point registers than in others. */
-        private float[] elements = FloatArrays.EMPTY_ARRAY;
-
-        private final IndexList pairEdges = new IndexList();
+        private double[] elements = DoubleArrays.EMPTY_ARRAY;
     }
 
     private final GraphShard graph;
     private final NativeArray elements;
+    private final int targetBits;
 
     /** The lookups that the table would have served. It only decides when the table is built. */
     private long missedLookupCount;
@@ -41,7 +43,8 @@ final class GroupTargets implements CheckedState {
 
     GroupTargets(GraphShard graph, NativeArena arena) {
         this.graph = graph;
-        elements = new NativeArray(graph.getGroupCount(), Integer.BYTES, arena);
+        elements = new NativeArray(graph.getGroupCount(), Long.BYTES, arena);
+        targetBits = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(1, graph.getVertexCount() - 1));
     }
 
     /** Returns whether a signal of {@code type} does nothing but add 1 to its target's count. */
@@ -58,9 +61,9 @@ final class GroupTargets implements CheckedState {
         long address = elements.getAddress(0);
         for (int group = 0, edge = graph.getIncomingEdgeStart(0); group < graph.getGroupCount(); group++) {
             int nextEdge = graph.getIncomingEdgeStart(group + 1);
-            int element = encodeGroup(edge, nextEdge - edge);
-            int parity = Integer.bitCount(element) & 1;
-            UnsafeApi.putInt(address + (long) group * Integer.BYTES, element | (parity << PARITY_SHIFT));
+            long element = encodeGroup(edge, nextEdge - edge);
+            long parity = Long.bitCount(element);
+            UnsafeApi.putLong(address + (long) group * Long.BYTES, element | (parity << PARITY_SHIFT));
             edge = nextEdge;
         }
     }
@@ -91,77 +94,66 @@ final class GroupTargets implements CheckedState {
     @Override
     public void flipBit(long bitIndex) {
         if (elements.isAllocated()) {
-            int group = (int) (bitIndex / Integer.SIZE % graph.getGroupCount());
-            elements.put(group, elements.get(group) ^ (1L << (bitIndex % Integer.SIZE)));
+            int group = (int) (bitIndex / Long.SIZE % graph.getGroupCount());
+            elements.put(group, elements.get(group) ^ (1L << bitIndex));
         }
     }
 
-    private int encodeGroup(int firstEdge, int edgeCount) {
-        if (edgeCount == 1) {
-            return (1 << SINGLE_EDGE_SHIFT) | graph.getIncomingTarget(firstEdge);
+    private long encodeGroup(int firstEdge, int edgeCount) {
+        if (edgeCount > Math.min(MAX_TARGET_COUNT, COUNT_SHIFT / targetBits)) {
+            return 0;
         }
-        return edgeCount == 2 && (firstEdge & ~EDGE_MASK) == 0 ? (1 << TWO_EDGES_SHIFT) | firstEdge : 0;
+        long element = (long) edgeCount << COUNT_SHIFT;
+        for (int index = 0; index < edgeCount; index++) {
+            long target = Objects.checkIndex(graph.getIncomingTarget(firstEdge + index), graph.getVertexCount());
+            element |= target << (index * targetBits);
+        }
+        return element;
     }
 
-    /** Removes the groups with one or two edges from {@code groups}, and lists their targets. */
+    /** Removes the groups whose targets are in the table from {@code groups}, and lists those targets. */
     private void extractShortGroups(IndexList groups, IndexList targets, Buffers buffers) {
         int count = groups.getSize();
-        long address = elements.getAddress(0);
-        buffers.elements = FloatArrays.grow(buffers.elements, count, 0);
-        gatherElements(address, groups.getValues(), count, buffers.elements);
+        buffers.elements = DoubleArrays.grow(buffers.elements, count, 0);
+        gatherElements(elements.getAddress(0), groups.getValues(), count, buffers.elements);
         if (!haveEvenParity(buffers.elements, count)) {
             corrupt = true;
             throw new CorruptStateException("The element of an incoming group does not match its parity bit");
         }
-        int singleCount = extractSingleTargets(buffers.elements, groups.getValues(), count, targets.resize(count));
-        int[] pairEdges = buffers.pairEdges.resize(count - singleCount);
-        int pairCount = extractPairEdges(address, groups.getValues(), count - singleCount, pairEdges);
-        groups.resize(count - singleCount - pairCount);
-        int[] output = targets.resize(singleCount + 2 * pairCount);
-        for (int pair = 0; pair < pairCount; pair++) {
-            output[singleCount + pair] = graph.getIncomingTarget(pairEdges[pair]);
+        int[] output = targets.resize(Math.multiplyExact(count, MAX_TARGET_COUNT));
+        int[] groupValues = groups.getValues();
+        double[] values = buffers.elements;
+        long mask = (1L << targetBits) - 1;
+        long pairMask = mask | (mask << Integer.SIZE);
+        int thirdShift = 2 * targetBits;
+        long targetCount = 0;
+        int groupCount = 0;
+        for (int index = 0; index < count; index++) {
+            long element = Double.doubleToRawLongBits(values[index]);
+            long offset = NativeMemory.INT_ARRAY_OFFSET + targetCount * Integer.BYTES;
+            UnsafeApi.putLong(output, offset, Long.expand(element, pairMask));
+            UnsafeApi.putInt(output, offset + Long.BYTES, (int) ((element >>> thirdShift) & mask));
+            targetCount += (element >>> COUNT_SHIFT) & MAX_TARGET_COUNT;
+            if (element == 0) {
+                groupValues[groupCount++] = groupValues[index];
+            }
         }
-        for (int pair = 0; pair < pairCount; pair++) {
-            output[singleCount + pairCount + pair] = graph.getIncomingTarget(pairEdges[pair] + 1);
-        }
+        targets.resize((int) targetCount);
+        groups.resize(groupCount);
     }
 
     /** The cache misses overlap only in a loop that does nothing else. */
-    private static void gatherElements(long address, int[] groups, int count, float[] output) {
+    private static void gatherElements(long address, int[] groups, int count, double[] output) {
         for (int index = 0; index < count; index++) {
-            output[index] = UnsafeApi.getFloat(address + (long) groups[index] * Integer.BYTES);
+            output[index] = UnsafeApi.getDouble(address + (long) groups[index] * Long.BYTES);
         }
     }
 
-    private static boolean haveEvenParity(float[] values, int count) {
+    private static boolean haveEvenParity(double[] values, int count) {
         int bitCounts = 0;
         for (int index = 0; index < count; index++) {
-            bitCounts |= Integer.bitCount(Float.floatToRawIntBits(values[index]));
+            bitCounts |= Long.bitCount(Double.doubleToRawLongBits(values[index]));
         }
         return (bitCounts & 1) == 0;
-    }
-
-    /** Lists the targets of the groups with one edge, and returns their number. Compacts the other {@code groups}. */
-    private static int extractSingleTargets(float[] values, int[] groups, int count, int[] targets) {
-        int targetCount = 0;
-        for (int index = 0; index < count; index++) {
-            int element = Float.floatToRawIntBits(values[index]);
-            targets[targetCount] = element & TARGET_MASK;
-            groups[index - targetCount] = groups[index];
-            targetCount += element >>> SINGLE_EDGE_SHIFT;
-        }
-        return targetCount;
-    }
-
-    /** Like {@link #extractSingleTargets}, for the first edges of the groups with two. Checks the parity again. */
-    private static int extractPairEdges(long address, int[] groups, int count, int[] edges) {
-        int edgeCount = 0;
-        for (int index = 0; index < count; index++) {
-            int element = UnsafeApi.getInt(address + (long) groups[index] * Integer.BYTES);
-            edges[edgeCount] = element & EDGE_MASK;
-            groups[index - edgeCount] = groups[index];
-            edgeCount += (element >>> TWO_EDGES_SHIFT) & ~Integer.bitCount(element) & 1;
-        }
-        return edgeCount;
     }
 }

@@ -49,7 +49,7 @@ public final class SignalProgram {
             SignalType type = plan.type();
             sizeBytes += 2
                     + (type.combined() ? type.wordCount() * Long.BYTES : Integer.BYTES)
-                    + cutDegree * (type.payloadBytes() + (GroupTargets.supportsType(type) ? Integer.BYTES : 0) + 0.5);
+                    + cutDegree * (type.payloadBytes() + (GroupTargets.supportsType(type) ? Long.BYTES : 0) + 0.5);
         }
         if (plans.stream().anyMatch(plan -> plan.strategy() == DeliveryStrategy.PULL)) {
             sizeBytes += Long.BYTES * cutDegree + (directed ? Integer.BYTES * (1 + meanDegree - cutDegree) : 0);
