@@ -18,17 +18,13 @@ import org.jspecify.annotations.Nullable;
  * An exact sum of small integers per vertex. Its low byte is in an array that fits the second-level cache; the few
  * vertices that need more have the rest in a second array. The checksum of the bytes is their sum.
  */
-final class SignalCounts implements CheckedState {
-    /** How far {@link #addToRows} reads past the end of a row. */
-    static final int ROW_SURPLUS_BYTES = 2 * GraphShard.TARGET_BYTES + Integer.BYTES;
-
+final class SignalCounts implements CheckedState, RowChunks.CarryHandler {
     /** After more than one signal per this many vertices, scanning all counts is cheaper than recording the targets. */
     private static final int DENSE_RATIO = 32;
 
     /** Recording the targets anew pays once fewer than one in this many of the recorded signals remain. */
     private static final int STALE_RATIO = 4;
 
-    private static final int TARGET_BITS = GraphShard.TARGET_BYTES * Byte.SIZE;
     private static final long LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
     static final long EVEN_BYTES = 0x00FF00FF00FF00FFL;
 
@@ -144,7 +140,7 @@ final class SignalCounts implements CheckedState {
     /** Prefetches all counts if {@code signalCount} signals would read most of their cache lines anyway. */
     void prefetchIfDense(long signalCount) {
         if (lowBytes.isAllocated() && signalCount > vertexCount / NativeMemory.CACHE_LINE_BYTES) {
-            Prefetcher.getCurrent().touchRange(getAddress(0), targetMask + 1);
+            Prefetcher.getCurrent().touchRange(getAddress(0), vertexCount);
         }
     }
 
@@ -164,17 +160,27 @@ final class SignalCounts implements CheckedState {
      * Adds one of {@code addends} per row to the targets that {@link RowBatch#locateLocalEdges} has found, without
      * copying them. Requires {@link #isDense}.
      */
-    void addToRows(RowBatch batch, int[] addends) {
-        long address = getAddress(0);
-        long sum = 0;
-        for (int row = 0; row < batch.rowCount; row++) {
-            int length = batch.getRowLength(row);
-            sum += (long) length * addends[row];
-            if ((addToRow(address, targetMask, batch.rowAddresses[row], length, addends[row]) & ~0xFF) != 0) {
-                repairRow(batch.rowAddresses[row], length, addends[row]);
-            }
+    void addToRows(RowBatch batch, int[] addends, RowChunks chunks) {
+        addToChecksum(chunks.addRows(batch, addends, getAddress(0), targetMask, this));
+    }
+
+    @Override
+    public void addCarry(int vertex, int carry) {
+        int sum = (carriers.contains(vertex) ? (int) carries.getAndMark(vertex) : 0) + carry;
+        checksum -= (long) carry << Byte.SIZE;
+        if (sum == 0) {
+            carriers.remove(vertex);
+        } else {
+            carriers.add(vertex);
+            carries.ensureAllocated();
+            carries.set(vertex, Integer.toUnsignedLong(sum));
         }
-        checksum += sum;
+    }
+
+    /** Must precede direct writes to the low bytes, unless {@link #isDense}. */
+    void makeDense() {
+        lowBytes.ensureAllocated();
+        addedCount = Math.max(addedCount, vertexCount);
     }
 
     /** Like {@link #addToAll}, with one of {@code addends} per vertex. They all have the same sign. */
@@ -195,18 +201,15 @@ final class SignalCounts implements CheckedState {
 
     /** Sets each count, which must be zero, to the local neighbors in {@code senders} (null for all). Returns their sum. */
     long countNeighbors(GraphShard graph, @Nullable IndexSet senders) {
-        lowBytes.ensureAllocated();
+        makeDense();
         long sum = 0;
         for (int vertex = 0; vertex < vertexCount; vertex++) {
             int degree = senders == null
                     ? graph.getLocalDegree(vertex)
                     : graph.countLocalTargets(vertex, senders.getWords());
             sum += degree;
-            if (!tryAddToByte(getAddress(vertex), degree)) {
-                addWithCarry(vertex, degree);
-            }
+            addWithCarry(vertex, degree);
         }
-        addedCount = vertexCount;
         checksum += sum;
         return sum;
     }
@@ -284,46 +287,6 @@ final class SignalCounts implements CheckedState {
         return end;
     }
 
-    /** Adds to the bytes of a row's targets, and returns the bitwise or of the sums, which may have wrapped. */
-    private static int addToRow(long address, long mask, long rowAddress, int length, int addend) {
-        int usedBits = 0;
-        long targets = rowAddress;
-        long end = targets + (length & -4L) * GraphShard.TARGET_BYTES;
-        for (; RowBatch.isBefore(targets, end); targets += 4 * GraphShard.TARGET_BYTES) {
-            long first = UnsafeApi.getLong(targets);
-            long second = UnsafeApi.getLong(targets + 2 * GraphShard.TARGET_BYTES);
-            usedBits |= addToByte(address + (first & mask), addend)
-                    | addToByte(address + ((first >>> TARGET_BITS) & mask), addend)
-                    | addToByte(address + (second & mask), addend)
-                    | addToByte(address + ((second >>> TARGET_BITS) & mask), addend);
-        }
-        // Adding zero to the targets past the end is cheaper than a branch that cannot be predicted.
-        int remainder = length & 3;
-        long first = UnsafeApi.getLong(end);
-        long second = UnsafeApi.getInt(end + 2 * GraphShard.TARGET_BYTES);
-        return usedBits
-                | addToByte(address + (first & mask), addend & (-remainder >> 2))
-                | addToByte(address + ((first >>> TARGET_BITS) & mask), addend & ((1 - remainder) >> 2))
-                | addToByte(address + (second & mask), addend & ((2 - remainder) >> 2));
-    }
-
-    private static int addToByte(long element, int addend) {
-        int sum = Byte.toUnsignedInt(UnsafeApi.getByte(element)) + addend;
-        UnsafeApi.putByte(element, (byte) sum);
-        return sum;
-    }
-
-    /** Undoes the wrapping additions to a row and repeats them with carries. */
-    private void repairRow(long rowAddress, int length, int addend) {
-        addToRow(getAddress(0), targetMask, rowAddress, length, -addend);
-        for (long index = 0; index < length; index++) {
-            int vertex = UnsafeApi.getInt(rowAddress + index * GraphShard.TARGET_BYTES) & targetMask;
-            if (!tryAddToByte(getAddress(vertex), addend)) {
-                addWithCarry(vertex, addend);
-            }
-        }
-    }
-
     private static boolean tryAddToByte(long address, int addend) {
         int sum = Byte.toUnsignedInt(UnsafeApi.getByte(address)) + addend;
         if ((sum & ~0xFF) != 0) {
@@ -334,17 +297,7 @@ final class SignalCounts implements CheckedState {
     }
 
     private void addWithCarry(int vertex, int addend) {
-        long previous = getTargetCount(vertex);
-        long count = previous + addend;
-        lowBytes.put(vertex, count);
-        checksum -= (count & ~0xFFL) - (previous & ~0xFFL);
-        if (count >> Byte.SIZE == 0) {
-            carriers.remove(vertex);
-        } else {
-            carriers.add(vertex);
-            carries.ensureAllocated();
-            carries.set(vertex, Integer.toUnsignedLong((int) (count >> Byte.SIZE)));
-        }
+        RowChunks.addWithCarry(getAddress(0), vertex, addend, this);
     }
 
     private long sumTargetBytes() {

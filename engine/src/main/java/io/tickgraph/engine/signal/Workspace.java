@@ -38,6 +38,7 @@ final class Workspace {
     final long[] gatheredWords = new long[CombinedWords.GATHER_BLOCK_LENGTH];
     final IndexList deferredQuads = new IndexList();
     final EdgeQuads quads = new EdgeQuads();
+    final RowChunks chunks = new RowChunks(arena);
     final WakeDraws wakeDraws = new WakeDraws();
     final ByteWriter outbox = new ByteWriter();
 
