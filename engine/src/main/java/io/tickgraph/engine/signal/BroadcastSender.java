@@ -183,7 +183,7 @@ public final class BroadcastSender implements Sender {
         if (expectsLateChanges) {
             repeatSections.discardChanges();
         } else {
-            repeatSections.encodeChanges(calls, workspace);
+            repeatSections.encodeChanges(calls, changes.findStagingLoader(calls.getSize()), workspace);
         }
     }
 
@@ -210,11 +210,12 @@ public final class BroadcastSender implements Sender {
             calls.mergeCalls(suspendedCalls);
         }
         if (!resumed || hasLateChanges || !repeatSections.hasChanges()) {
-            repeatSections.encodeChanges(calls, workspace);
+            repeatSections.encodeChanges(calls, null, workspace);
         }
         repeatSections.commitChanges();
+        boolean isStaged = changes.finishStaging(resumed && !hasLateChanges);
         if (calls.getSize() > 0) {
-            applyCalls(workspace);
+            applyCalls(isStaged, workspace);
         }
         return getSignalCount();
     }
@@ -283,16 +284,17 @@ public final class BroadcastSender implements Sender {
         }
     }
 
-    private void applyCalls(Workspace workspace) {
+    /** {@code isStaged} says that {@link #changes} already has the starts and stops of repeating broadcasts. */
+    private void applyCalls(boolean isStaged, Workspace workspace) {
         IndexList vertices = workspace.sources;
         changes.requireCapacity(calls.getSize());
-        if (changes.isComplete()) {
+        if (changes.isComplete() && !isStaged) {
             calls.selectVertices(REMOVALS, vertices);
             changes.recordRemovals(vertices, payloads.getColumns());
         }
         payloads.storePayloads(calls, buffers.payloads(), workspace);
         if (changes.isComplete()) {
-            calls.selectVertices(ADDITIONS, vertices);
+            calls.selectVertices(isStaged ? ONCE_SENDERS : ADDITIONS, vertices);
             changes.recordAdditions(vertices, payloads.getColumns());
         }
         calls.selectVertices(CallList.TOGGLES, vertices);
