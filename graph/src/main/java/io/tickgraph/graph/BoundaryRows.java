@@ -3,14 +3,13 @@ package io.tickgraph.graph;
 import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.UnsafeApi;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable copy of the boundary entries of many vertices of a {@link GraphShard}. It is loaded as a {@link RowBatch}
  * is: batch by batch, after a loop that only touches the cache lines.
  */
 public final class BoundaryRows {
-    private static final int BATCH_LENGTH = 256;
+    private static final int BATCH_LENGTH = 512;
     private static final int BLOCK_LENGTH = 4;
     private static final int BLOCK_BYTES = BLOCK_LENGTH * GraphShard.BOUNDARY_ENTRY_BYTES;
     private static final long INT_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(int[].class);
@@ -26,12 +25,6 @@ public final class BoundaryRows {
     private final long[] addresses = new long[BATCH_LENGTH];
     private final int[] sizesBytes = new int[BATCH_LENGTH];
     private final int[] outDegrees = new int[BATCH_LENGTH];
-
-    /** Uses the rows of a batch of vertices, and leaves their records and boundary entries in the cache. */
-    @FunctionalInterface
-    public interface RowLoader {
-        void loadRows(int[] vertices, int[] tags, int first, int count);
-    }
 
     /** Returns a tag with a {@code weight} of -1, 0 or 1, and a {@code key} below 2^30. */
     public static int createTag(int key, int weight) {
@@ -49,19 +42,14 @@ public final class BoundaryRows {
     /**
      * Replaces the entries with those of the first {@code count} of the ascending {@code vertices}, each of which has an
      * element of {@code tags}. Returns the sum of their out-degrees times their weights.
-     *
-     * @param loader replaces the prefetch of each batch, unless it is null
      */
-    public int loadEntries(GraphShard shard, int[] vertices, int[] tags, int count, @Nullable RowLoader loader) {
+    public int loadEntries(GraphShard shard, int[] vertices, int[] tags, int count) {
         Prefetcher prefetcher = Prefetcher.getCurrent();
         entryCount = 0;
         int degreeSum = 0;
         for (int first = 0; first < count; first += BATCH_LENGTH) {
             int rowCount = Math.min(BATCH_LENGTH, count - first);
-            if (loader != null) {
-                loader.loadRows(vertices, tags, first, rowCount);
-            }
-            boolean isScattered = loader == null && vertices[first + rowCount - 1] - vertices[first] >= 2 * rowCount;
+            boolean isScattered = vertices[first + rowCount - 1] - vertices[first] >= 2 * rowCount;
             shard.locateRecords(vertices, first, rowCount, addresses);
             prefetcher.touchShortRanges(addresses, isScattered ? rowCount : 0, GraphShard.RECORD_PAIR_BYTES);
             reserveEntries(locateEntries(shard.rows, rowCount));

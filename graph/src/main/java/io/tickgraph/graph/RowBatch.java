@@ -15,6 +15,9 @@ public class RowBatch {
     private static final int LOCAL_BLOCK_LENGTH = 8;
     private static final int INCOMING_BLOCK_LENGTH = 2;
 
+    /** A vertex record and the first local edge of the next one. */
+    private static final int LOCAL_RECORD_BYTES = (int) GraphShard.VERTEX_RECORD_BYTES + Integer.BYTES;
+
     private static final int TARGET_MASK = GraphShard.MAX_VERTEX_COUNT - 1;
     private static final long INT_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(int[].class);
 
@@ -71,7 +74,7 @@ public class RowBatch {
     /** Like {@link #loadLocalEdges}, but only prefetches the 24-bit targets at {@link #rowAddresses}, with {@code surplusBytes} after each row. */
     public final void locateLocalEdges(GraphShard shard, int surplusBytes) {
         shard.locateRecords(sources, 0, rowCount, rowAddresses);
-        Prefetcher.getCurrent().touchShortRanges(rowAddresses, countScatteredRows(), GraphShard.RECORD_PAIR_BYTES);
+        Prefetcher.getCurrent().touchShortRanges(rowAddresses, countScatteredRows(), LOCAL_RECORD_BYTES);
         long position = 0;
         for (int row = 0; row < rowCount; row++) {
             long record = rowAddresses[row];

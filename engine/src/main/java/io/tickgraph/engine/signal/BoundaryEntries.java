@@ -9,7 +9,6 @@ import io.tickgraph.graph.GraphShard;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The boundary entries of ascending senders, grouped by destination shard with a counting sort. The sort is stable, so
@@ -30,8 +29,8 @@ final class BoundaryEntries {
     private int signalCount;
 
     /** Replaces the entries with those of {@code senders}, each of which has a tag of {@link BoundaryRows#createTag}. */
-    void loadEntries(GraphShard graph, IndexList senders, int[] tags, boolean listsKeys, BoundaryRows rows, BoundaryRows.@Nullable RowLoader loader) {
-        signalCount = rows.loadEntries(graph, senders.getValues(), tags, senders.getSize(), loader);
+    void loadEntries(GraphShard graph, IndexList senders, int[] tags, boolean listsKeys, BoundaryRows rows) {
+        signalCount = rows.loadEntries(graph, senders.getValues(), tags, senders.getSize());
         countEntries(graph, rows);
         int[] positions = ends.resize(graph.getShardCount());
         for (int shard = 0, start = 0; shard < graph.getShardCount(); shard++) {

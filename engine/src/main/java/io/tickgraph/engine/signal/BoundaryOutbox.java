@@ -110,7 +110,7 @@ final class BoundaryOutbox {
                 senders,
                 tags,
                 payloads.length > 0,
-                workspace.getTypeBuffers(type).sender().boundaryRows(), null);
+                workspace.getTypeBuffers(type).sender().boundaryRows());
     }
 
     /**

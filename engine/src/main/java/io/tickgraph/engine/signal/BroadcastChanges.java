@@ -4,10 +4,6 @@ import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.IndexList;
-import io.tickgraph.engine.memory.NativeArena;
-import io.tickgraph.graph.BoundaryRows;
-import io.tickgraph.graph.GraphShard;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The broadcasts to remove from an inbox and to add to it, so that it has those of the next tick. If more change than a
@@ -24,12 +20,8 @@ final class BroadcastChanges {
     /** One more than the number of changes that may still be recorded; not positive if the record is incomplete. */
     private final CheckedLong capacity;
 
-    /** Null unless the sources are vertices whose signals are only counted. */
-    private final @Nullable StagedCounts staged;
-
     /** Creates an incomplete record of incoming groups if {@code remote}, otherwise of vertices. */
-    BroadcastChanges(SignalType type, boolean remote, GraphShard graph, NativeArena arena, CheckedParts parts) {
-        staged = !remote && GroupTargets.supportsType(type) ? parts.addPart(new StagedCounts(graph, arena, parts)) : null;
+    BroadcastChanges(SignalType type, boolean remote, CheckedParts parts) {
         this.remote = remote;
         removed = parts.addPart(new SourceList(type.getPayloadWordCount()));
         added = parts.addPart(new SourceList(type.getPayloadWordCount()));
@@ -41,19 +33,6 @@ final class BroadcastChanges {
         removed.clear();
         added.clear();
         capacity.set(maxChangeCount + 1);
-        if (staged != null) {
-            staged.discardChanges();
-        }
-    }
-
-    /** Returns what stages the starts and stops of {@code senderCount} senders, or null if they are better listed. */
-    BoundaryRows.@Nullable RowLoader findStagingLoader(int senderCount) {
-        return staged != null && senderCount < capacity.get() && staged.acceptsSenders(senderCount) ? staged::stageRows : null;
-    }
-
-    /** See {@link StagedCounts#finishTick}. */
-    boolean finishStaging(boolean valid) {
-        return staged != null && staged.finishTick(valid);
     }
 
     /** Makes the record incomplete unless it can take {@code changeCount} more changes. */
@@ -88,9 +67,6 @@ final class BroadcastChanges {
 
     /** Applies the changes of a complete record. */
     void applyTo(Inbox inbox, Workspace workspace) {
-        if (staged != null) {
-            staged.mergeInto(inbox, workspace);
-        }
         long changeCount = getChangeCount();
         inbox.counts.prefetchIfDense(changeCount * (remote ? 1 : Long.BYTES));
         applyList(removed, -1, inbox, workspace);

@@ -183,7 +183,7 @@ public final class BroadcastSender implements Sender {
         if (expectsLateChanges) {
             repeatSections.discardChanges();
         } else {
-            repeatSections.encodeChanges(calls, changes.findStagingLoader(calls.getSize()), workspace);
+            repeatSections.encodeChanges(calls, workspace);
         }
     }
 
@@ -210,12 +210,11 @@ public final class BroadcastSender implements Sender {
             calls.mergeCalls(suspendedCalls);
         }
         if (!resumed || hasLateChanges || !repeatSections.hasChanges()) {
-            repeatSections.encodeChanges(calls, null, workspace);
+            repeatSections.encodeChanges(calls, workspace);
         }
         repeatSections.commitChanges();
-        boolean isStaged = changes.finishStaging(resumed && !hasLateChanges);
         if (calls.getSize() > 0) {
-            applyCalls(isStaged, workspace);
+            applyCalls(workspace);
         }
         return getSignalCount();
     }
@@ -284,17 +283,16 @@ public final class BroadcastSender implements Sender {
         }
     }
 
-    /** {@code isStaged} says that {@link #changes} already has the starts and stops of repeating broadcasts. */
-    private void applyCalls(boolean isStaged, Workspace workspace) {
+    private void applyCalls(Workspace workspace) {
         IndexList vertices = workspace.sources;
         changes.requireCapacity(calls.getSize());
-        if (changes.isComplete() && !isStaged) {
+        if (changes.isComplete()) {
             calls.selectVertices(REMOVALS, vertices);
             changes.recordRemovals(vertices, payloads.getColumns());
         }
         payloads.storePayloads(calls, buffers.payloads(), workspace);
         if (changes.isComplete()) {
-            calls.selectVertices(isStaged ? ONCE_SENDERS : ADDITIONS, vertices);
+            calls.selectVertices(ADDITIONS, vertices);
             changes.recordAdditions(vertices, payloads.getColumns());
         }
         calls.selectVertices(CallList.TOGGLES, vertices);

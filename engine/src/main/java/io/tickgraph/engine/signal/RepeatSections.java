@@ -9,9 +9,7 @@ import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.IndexList;
-import io.tickgraph.graph.BoundaryRows;
 import io.tickgraph.graph.GraphShard;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The sections that tell other shards how the repeating broadcasts of one type change. They are encoded before the
@@ -87,8 +85,8 @@ final class RepeatSections {
         signalCountChange.set(0);
     }
 
-    /** Replaces the encoded changes with those of the resolved {@code calls}. {@code loader} gets the senders of toggles. */
-    void encodeChanges(CallList calls, BoundaryRows.@Nullable RowLoader loader, Workspace workspace) {
+    /** Replaces the encoded changes with those of the resolved {@code calls}. */
+    void encodeChanges(CallList calls, Workspace workspace) {
         if (hasChanges()) {
             discardChanges();
         }
@@ -98,8 +96,8 @@ final class RepeatSections {
         boolean hasPayloads = format.getWordCount() > 0;
         BoundaryEntries starts = workspace.startEntries;
         BoundaryEntries toggles = workspace.toggleEntries;
-        loadEntries(calls, hasPayloads ? STARTS : 0, true, starts, null, workspace);
-        loadEntries(calls, hasPayloads ? STOPS : CallList.TOGGLES, false, toggles, loader, workspace);
+        loadEntries(calls, hasPayloads ? STARTS : 0, true, starts, workspace);
+        loadEntries(calls, hasPayloads ? STOPS : CallList.TOGGLES, false, toggles, workspace);
         ByteWriter output = workspace.outbox;
         output.clear(Integer.MAX_VALUE);
         int[] ends = sectionEnds.getSources().resize(graph.getShardCount());
@@ -147,7 +145,7 @@ final class RepeatSections {
 
     /** Loads the entries of the calls that match {@code selector}. The key of an entry is the index of its call. */
     private void loadEntries(
-            CallList calls, int selector, boolean listsKeys, BoundaryEntries entries, BoundaryRows.@Nullable RowLoader loader, Workspace workspace) {
+            CallList calls, int selector, boolean listsKeys, BoundaryEntries entries, Workspace workspace) {
         IndexList tags = workspace.senderWeights;
         senderCountChange.add(calls.selectTags(selector, workspace.sources, tags));
         entries.loadEntries(
@@ -155,7 +153,7 @@ final class RepeatSections {
                 workspace.sources,
                 tags.getValues(),
                 listsKeys,
-                workspace.getTypeBuffers(type).sender().boundaryRows(), loader);
+                workspace.getTypeBuffers(type).sender().boundaryRows());
         signalCountChange.add(entries.getSignalCount());
     }
 }

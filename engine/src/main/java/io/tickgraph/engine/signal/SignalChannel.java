@@ -51,8 +51,8 @@ final class SignalChannel {
         GraphShard graph = topology.getGraph();
         vertexCount = graph.getVertexCount();
         repeats = new RemoteRepeats(type, graph, arena, parts);
-        localChanges = new BroadcastChanges(type, false, graph, arena, parts);
-        expiredGroups = new BroadcastChanges(type, true, graph, arena, parts);
+        localChanges = new BroadcastChanges(type, false, parts);
+        expiredGroups = new BroadcastChanges(type, true, parts);
         sender = type.perEdge()
                 ? new EdgeSender(type, graph, outEdges, parts)
                 : new BroadcastSender(type, topology, state, localChanges, parts);
