@@ -12,8 +12,11 @@ public final class Prefetcher {
 
     private static final ThreadLocal<Prefetcher> CURRENT = ThreadLocal.withInitial(Prefetcher::new);
 
-    /** Copying through floating-point registers takes two thirds of the time of summing integers (journal/incremental-signals.md). */
-    private final double[] loadedValues = new double[512];
+    /**
+     * Storing this sum of the loaded words keeps the compiler from removing the loads. More misses overlap in a floating-point
+     * sum than in an integer sum or a copy (journal/edge-visits.md).
+     */
+    double checksum;
 
     private long[] lines = LongArrays.EMPTY_ARRAY;
 
@@ -26,32 +29,29 @@ public final class Prefetcher {
 
     /** Loads 8 bytes at each of the elements {@code indexes[start..end)} of the array at {@code address}. */
     public void touchElements(long address, long strideBytes, int[] indexes, int start, int end) {
-        double[] values = loadedValues;
-        for (int first = start; first < end; first += values.length) {
-            int count = Math.min(values.length, end - first);
-            for (int index = 0; index < count; index++) {
-                values[index] = UnsafeApi.getDouble(address + indexes[first + index] * strideBytes);
-            }
+        double sum = 0;
+        for (int index = start; index < end; index++) {
+            sum += UnsafeApi.getDouble(address + indexes[index] * strideBytes);
         }
+        checksum = sum;
     }
 
     /** Loads the lines of {@code sizeBytes} from {@code address}, which is a multiple of 8. */
     public void touchRange(long address, int sizeBytes) {
-        double[] values = loadedValues;
+        double sum = 0;
         for (int line = 0; line < sizeBytes / LINE_BYTES; line++) {
-            values[line & (values.length - 1)] = UnsafeApi.getDouble(address + (long) line * LINE_BYTES);
+            sum += UnsafeApi.getDouble(address + (long) line * LINE_BYTES);
         }
+        checksum = sum;
     }
 
     /** Loads 8 bytes, which may span two lines, at each of {@code addresses[0..count)}. */
     void touchWords(long[] addresses, int count) {
-        double[] values = loadedValues;
-        for (int first = 0; first < count; first += values.length) {
-            int blockLength = Math.min(values.length, count - first);
-            for (int index = 0; index < blockLength; index++) {
-                values[index] = UnsafeApi.getDouble(addresses[first + index]);
-            }
+        double sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += UnsafeApi.getDouble(addresses[index]);
         }
+        checksum = sum;
     }
 
     /** Loads the one or two lines of {@code sizeBytes}, at most 64, from each of {@code addresses[0..count)}. */
