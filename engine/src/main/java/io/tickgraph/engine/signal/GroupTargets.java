@@ -6,9 +6,9 @@ import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeArray;
+import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.GraphShard;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
-import io.tickgraph.engine.memory.NativeMemory;
 import java.util.Objects;
 import org.agrona.UnsafeApi;
 

@@ -103,16 +103,16 @@ final class RowChunks {
         long targetOutput = targetsEnd;
         long addendOutput = addendsEnd;
         for (int row = 0; row < rowCount; row++) {
-            long length = rowStarts[row + 1] - rowStarts[row];
-            long rowEnd = addresses[row] + length * GraphShard.TARGET_BYTES;
+            int length = rowStarts[row + 1] - rowStarts[row];
+            long rowEnd = addresses[row] + (long) length * GraphShard.TARGET_BYTES;
             long lanes = (char) addends[row] * 0x0001_0001_0001_0001L;
             UnsafeApi.putLong(targetOutput - 8, UnsafeApi.getLong(rowEnd - 8));
             UnsafeApi.putLong(targetOutput - 16, UnsafeApi.getLong(rowEnd - 16));
             UnsafeApi.putLong(targetOutput - 24, UnsafeApi.getLong(rowEnd - 24));
             UnsafeApi.putLong(addendOutput - 8, lanes);
             UnsafeApi.putLong(addendOutput - 16, lanes);
-            targetOutput -= (length & (LENGTH - 1)) * GraphShard.TARGET_BYTES;
-            addendOutput -= (length & (LENGTH - 1)) * Short.BYTES;
+            targetOutput -= (length & (LENGTH - 1L)) * GraphShard.TARGET_BYTES;
+            addendOutput -= (length & (LENGTH - 1L)) * Short.BYTES;
         }
         return (addendsEnd - addendOutput) / Short.BYTES;
     }
