@@ -1,9 +1,14 @@
 package io.tickgraph.graph;
 
+import java.util.Objects;
 import org.agrona.UnsafeApi;
 
 /** A read-only array of 64-bit values, each stored as {@code base + (packed << shift)} in {@code bitWidth} bits. */
 public final class Column {
+    public static final int UNPACKED_SURPLUS = 8;
+    private static final long LOW_LANE_BITS = 0x0001_0001_0001_0001L;
+    private static final long CHAR_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(char[].class);
+
     private final Section data;
     private final long base;
     private final int bitWidth;
@@ -79,11 +84,37 @@ public final class Column {
         return bitWidth;
     }
 
-    /** Stores at least 57 bits of the packed values from each of {@code indexes[0..count)}, the first in the lowest bits. */
-    public void gatherPackedValues(int[] indexes, int count, long[] output) {
-        for (int position = 0; position < count; position++) {
-            output[position] = getPackedValues(indexes[position]);
+    /** Stores the packed value, of at most 14 bits, of each edge of {@code batch}, plus one of {@code offsets} per row. */
+    public void unpackRows(RowBatch batch, int[] offsets, char[] output) {
+        Objects.checkFromIndexSize(batch.targetCount, UNPACKED_SURPLUS, output.length);
+        long laneMask = mask * LOW_LANE_BITS;
+        for (int row = 0; row < batch.rowCount; row++) {
+            long bitOffset = Integer.toUnsignedLong(batch.firstEdges[row]) * bitWidth;
+            long laneOffsets = offsets[row] * LOW_LANE_BITS;
+            long outputOffset = CHAR_ARRAY_OFFSET + (long) batch.rowStarts[row] * Character.BYTES;
+            long endOffset = CHAR_ARRAY_OFFSET + (long) batch.rowStarts[row + 1] * Character.BYTES;
+            // A block of 8 values is a whole number of bytes.
+            long firstShift = bitOffset & 7;
+            long secondShift = (bitOffset + 4L * bitWidth) & 7;
+            long first = bitOffset >>> 3;
+            long second = (bitOffset + 4L * bitWidth) >>> 3;
+            do {
+                UnsafeApi.putLong(
+                        output, outputOffset, laneOffsets + Long.expand(getWord(first) >>> firstShift, laneMask));
+                UnsafeApi.putLong(
+                        output,
+                        outputOffset + Long.BYTES,
+                        laneOffsets + Long.expand(getWord(second) >>> secondShift, laneMask));
+                first += bitWidth;
+                second += bitWidth;
+                outputOffset += UNPACKED_SURPLUS * Character.BYTES;
+            } while (RowBatch.isBefore(outputOffset, endOffset));
         }
+    }
+
+    /** A surplus block may start after the end of the column. */
+    private long getWord(long offset) {
+        return UnsafeApi.getLong(data.address() + Math.min(data.maxOffset(), offset));
     }
 
     private long getPackedValues(int index) {

@@ -74,7 +74,7 @@ final class EdgeEvaluator {
         return Objects.requireNonNull(sendingTick);
     }
 
-    /** Like {@link #computeLevels} with one level per row. Returns false if the wake function depends on the edge or fails. */
+    /** Stores {@code sign} times the level of each row. Returns false if the wake function depends on the edge or fails. */
     boolean computeRowLevels(EdgeBatch batch, int sign, int[] levels) {
         if (hasRowLevels && !loop.computeRowLevels(this, batch, sign, levels)) {
             hasRowLevels = false;
@@ -106,12 +106,6 @@ final class EdgeEvaluator {
         } catch (Throwable _) {
             return Double.NaN; // The pull reports a failure if it counts.
         }
-    }
-
-    /** Stores {@code sign} times the level of each edge of {@code batch}. */
-    void computeLevels(EdgeBatch batch, int sign, int[] levels) {
-        computeValues(batch, sign, levels);
-        convertValues(batch, sign, levels);
     }
 
     /** Returns whether a <b>value</b>, which the wake function gives an edge, is a {@linkplain Levels base} instead of a level. */
@@ -162,13 +156,13 @@ final class EdgeEvaluator {
         return factors;
     }
 
-    static void applySign(int sign, int[] levels, int count) {
+    private static void applySign(int sign, int[] levels, int count) {
         for (int index = 0; sign < 0 && index < count; index++) {
             levels[index] = -levels[index];
         }
     }
 
-    /** Returns all that the wake function has read in {@link #computeLevels}, as in {@link ShardEdge#readAttributes}. */
+    /** Returns all that the wake function has read in {@link #computeValues}, as in {@link ShardEdge#readAttributes}. */
     long getWakeFunctionAttributes() {
         return wakeFunctionAttributes;
     }

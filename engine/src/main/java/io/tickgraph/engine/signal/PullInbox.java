@@ -60,7 +60,7 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         remoteSignals = parts.addPart(new RemoteSignals(graph.getGroupCount(), arena, parts));
         evaluator = new EdgeEvaluator(plan, graph);
         uniformSignals = new UniformSignals(evaluator, parts);
-        levelTable = parts.addPart(new LevelTable(evaluator, counts));
+        levelTable = parts.addPart(new LevelTable(evaluator));
     }
 
     void setScaleFilter(ScaleFilter filter) {
@@ -122,8 +122,6 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         }
         if (batch.remote && sign < 0) {
             remoteSignals.markRemoved(batch.sources, batch.rowCount);
-        } else if (!batch.remote && counts.isDense() && levelTable.addRows(sign, workspace)) {
-            signalCount.add((long) sign * batch.targetCount); // Local signals precede the wake draws.
         } else {
             super.deliverRows(sign, workspace);
         }
@@ -133,7 +131,8 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
     void applyEdges(int sign, Workspace workspace) {
         EdgeBatch batch = workspace.edges;
         int[] levels = workspace.positions.resize(batch.targetCount);
-        evaluator.computeLevels(batch, sign, levels);
+        levelTable.computeValues(sign, levels, workspace);
+        evaluator.convertValues(batch, sign, levels);
         counts.addToEach(batch.targets, batch.targetCount, levels);
         repeatDraws(batch.targets, batch.targetCount, sign);
         if (batch.remote) {

@@ -91,16 +91,6 @@ final class SignalCounts implements CheckedState, RowChunks.CarryHandler {
         return isDense() ? null : targets;
     }
 
-    /** Returns the mask that extracts a 24-bit target from a word, and bounds it for {@link #getAddress}. */
-    int getTargetMask() {
-        return targetMask;
-    }
-
-    /** Must follow direct writes to the low bytes of dense counts, whose sum has changed by {@code difference}. */
-    void addToChecksum(long difference) {
-        checksum += difference;
-    }
-
     IndexSet getCarriers() {
         return carriers;
     }
@@ -161,7 +151,8 @@ final class SignalCounts implements CheckedState, RowChunks.CarryHandler {
      * copying them. Requires {@link #isDense}.
      */
     void addToRows(RowBatch batch, int[] addends, RowChunks chunks) {
-        addToChecksum(chunks.addRows(batch, addends, getAddress(0), targetMask, this));
+        long sum = chunks.addRows(batch, addends, getAddress(0), targetMask, this); // May change the checksum.
+        checksum += sum;
     }
 
     @Override
@@ -175,12 +166,6 @@ final class SignalCounts implements CheckedState, RowChunks.CarryHandler {
             carries.ensureAllocated();
             carries.set(vertex, Integer.toUnsignedLong(sum));
         }
-    }
-
-    /** Must precede direct writes to the low bytes, unless {@link #isDense}. */
-    void makeDense() {
-        lowBytes.ensureAllocated();
-        addedCount = Math.max(addedCount, vertexCount);
     }
 
     /** Like {@link #addToAll}, with one of {@code addends} per vertex. They all have the same sign. */
@@ -201,7 +186,8 @@ final class SignalCounts implements CheckedState, RowChunks.CarryHandler {
 
     /** Sets each count, which must be zero, to the local neighbors in {@code senders} (null for all). Returns their sum. */
     long countNeighbors(GraphShard graph, @Nullable IndexSet senders) {
-        makeDense();
+        lowBytes.ensureAllocated();
+        addedCount = vertexCount;
         long sum = 0;
         for (int vertex = 0; vertex < vertexCount; vertex++) {
             int degree = senders == null

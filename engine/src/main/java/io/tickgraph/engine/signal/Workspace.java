@@ -36,8 +36,7 @@ final class Workspace {
     final EdgeBatch neighbors = new EdgeBatch();
     final SignalCursor.Buffers cursorBuffers = new SignalCursor.Buffers();
     final long[] gatheredWords = new long[CombinedWords.GATHER_BLOCK_LENGTH];
-    final IndexList deferredQuads = new IndexList();
-    final EdgeQuads quads = new EdgeQuads();
+    final LevelTable.Buffers levelKeys = new LevelTable.Buffers();
     final RowChunks chunks = new RowChunks(arena);
     final WakeDraws wakeDraws = new WakeDraws();
     final ByteWriter outbox = new ByteWriter();
