@@ -9,6 +9,7 @@ import io.tickgraph.api.TickView;
 import io.tickgraph.api.Trigger;
 import io.tickgraph.api.VertexView;
 import io.tickgraph.engine.GlobalPlan;
+import io.tickgraph.graph.GraphShard;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -115,7 +116,8 @@ public final class DeclaredPlan implements GlobalPlan {
      * censuses. A negative first bin defers a sample until those that it excludes are complete.
      */
     public long[] computeHistograms(
-            long[] globals, ModelDefinition model, int vertexCount, IntFunction<VertexView> vertices) {
+            long[] globals, ModelDefinition model, GraphShard graph, IntFunction<VertexView> vertices) {
+        int vertexCount = graph.getVertexCount();
         int[] incompleteSamples = findIncompleteSamples(globals);
         int sampleBinCount = incompleteSamples.length * SampleSelection.BIN_COUNT;
         long[] histograms = new long[sampleBinCount + censuses.countBins(globals)];
@@ -132,9 +134,8 @@ public final class DeclaredPlan implements GlobalPlan {
                 continue;
             }
             for (int vertexIndex = 0; vertexIndex < vertexCount; vertexIndex++) {
-                VertexView vertex = vertices.apply(vertexIndex);
-                int bin = SampleSelection.findBin(globals, offset, sample.computeRank(vertex.getId()));
-                if (bin >= 0 && view.isCandidate(sample, vertex)) {
+                int bin = SampleSelection.findBin(globals, offset, sample.computeRank(graph.getVertexId(vertexIndex)));
+                if (bin >= 0 && view.isCandidate(sample, vertices.apply(vertexIndex))) {
                     histograms[position * SampleSelection.BIN_COUNT + bin]++;
                 }
             }

@@ -80,11 +80,10 @@ public final class ShardSelection {
             return;
         }
         int tick = state.getTick(globals);
-        long[] words = wordsByTick.get(tick);
         if (lastTick < tick) {
             index.appendTerm(globals, term);
-        } else if (words != null) {
-            state.appendWords(term, globals, words);
+        } else if (wordsByTick.containsKey(tick)) {
+            state.appendWords(term, globals, wordsByTick.get(tick));
         } else {
             throw new IllegalStateException("Cannot repeat selection '"
                     + state.selection().name() + "' for tick=" + tick + " at lastTick=" + lastTick);

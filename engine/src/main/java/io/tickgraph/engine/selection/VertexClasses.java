@@ -61,12 +61,18 @@ final class VertexClasses {
     /** Appends all vertices of a class. */
     void appendMembers(int classIndex, IndexList vertices) {
         words.markAccessed(0, getWordCount());
-        long address = words.getAddress(0);
-        for (int first = 0; first < vertexCount; first += Long.SIZE, address += (long) bitCount * Long.BYTES) {
-            for (long bits = matchClass(address, classIndex); bits != 0; bits &= bits - 1) {
-                // Corrupt padding must not become an address.
-                vertices.append(Objects.checkIndex(first + Long.numberOfTrailingZeros(bits), vertexCount));
+        long strideBytes = (long) bitCount * Long.BYTES;
+        // Every member has this bit, and most words of a rare class lack it.
+        long testedAddress = words.getAddress(Integer.numberOfTrailingZeros(classIndex + 1));
+        for (int word = 0, wordCount = IndexSet.countWords(vertexCount); word < wordCount; word++) {
+            if (UnsafeApi.getLong(testedAddress + word * strideBytes) != 0) {
+                vertices.appendBits(
+                        word << IndexSet.WORD_SHIFT, matchClass(words.getAddress(word * bitCount), classIndex));
             }
+        }
+        if (vertices.getSize() > 0) {
+            // Corrupt padding must not become an address.
+            Objects.checkIndex(vertices.getValues()[vertices.getSize() - 1], vertexCount);
         }
     }
 

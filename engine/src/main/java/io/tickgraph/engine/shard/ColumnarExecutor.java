@@ -88,8 +88,8 @@ final class ColumnarExecutor implements ShardExecutor {
     public long[] computeSetup(long[] globals) {
         return accessState(() -> {
             var term = new SetupTerm();
-            term.appendSummands(updater.runSetupRound(
-                    vertices -> plan.computeHistograms(globals, model, graph.getVertexCount(), vertices)));
+            term.appendSummands(
+                    updater.runSetupRound(vertices -> plan.computeHistograms(globals, model, graph, vertices)));
             updater.appendSelectionTerms(globals, getLastTick(), term);
             return term.encodeTerm();
         });

@@ -40,13 +40,13 @@ final class PullSlots {
             candidates = new SlotIndex(vertexCount);
             readers = new SlotIndex(vertexCount);
         }
-        wokenVertices.clear();
-        readers.getMembers().clear();
+        clearSparseSet(wokenVertices);
+        clearSparseSet(readers.getMembers());
         IndexSet members = candidates.getMembers();
-        members.clear();
+        clearSparseSet(members);
         members.addIndexes(vertices.getValues(), vertices.getSize());
         members.listMembers(vertices);
-        members.clear();
+        clearSparseSet(members);
     }
 
     /** Gives an empty slot to each element of {@link #vertices}, and returns their set. */
@@ -57,6 +57,11 @@ final class PullSlots {
     /** Like {@link #assignCandidateSlots}, for the elements from index {@code firstSlot}. */
     IndexSet assignReaderSlots(int firstSlot) {
         return assignSlots(readers, firstSlot);
+    }
+
+    /** Unlike {@link IndexSet#clear}, this visits only the words with a member. */
+    private static void clearSparseSet(IndexSet set) {
+        set.removeAll(set);
     }
 
     private IndexSet assignSlots(SlotIndex index, int firstSlot) {

@@ -47,13 +47,20 @@ public final class JobRunner {
     /** The value is empty while the request is being served. */
     private final Map<Key, Optional<Report.JobResult>> results = new HashMap<>();
 
+    /** The latest term of each shard, so that a request that is repeated for single shards computes none again. */
+    private final Map<Integer, ShardTerm> lastTerms = new HashMap<>();
+
     private long snapshotBytesInProgress;
     /** The replay for which an executor was last discarded. */
     private @Nullable Key replayKey;
 
     private record Key(Report.Sender sender, long jobId, List<Integer> shards) {}
 
-    private record ShardTerm(long[] values, int executorTick) {}
+    private record ShardTerm(Key request, long[] values, int executorTick) {
+        boolean answersJob(Key key) {
+            return request.sender().equals(key.sender()) && request.jobId() == key.jobId();
+        }
+    }
 
     public JobRunner(
             TaskScope scope,
@@ -123,12 +130,16 @@ public final class JobRunner {
             int shard = key.shards().get(index);
             int positionTick = request.positionTicks().get(index);
             runners.apply(shard)
-                    .runExclusively(
+                    .<ShardTerm>runExclusively(
                             loaded -> {
                                 int executorTick = loaded.getPosition().tick();
-                                return () -> new ShardTerm(computeVerifiedSetup(loaded, globals), executorTick);
+                                ShardTerm last = lastTerms.get(shard);
+                                return last != null && last.answersJob(key)
+                                        ? () -> last
+                                        : () -> new ShardTerm(key, computeVerifiedSetup(loaded, globals), executorTick);
                             },
                             term -> {
+                                lastTerms.put(shard, term);
                                 terms.add(term.values());
                                 // An executor that has executed the tick repeats its outcome, not the original term.
                                 if (run.spec().replaysAll() && term.executorTick() == positionTick) {
