@@ -122,9 +122,28 @@ and 180, 67, 38, 101, 69 and 37 s with `"replay"`. The median ratio is 1.6, and 
 
 The mean commit lag of the first pair of replayed runs was 0.4 s with second executors, and 12 s with rebuilds.
 
+## A shard without another in its JVMs
+
+Static state was the same in two JVMs that each held only that shard: on a worker with one shard and no standby, or with a standby on an otherwise
+idle machine. A simulated static counter was committed in 7 of 8 such layouts, and 6 of those runs completed. Even one shard is affected,
+because a restart resets the counter in both JVMs.
+
+| Option | Verdict |
+|---|---|
+| Another order of vertices | Not built. The order of signals and output rows follows it, and positions hash their bytes |
+| Compare the objects that static fields reach before and after a tick | Not built. It would refuse harmless caches |
+| Roll back the early work of the second executor | Not built. It omits tick 0, edge functions and vertices that signals wake |
+| **One JVM executes each tick twice** | Chosen. The worker rebuilds its second executor, or swaps the primary once more, so it takes no further memory. An idle standby does not count for the commit |
+
+With one shard of 200,000 active vertices, 2,000 ticks took 41, 37 and 36 s instead of 29, 29 and 26 s, alternating on three shared cores, with
+equal digests. That includes the start of the local cluster. Graphs have 256 shards by default, and then no worker is affected.
+
+## Stored runs
+
+Releases 0.1.0 and 0.2.0 stored their default, `verify = "sampled"`, in every scenario, and forks inherited it. A fork now gets `"replay"` unless it sets
+`verify` itself. An unfinished stored run continues as it was submitted, with a `verified_tick` of -1.
+
 ## Not covered
 
-- Static state is the same in two JVMs that each hold only that shard: on a worker with one shard and no standby, or with a standby on an
-  otherwise idle machine. Only the sampled audits can find it.
-
-Static state in a single shard shows only under another order of its vertices, which the engine does not offer.
+No number of executions finds static state that all of them leave equal. If the first vertex that a JVM updates stores a value for all later ones, a shard
+without another in its JVMs always sees its own, while the reference engine gives it that of shard 0. Only `tickgraph verify` executes all shards in one JVM.

@@ -57,6 +57,11 @@ final class TrackingEngine implements Engine {
     /** From this tick on, the digest of shard 0 depends on the program that executes it, as on a jar's JVM. */
     int firstIrreproducibleTick = Integer.MAX_VALUE;
 
+    /** The tick whose first count is higher once the program has executed it for any shard, as with a static counter; or -1. */
+    int staticStateTick = -1;
+
+    private final Map<Integer, Integer> staticCountsByProgram = new HashMap<>();
+
     /** By shard and tick, the numbers of the programs that have executed it. */
     private final Map<List<Integer>, BitSet> programsByShardTick = new HashMap<>();
 
@@ -154,6 +159,10 @@ final class TrackingEngine implements Engine {
                 programsByShardTick
                         .computeIfAbsent(List.of(shard, lastTick.get()), _ -> new BitSet())
                         .set(programNumber);
+                if (lastTick.get() == staticStateTick) {
+                    int earlierCount = staticCountsByProgram.merge(programNumber, 1, Integer::sum) - 1;
+                    return earlierCount == 0 ? tick : incrementFirstCount(tick);
+                }
                 if (shard == 0 && lastTick.get() >= firstIrreproducibleTick) {
                     return copyResult(tick, tick.digest() + programNumber, tick.contributions());
                 }

@@ -65,6 +65,27 @@ class ReplayAllTest {
         assertFailsAfterMiscalculation(machineCount, shardsPerWorker, Miscalculation.COUNT);
     }
 
+    /** Each JVM holds one shard only. Variants 0, 8 and 12 have 1, 2 and 6 shards; 14 has one, and {@code verify = "all"}. */
+    @ParameterizedTest
+    @CsvSource({"0, 1, 1", "0, 1, 4", "0, 4, 1", "0, 4, 4", "8, 4, 1", "8, 4, 4", "12, 6, 1", "14, 4, 4"})
+    void findsStaticStateWithoutAnotherShardInTheJvm(int variant, int machineCount, int shardsPerWorker) {
+        Workload workload = Workload.getVariant(variant, true);
+        try (var script = startRun(workload, machineCount, shardsPerWorker)) {
+            script.cluster.engine.staticStateTick = IRREPRODUCIBLE_TICK;
+            script.cluster.checker.isEnabled = false;
+            script.runUntil(
+                    "the end of the run", () -> script.getRun(1).lifecycle().isRetired());
+
+            RunRecord run = script.getRun(1);
+            assertEquals(RunState.FAILED, run.lifecycle().getState());
+            assertTrue(run.getCommittedTick() < IRREPRODUCIBLE_TICK, "committedTick=" + run.getCommittedTick());
+        }
+        try (var script = startRun(workload, machineCount, shardsPerWorker)) {
+            script.finishRuns();
+            assertEquals(RunState.COMPLETED, script.getRun(1).lifecycle().getState());
+        }
+    }
+
     /** A restored executor, and one that a new coordinator asks again, must not be taken for an irreproducible jar. */
     @ParameterizedTest
     @CsvSource({"1, 5", "1, 12", "3, 2", "3, 12"})

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Models that are compiled against the API alone and reach the workers as a jar. */
@@ -94,12 +95,12 @@ class UserModelTest extends SystemTestBase {
         cluster.startCommand("fork", run.id(), "--tick", 30).waitForExit(2);
     }
 
-    /** With eight machines, each worker has one primary. */
+    /** With eight machines, each worker has one primary. One shard has no other order. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 8})
-    void commitsNoTickThatDependsOnOrderOfShards(int machineCount) throws Exception {
+    @CsvSource({"1, 8", "8, 8", "2, 1"})
+    void commitsNoTickThatDependsOnOrderOfShards(int machineCount, int shardCount) throws Exception {
         cluster.createCluster(1, machineCount);
-        TestRun run = submitRun(createJarWorkload(buildFaultyJar("", VERTEX_NUMBERING), "FaultyModel"));
+        TestRun run = submitRun(createJarWorkload(buildFaultyJar("", VERTEX_NUMBERING), "FaultyModel", shardCount));
 
         RunStatus failed = run.waitForState(RunState.FAILED);
 
@@ -358,8 +359,12 @@ class UserModelTest extends SystemTestBase {
     }
 
     private Workload createJarWorkload(Path jar, String className) throws Exception {
+        return createJarWorkload(jar, className, 8);
+    }
+
+    private Workload createJarWorkload(Path jar, String className, int shardCount) throws Exception {
         return createWorkload(
-                generateGraph(4000, 8), """
+                generateGraph(4000, shardCount), """
                 seed = 1
                 %s
                 [model]

@@ -12,6 +12,7 @@ import io.tickgraph.protocol.run.health.FailureDetector;
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.run.health.WorkerPoller;
 import io.tickgraph.protocol.run.health.WorkerReports;
+import io.tickgraph.protocol.run.placement.Placement;
 import io.tickgraph.protocol.run.placement.ShardMember;
 import io.tickgraph.protocol.run.placement.ShardSize;
 import io.tickgraph.protocol.run.tick.Barrier;
@@ -326,9 +327,12 @@ public final class RunCoordinator {
         long startNanos = scope.getNanos();
         placements.applyRound(round);
         phase = round.plan().isOperational() && !stalls.isCommitLogFull() ? RunPhase.OPERATIONAL : RunPhase.BLOCKED;
-        if (spec.replaysAll() && !spec.verifiesAll()) {
-            localReplayShards =
-                    round.view().findShardsWithoutStandby(round.plan().placement());
+        if (spec.replaysAll()) {
+            Placement placement = round.plan().placement();
+            BitSet unaccompaniedShards = placement.findUnaccompaniedShards();
+            commitRule.setUnaccompaniedShards(unaccompaniedShards);
+            localReplayShards = spec.verifiesAll() ? new BitSet() : round.view().findShardsWithoutStandby(placement);
+            localReplayShards.or(unaccompaniedShards);
         }
         Routing routing = placements.createRouting();
         barrier.setRouting(routing);

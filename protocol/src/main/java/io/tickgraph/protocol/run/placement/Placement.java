@@ -1,7 +1,12 @@
 package io.tickgraph.protocol.run.placement;
 
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The members and roles of every shard. */
 public record Placement(List<ShardAssignment> shards) {
@@ -9,6 +14,25 @@ public record Placement(List<ShardAssignment> shards) {
         return new Placement(IntStream.range(0, shardCount)
                 .mapToObj(ShardAssignment::createEmpty)
                 .toList());
+    }
+
+    /** Returns the shards whose executors are all on workers without another executor, not counting auditors. */
+    public BitSet findUnaccompaniedShards() {
+        Map<String, Long> executorCountsByWorker = shards.stream()
+                .flatMap(Placement::streamExecutingWorkers)
+                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+        var result = new BitSet();
+        shards.forEach(assignment -> result.set(
+                assignment.shard(),
+                streamExecutingWorkers(assignment)
+                        .allMatch(name -> executorCountsByWorker.getOrDefault(name, 0L) == 1)));
+        return result;
+    }
+
+    private static Stream<String> streamExecutingWorkers(ShardAssignment assignment) {
+        return assignment.members().stream()
+                .filter(member -> member.role().hasExecutor() && member.role() != ReplicaRole.AUDITOR)
+                .map(ShardMember::workerName);
     }
 
     /** Returns the name of the shard's primary, or an empty string. */

@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.run.tick;
 
 import io.tickgraph.storage.LogPosition;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
@@ -16,6 +17,8 @@ public final class CommitRule {
     private final TickWindow window;
     private final boolean verifiesAll;
     private final boolean replaysAll;
+
+    private BitSet unaccompaniedShards = new BitSet();
 
     /** A tick that is durable on the required machines but not on all in-sync replicas, and since when. */
     private int delayedTick = -1;
@@ -44,6 +47,11 @@ public final class CommitRule {
         this.window = window;
         this.verifiesAll = verifiesAll;
         this.replaysAll = replaysAll;
+    }
+
+    /** Sets the shards whose standby does not suffice, because static state would be equal in two JVMs with one shard. */
+    public void setUnaccompaniedShards(BitSet shards) {
+        unaccompaniedShards = shards;
     }
 
     /** Returns the last tick that may be committed, which is at least the committed one. */
@@ -82,9 +90,10 @@ public final class CommitRule {
 
     /** Returns the last tick of {@code shard} that two JVMs have executed, which is at least its committed one. */
     private int findReproducedTick(int shard, List<Confirmation> confirmations) {
-        int tick = Math.max(
-                window.getCommitted().getPosition(shard).tick(),
-                findTickOnMachines(confirmations, 2, Confirmation::getExecutedTick));
+        int tick = window.getCommitted().getPosition(shard).tick();
+        if (!unaccompaniedShards.get(shard)) {
+            tick = Math.max(tick, findTickOnMachines(confirmations, 2, Confirmation::getExecutedTick));
+        }
         for (Confirmation replica : confirmations) {
             tick = Math.max(tick, Math.min(replica.durable().tick(), replica.reproducedTick()));
         }

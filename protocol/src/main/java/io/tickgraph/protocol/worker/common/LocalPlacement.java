@@ -99,6 +99,15 @@ public final class LocalPlacement {
         return role != null && role.hasExecutor();
     }
 
+    /** Returns whether this worker executes one shard only, not counting audits. */
+    public boolean hasSingleExecutor() {
+        return memberShards.stream()
+                        .filter(shard -> needsExecutor(shard) && !hasRole(shard, Role.AUDITOR))
+                        .limit(2)
+                        .count()
+                == 1;
+    }
+
     public boolean needsTopology(int shard) {
         return roles[shard] != Role.SUBSTITUTE;
     }

@@ -17,13 +17,16 @@ import java.util.stream.Stream;
 /**
  * Reproduces the ticks of the primaries that have no standby, in this worker's second JVM. Where memory is spare, a second
  * executor follows the shard's log. Otherwise the primary is periodically <em>swapped</em>: it is discarded and rebuilt
- * from its checkpoint and log in the other JVM, which takes no further memory. See journal/jar-replay.md.
+ * from its checkpoint and log in the other JVM, which takes no further memory.
+ *
+ * <p>A worker with one shard has no other order of shards, so static state would be equal in both JVMs. One of them therefore
+ * executes each tick twice, after a rebuild of the second executor or a further swap. See journal/jar-replay.md.
  */
 public final class LocalReplays {
-    /** Between these bounds, the interval between two rounds of swaps is the duration of the last one. */
-    private static final long MIN_SWAP_INTERVAL_NANOS = 500 * MILLISECOND_NANOS;
+    /** Between these bounds, the interval between two rounds of rebuilds is the duration of the last one. */
+    private static final long MIN_ROUND_INTERVAL_NANOS = 500 * MILLISECOND_NANOS;
 
-    private static final long MAX_SWAP_INTERVAL_NANOS = 10 * SECOND_NANOS;
+    private static final long MAX_ROUND_INTERVAL_NANOS = 10 * SECOND_NANOS;
 
     private final Environment environment;
     private final CoordinatorView coordinator;
@@ -35,7 +38,7 @@ public final class LocalReplays {
     private final Map<Integer, ShardReplay> replaysByShard = new TreeMap<>();
 
     /** The tick that each shard of the current round must reproduce. The barrier waits once for all of them. */
-    private final Map<Integer, Integer> swapTicksByShard = new TreeMap<>();
+    private final Map<Integer, Integer> roundTicksByShard = new TreeMap<>();
 
     private long roundStartNanos;
     private long nextRoundNanos;
@@ -49,6 +52,12 @@ public final class LocalReplays {
         /** The last logged position that each JVM has reached, which outlasts its executor. */
         private final LogPosition[] positions = {LogPosition.INITIAL, LogPosition.INITIAL};
 
+        /** The last tick that a discarded executor has reached in each JVM. */
+        private final int[] discardedTicks = {-1, -1};
+
+        /** The last tick that two executors have reached in one JVM. */
+        private int repeatedTick = -1;
+
         private boolean isSwapRequested;
 
         ShardReplay(int shard) {
@@ -60,21 +69,32 @@ public final class LocalReplays {
         int findReproducedTick() {
             recordPositions();
             Replica replica = store.getReplica(shard);
-            return Arrays.stream(positions)
+            int tick = Arrays.stream(positions)
                     .mapToInt(position -> replica.contains(position) ? position.tick() : -1)
                     .min()
                     .orElseThrow();
+            return coordinator.getPlacement().hasSingleExecutor() ? Math.min(tick, repeatedTick) : tick;
         }
 
-        boolean needsSwap(int tick) {
+        boolean needsRebuild(int tick) {
             return coordinator.needsLocalReplay(shard)
-                    && runner.lacksMemory()
+                    && (runner.lacksMemory() || coordinator.getPlacement().hasSingleExecutor())
                     && tick > Math.max(coordinator.getCommittedTick(), findReproducedTick())
                     && tick <= store.getReplica(shard).getLastPosition().tick();
         }
 
+        void requestRebuild(int tick) {
+            LoadedShard second = runner.findLoaded();
+            if (runner.lacksMemory()) {
+                requestSwap(tick);
+            } else if (second != null && second.getPosition().tick() >= tick && repeatedTick < tick) {
+                discardExecutor(runner, 1 - processes.getProcessIndex(shard));
+                runner.startNextTask();
+            }
+        }
+
         /** Waits for a checkpoint in progress, which a swap would cancel. */
-        void requestSwap(int tick) {
+        private void requestSwap(int tick) {
             LoadedShard loaded = primary.findLoaded();
             if (!isSwapRequested
                     && loaded != null
@@ -88,10 +108,15 @@ public final class LocalReplays {
         private void swapPrimary() {
             isSwapRequested = false;
             if (runner.lacksMemory()) {
-                recordPositions();
-                primary.discardExecutor();
+                discardExecutor(primary, processes.getProcessIndex(shard));
                 processes.swapProcesses(shard);
             }
+        }
+
+        private void discardExecutor(ShardRunner source, int processIndex) {
+            recordPositions();
+            discardedTicks[processIndex] = positions[processIndex].tick();
+            source.discardExecutor();
         }
 
         private void recordPositions() {
@@ -105,6 +130,8 @@ public final class LocalReplays {
                 // The records of a blocked primary enter the log without its own verification.
                 boolean isLogged = store.getReplica(shard).contains(loaded.getPosition());
                 positions[processIndex] = isLogged ? loaded.getPosition() : loaded.getVerifiedPosition();
+                repeatedTick =
+                        Math.max(repeatedTick, Math.min(discardedTicks[processIndex], positions[processIndex].tick()));
             }
         }
     }
@@ -156,32 +183,32 @@ public final class LocalReplays {
             }
             replay.runner.startNextTask();
         }
-        advanceSwaps();
+        advanceRebuilds();
     }
 
-    private void advanceSwaps() {
+    private void advanceRebuilds() {
         long nowNanos = environment.getNanos();
-        if (swapTicksByShard.isEmpty() && (nowNanos - nextRoundNanos >= 0 || coordinator.isBarrierAwaitingCommit())) {
+        if (roundTicksByShard.isEmpty() && (nowNanos - nextRoundNanos >= 0 || coordinator.isBarrierAwaitingCommit())) {
             roundStartNanos = nowNanos;
             replaysByShard.forEach((shard, replay) -> {
                 int tick = store.getReplica(shard).getLastPosition().tick();
-                if (replay.needsSwap(tick)) {
-                    swapTicksByShard.put(shard, tick);
+                if (replay.needsRebuild(tick)) {
+                    roundTicksByShard.put(shard, tick);
                 }
             });
         }
-        if (swapTicksByShard.isEmpty()) {
+        if (roundTicksByShard.isEmpty()) {
             return;
         }
         replaysByShard.forEach((shard, replay) -> {
-            Integer tick = swapTicksByShard.get(shard);
-            if (tick != null && replay.needsSwap(tick)) {
-                replay.requestSwap(tick);
+            Integer tick = roundTicksByShard.get(shard);
+            if (tick != null && replay.needsRebuild(tick)) {
+                replay.requestRebuild(tick);
             } else {
-                swapTicksByShard.remove(shard);
+                roundTicksByShard.remove(shard);
             }
         });
         nextRoundNanos =
-                nowNanos + Math.clamp(nowNanos - roundStartNanos, MIN_SWAP_INTERVAL_NANOS, MAX_SWAP_INTERVAL_NANOS);
+                nowNanos + Math.clamp(nowNanos - roundStartNanos, MIN_ROUND_INTERVAL_NANOS, MAX_ROUND_INTERVAL_NANOS);
     }
 }
