@@ -135,6 +135,11 @@ because a restart resets the counter in both JVMs.
 | Roll back the early work of the second executor | Not built. It omits tick 0, edge functions and vertices that signals wake |
 | **One JVM executes each tick twice** | Chosen. The worker rebuilds its second executor, or swaps the primary once more, so it takes no further memory. An idle standby does not count for the commit |
 
+A sweep of 693 simulated layouts with 2 to 7 shards then still committed the counter in 28, because both JVMs took the shards in the same order:
+all primaries were on one worker and all standbys on another, or all primaries had started in the first JVM. So shard 0 of a graph with fewer than 8 shards
+is always repeated, and the sweep now commits it in none. Doing that for every graph would make each commit wait for a rebuild and for the start of one more JVM. With 8 or more
+shards, the other order follows from placement and scheduling, and is not enforced.
+
 With one shard of 200,000 active vertices, 2,000 ticks took 41, 37 and 36 s instead of 29, 29 and 26 s, alternating on three shared cores, with
 equal digests. That includes the start of the local cluster. Graphs have 256 shards by default, and then no worker is affected.
 

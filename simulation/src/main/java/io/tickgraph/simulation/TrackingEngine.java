@@ -57,7 +57,7 @@ final class TrackingEngine implements Engine {
     /** From this tick on, the digest of shard 0 depends on the program that executes it, as on a jar's JVM. */
     int firstIrreproducibleTick = Integer.MAX_VALUE;
 
-    /** The tick whose first count is higher once the program has executed it for any shard, as with a static counter; or -1. */
+    /** The tick whose first count grows each time that the program executes it for any shard, as with a static counter; or -1. */
     int staticStateTick = -1;
 
     private final Map<Integer, Integer> staticCountsByProgram = new HashMap<>();
@@ -161,7 +161,7 @@ final class TrackingEngine implements Engine {
                         .set(programNumber);
                 if (lastTick.get() == staticStateTick) {
                     int earlierCount = staticCountsByProgram.merge(programNumber, 1, Integer::sum) - 1;
-                    return earlierCount == 0 ? tick : incrementFirstCount(tick);
+                    return addToFirstCount(tick, earlierCount);
                 }
                 if (shard == 0 && lastTick.get() >= firstIrreproducibleTick) {
                     return copyResult(tick, tick.digest() + programNumber, tick.contributions());
@@ -174,7 +174,7 @@ final class TrackingEngine implements Engine {
                 miscalculatingShard = -1;
                 hasDifferentState.set(miscalculation == Miscalculation.STATE);
                 return miscalculation == Miscalculation.COUNT
-                        ? incrementFirstCount(tick)
+                        ? addToFirstCount(tick, 1)
                         : copyResult(tick, tick.digest() ^ 1, tick.contributions());
             } else if (result instanceof StateCapture capture && hasDifferentState.get()) {
                 return interceptCalls(
@@ -189,7 +189,7 @@ final class TrackingEngine implements Engine {
                 miscountingShard = -1;
                 miscountingExecutor = executor;
                 miscountedTick = lastTick.get();
-                return incrementFirstCount(tick);
+                return addToFirstCount(tick, 1);
             } else if (methodName.equals("computeSetup") && shard == miscountingShard) {
                 miscountingShard = -1;
                 miscountingExecutor = executor;
@@ -204,9 +204,9 @@ final class TrackingEngine implements Engine {
         });
     }
 
-    private static TickResult incrementFirstCount(TickResult tick) {
+    private static TickResult addToFirstCount(TickResult tick, int increment) {
         long[] contributions = tick.contributions().clone();
-        contributions[0]++;
+        contributions[0] += increment;
         return copyResult(tick, tick.digest(), contributions);
     }
 

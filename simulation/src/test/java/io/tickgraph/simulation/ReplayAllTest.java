@@ -65,10 +65,21 @@ class ReplayAllTest {
         assertFailsAfterMiscalculation(machineCount, shardsPerWorker, Miscalculation.COUNT);
     }
 
-    /** Each JVM holds one shard only. Variants 0, 8 and 12 have 1, 2 and 6 shards; 14 has one, and {@code verify = "all"}. */
+    /** Each JVM holds one shard, or all in the same order. Variants 0, 8 and 12 have 1, 2 and 6 shards; 14 has one, and {@code verify = "all"}. */
     @ParameterizedTest
-    @CsvSource({"0, 1, 1", "0, 1, 4", "0, 4, 1", "0, 4, 4", "8, 4, 1", "8, 4, 4", "12, 6, 1", "14, 4, 4"})
-    void findsStaticStateWithoutAnotherShardInTheJvm(int variant, int machineCount, int shardsPerWorker) {
+    @CsvSource({
+        "0, 1, 1",
+        "0, 1, 4",
+        "0, 4, 1",
+        "0, 4, 4",
+        "8, 4, 1",
+        "8, 4, 4",
+        "12, 6, 1",
+        "14, 4, 4",
+        "8, 1, 3",
+        "12, 2, 3"
+    })
+    void findsStaticStateWithoutAnotherOrderOfShards(int variant, int machineCount, int shardsPerWorker) {
         Workload workload = Workload.getVariant(variant, true);
         try (var script = startRun(workload, machineCount, shardsPerWorker)) {
             script.cluster.engine.staticStateTick = IRREPRODUCIBLE_TICK;

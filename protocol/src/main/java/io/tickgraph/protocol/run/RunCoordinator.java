@@ -329,10 +329,13 @@ public final class RunCoordinator {
         phase = round.plan().isOperational() && !stalls.isCommitLogFull() ? RunPhase.OPERATIONAL : RunPhase.BLOCKED;
         if (spec.replaysAll()) {
             Placement placement = round.plan().placement();
-            BitSet unaccompaniedShards = placement.findUnaccompaniedShards();
-            commitRule.setUnaccompaniedShards(unaccompaniedShards);
+            BitSet repeatedShards = placement.findUnaccompaniedShards();
+            if (spec.repeatsFirstShard()) {
+                repeatedShards.set(0);
+            }
+            commitRule.setRepeatedShards(repeatedShards);
             localReplayShards = spec.verifiesAll() ? new BitSet() : round.view().findShardsWithoutStandby(placement);
-            localReplayShards.or(unaccompaniedShards);
+            localReplayShards.or(repeatedShards);
         }
         Routing routing = placements.createRouting();
         barrier.setRouting(routing);

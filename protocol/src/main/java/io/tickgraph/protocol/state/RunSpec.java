@@ -42,6 +42,9 @@ public record RunSpec(
 
     private static final long MIN_HEAVY_STATE_BYTES = 64L << 20;
 
+    /** Two JVMs are likely enough to execute fewer shards in the same order. */
+    private static final int MIN_REORDERED_SHARD_COUNT = 8;
+
     /** Occurs in every scenario that release 0.2.0 stored. Resolving the ancestors of another one changes nothing. */
     private static final String SECOND_VERSION_ENTRY = "\"format_version\":2";
 
@@ -122,6 +125,11 @@ public record RunSpec(
     /** Returns whether a commit waits for a second execution of its ticks. */
     public boolean executesTwice() {
         return verifiesAll || replaysAll;
+    }
+
+    /** Returns whether one JVM executes each tick of shard 0 twice in every placement, which reveals static state. */
+    public boolean repeatsFirstShard() {
+        return replaysAll && getShardCount() < MIN_REORDERED_SHARD_COUNT;
     }
 
     /** Returns the last tick up to the committed {@code lastTick} through which every tick was executed twice, or -1. */

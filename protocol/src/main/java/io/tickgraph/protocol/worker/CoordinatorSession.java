@@ -128,6 +128,11 @@ final class CoordinatorSession implements CoordinatorView {
     }
 
     @Override
+    public boolean needsRepetition(int shard) {
+        return (shard == 0 && spec.repeatsFirstShard()) || placement.hasSingleExecutor();
+    }
+
+    @Override
     public boolean isBarrierAwaitingCommit() {
         return lastPoll != null && lastPoll.isBarrierAwaitingCommit();
     }

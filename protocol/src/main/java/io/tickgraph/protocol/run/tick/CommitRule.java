@@ -18,7 +18,7 @@ public final class CommitRule {
     private final boolean verifiesAll;
     private final boolean replaysAll;
 
-    private BitSet unaccompaniedShards = new BitSet();
+    private BitSet repeatedShards = new BitSet();
 
     /** A tick that is durable on the required machines but not on all in-sync replicas, and since when. */
     private int delayedTick = -1;
@@ -49,9 +49,9 @@ public final class CommitRule {
         this.replaysAll = replaysAll;
     }
 
-    /** Sets the shards whose standby does not suffice, because static state would be equal in two JVMs with one shard. */
-    public void setUnaccompaniedShards(BitSet shards) {
-        unaccompaniedShards = shards;
+    /** Sets the shards whose standby does not suffice, because one JVM must execute each of their ticks twice. */
+    public void setRepeatedShards(BitSet shards) {
+        repeatedShards = shards;
     }
 
     /** Returns the last tick that may be committed, which is at least the committed one. */
@@ -91,7 +91,7 @@ public final class CommitRule {
     /** Returns the last tick of {@code shard} that two JVMs have executed, which is at least its committed one. */
     private int findReproducedTick(int shard, List<Confirmation> confirmations) {
         int tick = window.getCommitted().getPosition(shard).tick();
-        if (!unaccompaniedShards.get(shard)) {
+        if (!repeatedShards.get(shard)) {
             tick = Math.max(tick, findTickOnMachines(confirmations, 2, Confirmation::getExecutedTick));
         }
         for (Confirmation replica : confirmations) {

@@ -20,6 +20,9 @@ public interface CoordinatorView {
     /** Returns whether the primary's worker must reproduce the ticks of {@code shard} in a second JVM. */
     boolean needsLocalReplay(int shard);
 
+    /** Returns whether a local replay of {@code shard} also requires that one JVM executes each tick twice. */
+    boolean needsRepetition(int shard);
+
     /** Returns whether no tick will be released before the next commit. */
     boolean isBarrierAwaitingCommit();
 

@@ -19,8 +19,9 @@ import java.util.stream.Stream;
  * executor follows the shard's log. Otherwise the primary is periodically <em>swapped</em>: it is discarded and rebuilt
  * from its checkpoint and log in the other JVM, which takes no further memory.
  *
- * <p>A worker with one shard has no other order of shards, so static state would be equal in both JVMs. One of them therefore
- * executes each tick twice, after a rebuild of the second executor or a further swap. See journal/jar-replay.md.
+ * <p>Static state is equal in both JVMs if they have no other order of shards. For a {@link CoordinatorView#needsRepetition
+ * repeated} shard, one of them therefore executes each tick twice, after a rebuild of the second executor or a further swap.
+ * See journal/jar-replay.md.
  */
 public final class LocalReplays {
     /** Between these bounds, the interval between two rounds of rebuilds is the duration of the last one. */
@@ -73,12 +74,12 @@ public final class LocalReplays {
                     .mapToInt(position -> replica.contains(position) ? position.tick() : -1)
                     .min()
                     .orElseThrow();
-            return coordinator.getPlacement().hasSingleExecutor() ? Math.min(tick, repeatedTick) : tick;
+            return coordinator.needsRepetition(shard) ? Math.min(tick, repeatedTick) : tick;
         }
 
         boolean needsRebuild(int tick) {
             return coordinator.needsLocalReplay(shard)
-                    && (runner.lacksMemory() || coordinator.getPlacement().hasSingleExecutor())
+                    && (runner.lacksMemory() || coordinator.needsRepetition(shard))
                     && tick > Math.max(coordinator.getCommittedTick(), findReproducedTick())
                     && tick <= store.getReplica(shard).getLastPosition().tick();
         }
