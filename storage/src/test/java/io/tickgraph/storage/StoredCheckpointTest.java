@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +36,30 @@ class StoredCheckpointTest {
                 frame[index]++;
             }
         }
+        assertCheckpointAlsoAfterDownload(frames);
+    }
+
+    /** Release 0.2.0 wrote the delta, for a base whose large frames have 300,000, 262,144 and 131,080 bytes. */
+    @Test
+    void restoresStoredDeltaOfFramesWithSeveralWindows() throws IOException {
+        for (String name : List.of(PATH, DELTA_PATH)) {
+            try (InputStream content = new GZIPInputStream(openResource("large-" + name + ".gz"))) {
+                Files.copy(content, directory.resolve(name));
+            }
+        }
+        var frames = new ArrayList<byte[]>();
+        for (int sizeBytes : new int[] {7, 300_009, 262_150, 131_070, 900}) {
+            var frame = new byte[sizeBytes];
+            for (int index = 0; index < sizeBytes; index++) {
+                boolean isChanged = index % 1999 == 0 || Math.abs(index - BaseCursor.MAX_WINDOW_BYTES) < 300;
+                frame[index] = (byte) (index % 251 + (isChanged ? 1 : 0));
+            }
+            frames.add(frame);
+        }
+        assertCheckpointAlsoAfterDownload(frames);
+    }
+
+    private void assertCheckpointAlsoAfterDownload(List<byte[]> frames) throws IOException {
         assertCheckpoint(2, frames);
 
         byte[] downloaded;
@@ -106,10 +131,14 @@ class StoredCheckpointTest {
     /** Release 0.2.0 wrote these files: a base of tick 1 and its delta of tick 2. */
     private void copyStoredFiles() throws IOException {
         for (String name : List.of(PATH, DELTA_PATH)) {
-            try (InputStream content = Objects.requireNonNull(StoredCheckpointTest.class.getResourceAsStream(name))) {
+            try (InputStream content = openResource(name)) {
                 Files.copy(content, directory.resolve(name));
             }
         }
+    }
+
+    private static InputStream openResource(String name) {
+        return Objects.requireNonNull(StoredCheckpointTest.class.getResourceAsStream(name));
     }
 
     private static List<byte[]> createFrames(int... sizes) {
