@@ -31,7 +31,7 @@ cost: such a column for a real-valued key is now labelled `3` instead of `3.0`.
 ## Abridged life tables
 
 A gap between two ages does not show what `qx` covers, since annual rates in age bands are documented input. So the other
-columns decide (`n`, `lx`, the name `nqx`), and intervals of five years without them are refused. The last row has
+columns decide (`n`, `lx`, the name `nqx`), and intervals of five or ten years without them are refused. The last row has
 `qx` = 1, which taken as annual kills everyone above 90 in the first tick. Continuing the previous interval's hazard gives a
 remaining life expectancy of 9.5 years at 90 for a five-year `qx` of 0.41, about twice the usual value, and an extrapolation
 would be a guess. Published tables have `mx` or `ex`, so one of them is required.

@@ -164,9 +164,10 @@ class InputTableTest extends ModelTestBase {
         assertRefused(createLifeTableScenario(keys, lifeTable), expectedMessage);
     }
 
-    @Test
-    void refusesIntervalsOfFiveYearsWithUnknownPeriod() throws IOException {
-        assertRefused(createLifeTableScenario("", "age,qx" + AGES_OF_FIVE_YEARS), "Add a column 'n'");
+    @ParameterizedTest
+    @ValueSource(strings = {AGES_OF_FIVE_YEARS, "~0,0.1~1,0.1~5,0.1~15,0.1~25,0.1~35,0.1~45,0.1"})
+    void refusesAbridgedAgesWithUnknownPeriod(String rows) throws IOException {
+        assertRefused(createLifeTableScenario("", "age,qx" + rows), "Add a column 'n'");
     }
 
     private void assertRefused(Scenario scenario, String expectedMessage) throws IOException {

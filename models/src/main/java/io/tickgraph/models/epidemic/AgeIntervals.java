@@ -3,6 +3,7 @@ package io.tickgraph.models.epidemic;
 import io.tickgraph.api.ScenarioHistory;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -12,9 +13,9 @@ import java.util.stream.IntStream;
  * @param ages ascending, one for each of {@code rows}
  */
 record AgeIntervals(InputTable table, int probabilityColumn, List<Double> ages, List<InputTable.Row> rows) {
-    private static final int ABRIDGED_WIDTH_YEARS = 5;
+    private static final Set<Double> ABRIDGED_WIDTHS_YEARS = Set.of(5.0, 10.0);
 
-    /** With this many intervals of five years, a table has the form in which abridged ones are published. */
+    /** With this many intervals of five or ten years, a table has the form in which abridged ones are published. */
     private static final int MIN_ABRIDGED_INTERVAL_COUNT = 4;
 
     /** What the other columns state about the period of {@code qx}. */
@@ -99,7 +100,7 @@ record AgeIntervals(InputTable table, int probabilityColumn, List<Double> ages, 
 
     private boolean hasAbridgedAges() {
         return IntStream.range(0, rows.size() - 1)
-                        .filter(index -> getWidth(index) == ABRIDGED_WIDTH_YEARS)
+                        .filter(index -> ABRIDGED_WIDTHS_YEARS.contains(getWidth(index)))
                         .count()
                 >= MIN_ABRIDGED_INTERVAL_COUNT;
     }
