@@ -40,6 +40,33 @@ executes sleeping shards and restarts repeating broadcasts. Both sharded runs no
 
 `RandomSignalModel` remains only because a checksum of release 0.1.0's batches depends on it.
 
+### The margin of the coverage
+
+`ApiCoverageTest` passed by chance: it needed 21 of its 24 seeds, and any change of a random stream could fail it.
+
+| Call | Seeds before, of 150 | Seeds after, of 47 | Change |
+|---|--:|--:|---|
+| The three forms of `send`, early | 6, 10, 16 | 9, 8, 10 | Half of the models have two more per-edge types, and any kind of late call can be the first |
+| `writeDoubles` | 11 | 14 | Two thirds of the models have one more `DOUBLE` field |
+
+The first 10 seeds then covered every method, and each was called under at least 3 of the 24. No feature became rarer.
+
+When early batches were deleted, their share of the perturbations went to `verifyState`. That lowered the ticks without a
+preceding verification from about 57% to 31%, so the share is a no-op now.
+
+### A deadlock in JUnit's pool
+
+`ReferenceEquivalenceTest` hung three times under load. One cause was a join in `ShardPool`. The other was the parallel stream in
+`FlatGraph`, which forks into the pool of its caller. In the test that is JUnit's, which is limited to one thread per core. On two cores, one thread
+waited for the stream's tasks and the other for that test, and no thread was left to run the tasks. A loop of concurrent tests that only construct a
+`FlatGraph` deadlocked after 373 tests. No class initialization was involved, and the product never calls the reference engine from such a pool.
+
+| Option | Verdict |
+|---|---|
+| Another executor in `FlatGraph` | Rejected: `Arrays.parallelSort` and the partitioner fork in the same way |
+| Let JUnit's pool grow | Rejected: every blocked join would start another test |
+| Run each test on a thread outside that pool | Chosen. The same loop ran 3,840 tests in 40 s without a deadlock |
+
 ## Pinned scenarios
 
 | Option | Result |

@@ -206,15 +206,16 @@ final class RandomProgram implements VertexProgram {
         state.readState(vertex, inputs, random);
     }
 
-    /** In half of the ticks, all late calls are of one kind, so each kind must abort an early update by itself. */
+    /**
+     * In half of the ticks, all late calls are of one kind, so each kind must abort an early update by itself. In the
+     * others, any kind can be the first.
+     */
     private void executeLateCalls(Vertex vertex, InputHash inputs, boolean sends) {
         SplittableRandom random = inputs.createRandom();
-        int onlyKind = createTickRandom(-vertex.getTick()).nextInt(2 * LATE_CALL_KINDS);
-        for (int kind = 0; kind < LATE_CALL_KINDS; kind++) {
-            if (onlyKind < LATE_CALL_KINDS && kind != onlyKind) {
-                continue;
-            }
-            switch (kind) {
+        int firstKind = createTickRandom(-vertex.getTick()).nextInt(2 * LATE_CALL_KINDS);
+        int kindCount = firstKind < LATE_CALL_KINDS ? 1 : LATE_CALL_KINDS;
+        for (int offset = 0; offset < kindCount; offset++) {
+            switch ((firstKind + offset) % LATE_CALL_KINDS) {
                 case 0 -> signals.readSignals(vertex, inputs, random);
                 case 1 -> globals.readTickView(vertex, inputs);
                 case 2 -> globals.readCounters(vertex, inputs);

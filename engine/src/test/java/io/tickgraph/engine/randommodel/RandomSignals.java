@@ -10,6 +10,7 @@ import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexBlock;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -23,7 +24,7 @@ final class RandomSignals {
 
     private final long seed;
     private final RandomSignalTypes functions;
-    private final List<SignalType> types;
+    private final List<SignalType> types = new ArrayList<>();
 
     /** Has a bit for each type that does not wake the vertex. */
     private final Field disabledWakes;
@@ -32,11 +33,17 @@ final class RandomSignals {
         seed = model.seed();
         this.functions = functions;
         this.disabledWakes = disabledWakes;
-        types = IntStream.range(0, model.countDeclarations("signal types", 5))
+        // Only the first send of an early update is executed, and few random types have both sendPerEdge and a short
+        // payload.
+        if (model.createFixedRandom("short per-edge types").nextBoolean()) {
+            types.add(builder.addSignalType("empty", 0).sendPerEdge().buildUncombined(0));
+            types.add(builder.addSignalType("word", 4).sendPerEdge().buildUncombined(1));
+        }
+        IntStream.range(0, model.countDeclarations("signal types", 5))
                 .mapToObj(index -> "type" + index)
                 .map(name -> functions.declareType(
                         builder, name, model.createFixedRandom(name), model.createOptionRandom(name)))
-                .toList();
+                .forEachOrdered(types::add);
     }
 
     static Field declareWakeField(ModelBuilder builder) {

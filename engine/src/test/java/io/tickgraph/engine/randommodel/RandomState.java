@@ -28,6 +28,9 @@ final class RandomState {
     RandomState(ModelBuilder builder, RandomModel model) {
         requestedTick = builder.addField("requested_tick", FieldType.INT32);
         timers.add(declareTimer(builder, "main", model.createFixedRandom("main timer")));
+        if (model.createFixedRandom("real field").nextInt(3) > 0) {
+            fields.add(builder.addField("real", FieldType.DOUBLE));
+        }
         int declarationCount = model.countDeclarations("fields", 10);
         for (int index = 0; index < declarationCount; index++) {
             declareVariable(builder, "variable" + index, model.createFixedRandom("variable" + index));

@@ -49,10 +49,10 @@ final class PerturbingInterceptor implements ExecutorInterceptor {
     }
 
     private void executeEarlyWork(TickCall call, SplittableRandom random) {
-        if (random.nextInt(4) == 0) {
-            prepareNextTick(call.executor(), call.shard());
-        } else {
-            call.executor().verifyState();
+        switch (random.nextInt(4)) {
+            case 0 -> prepareNextTick(call.executor(), call.shard());
+            case 1 -> call.executor().verifyState();
+            default -> {} // More than half of the ticks must follow unverified work.
         }
     }
 
