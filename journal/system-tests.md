@@ -83,3 +83,4 @@ to empty such a worker. The test now kills another worker, at most twice, if the
 
 Reading the planner showed a second way to miss a takeover. If a primary failed while its shard had a candidate and a successor, one plan
 promoted the first and handed over to the second, and recorded only a migration. It is now a takeover; `PlannerTest` has the case.
+The further kills would have hidden that defect, so they are allowed only if the migrations were recorded before the kill.

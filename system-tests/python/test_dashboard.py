@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+import pandas as pd
 import pytest
 from selenium.webdriver.chrome.options import Options
 from selenium.webdriver.chrome.service import Service
@@ -119,12 +120,13 @@ def kill_primary_worker(page: Page, local_cluster: LocalCluster, run: Run) -> It
     """Yields the name of a killed worker that had primaries, and restarts it on exit.
 
     The balancer may migrate all shards of a slow worker at any time, also between the page's refresh and the kill.
-    Another worker is killed only if the events show a migration for every shard.
+    Another worker is killed only if the events show that every shard migrated before the kill.
     """
     for _ in range(MAX_KILL_COUNT):
         primary_names = page.list_primary_names()
         worker_name = statistics.mode(primary_names)
         event_count = len(run.read_events())
+        kill_time = pd.Timestamp.now("UTC")
         with local_cluster.interrupt_processes([worker_name], signal.SIGKILL):
             kill_tick = run.get_status().committed_tick
             page.wait_for_shard_removal(worker_name)
@@ -137,6 +139,7 @@ def kill_primary_worker(page: Page, local_cluster: LocalCluster, run: Run) -> It
                 yield worker_name
                 return
             assert set(events.groupby("shard")["type"].last()[list(shards)]) == {"migration"}
+            assert max(map(pd.Timestamp, events["time"])) <= kill_time
     pytest.fail(f"None of {MAX_KILL_COUNT} kills caused a takeover")
 
 
