@@ -306,3 +306,29 @@ Reading and stress trials found three defects between mechanisms, each confirmed
 jar](jar-replay.md), [backups that eviction could not drop](backups.md), and [duplicate checkpoint chunks on the heap](blocked-tasks.md#send-queues).
 `BlockedTickTest`'s wrong count depended on one seed's order of tasks, and had begun to fail. It now runs eight seeds, of which at
 least one must need the second execution, and requires that each run completes.
+
+### The timeout of round 9
+
+Three more rounds ran on 5 cores, partly beside builds and tests. The check was unchanged.
+
+| Round | Build | Seed | Faults | Requests | Runs | Longest time of a jar's run, of 600 s | Outcome |
+|---|---|--:|--:|--:|--:|--:|---|
+| 11 | e2254eec, without a fix | 3102 | 325 | 49,601 | 47 | 333 s | No violation |
+| 12 | aa4001e6 | 3102 | 306 | 46,840 | 46 | 290 s | No violation |
+| 13 | aa4001e6 | 2027 | 374 | 51,850 | 41 | 378 s | No violation |
+
+Round 11 did not reproduce the timeout, but its statuses show the two causes.
+
+- A jar's run reserves 256 MiB on each of the 5 machines, and all runs together may reserve 1,912 MiB. So the two clients' jars execute in
+  turn, and each one's 600 s include the other's run. The reason often says "Waiting for CPU" meanwhile, although those slots belong to runs
+  that could be pre-empted.
+- Each round of faults pauses one model process and kills another, and a new JVM takes seconds on overloaded cores. A jar's run then commits
+  nothing for 12 to 25 s, and the next round starts after one tick.
+
+Build aa4001e6 admits a jar on three machines, and keeps its processes after a bit flip. The jars still executed in turn, because the first takes
+all five machines and leaves 630 MiB of the 770 that the second needs. The first diagnosis had assumed 600 MiB per worker, of which executors get only 450.
+Since round 11 passed too, rounds 12 and 13 do not show that the timeout is gone.
+
+A second review of the changed tests found three that had become weaker, and restored them: the [share of verifications](differential-tests.md) among the
+perturbations, stored deltas with frames of several windows, and the [dashboard's further kills](system-tests.md#the-dashboards-takeover-test). The simulation's count table,
+both variants of `ReplayAllTest`'s single difference and `BlockedTickTest`'s replacement for replayed runs are at least as strict as before.
