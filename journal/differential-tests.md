@@ -59,13 +59,13 @@ preceding verification from about 57% to 31%, so the share is a no-op now.
 `ReferenceEquivalenceTest` hung three times under load. One cause was a join in `ShardPool`. The other was the parallel stream in
 `FlatGraph`, which forks into the pool of its caller. In the test that is JUnit's, which is limited to one thread per core. On two cores, one thread
 waited for the stream's tasks and the other for that test, and no thread was left to run the tasks. A loop of concurrent tests that only construct a
-`FlatGraph` deadlocked after 373 tests. No class initialization was involved, and the product never calls the reference engine from such a pool.
+`FlatGraph` deadlocked in all three trials, after 373 to 1,798 tests. No class initialization was involved, and the product never calls the reference engine from such a pool.
 
 | Option | Verdict |
 |---|---|
 | Another executor in `FlatGraph` | Rejected: `Arrays.parallelSort` and the partitioner fork in the same way |
 | Let JUnit's pool grow | Rejected: every blocked join would start another test |
-| Run each test on a thread outside that pool | Chosen. The same loop ran 3,840 tests in 40 s without a deadlock |
+| Run each test on a thread outside that pool | Chosen. The same loop ran 42,414 tests in 60 s without a deadlock |
 
 ## Pinned scenarios
 
