@@ -2,7 +2,7 @@
 """Times the commands that deliver results, on a local cluster of two processes, and prints a line of JSON.
 
 The graphs are created in --directory by the first call, and reused by later ones, also with another --launcher. The
-group 'exports' needs the Python client of that build on PYTHONPATH, with pyarrow.
+groups 'exports' and 'small_reads' need the Python client of that build on PYTHONPATH, with pyarrow.
 """
 
 import argparse
@@ -84,16 +84,15 @@ class Benchmark:
                 self.time_command(f"graph export {name} {file_format}", "graph", "export", graph, *options)
             if scenario == SCENARIO:
                 self.time_reads("read_table large", [int(run_id)])
-        self.time_small_reads()
 
-    def time_small_reads(self) -> None:
-        import tickgraph  # Only this group needs pandas.
+    def time_small_reads(self, seed: int) -> None:
+        import tickgraph  # The group 'tables' does not need pandas.
 
         cluster = tickgraph.Cluster()
         graph_id = cluster.upload_graph(self.generate_graph(3000, 8))
         runs = [
-            cluster.submit_toml(SCENARIO.read_text(), graph_id, {"ticks": 30, "seed": seed})
-            for seed in range(SMALL_RUN_COUNT)
+            cluster.submit_toml(SCENARIO.read_text(), graph_id, {"ticks": 30, "seed": seed + index})
+            for index in range(SMALL_RUN_COUNT)
         ]
         self.time_reads("read_table small", [run.wait_for_completion(shows_progress=False).run_id for run in runs])
 
@@ -109,7 +108,7 @@ class Benchmark:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("group", choices=["tables", "exports"])
+    parser.add_argument("group", choices=["tables", "exports", "small_reads"])
     parser.add_argument("--launcher", type=Path, required=True)
     parser.add_argument("--directory", type=Path, required=True)
     parser.add_argument("--seed", type=int, default=1)
@@ -121,7 +120,7 @@ def main() -> None:
     benchmark.run_command("cluster", "start", f"--directory={cluster_directory}", *options)
     os.environ["TICKGRAPH_CLUSTER"] = str(cluster_directory / "cluster.json")
     try:
-        (benchmark.time_tables if arguments.group == "tables" else benchmark.time_exports)(arguments.seed)
+        getattr(benchmark, f"time_{arguments.group}")(arguments.seed)
     finally:
         benchmark.run_command("cluster", "stop", f"--directory={cluster_directory}")
         shutil.rmtree(cluster_directory)

@@ -16,7 +16,7 @@ from tqdm.auto import tqdm
 
 from tickgraph._launcher import create_command_error, create_environment, find_launcher
 from tickgraph._selection import Selection
-from tickgraph._tables import read_result_file
+from tickgraph._tables import Column, read_table_file
 
 COMMAND_NAME = "serve-tables"
 PROGRESS_LINE = re.compile(rb"progress (\d+) (\d+)\n")
@@ -50,7 +50,10 @@ class TableProcess:
     def is_running(self) -> bool:
         return self._finalizer.alive and self._process.poll() is None
 
-    def write_table(self, run_id: int, selection: Selection, output_directory: str, listener: ProgressListener) -> None:
+    def write_table(
+        self, run_id: int, selection: Selection, output_directory: str, listener: ProgressListener
+    ) -> list[Column]:
+        """Returns the columns of the file."""
         request = {"run_id": run_id, **selection.to_json(), "output_directory": output_directory}
         try:
             response = json.loads(self._exchange_line(json.dumps(request).encode(), listener))
@@ -61,6 +64,7 @@ class TableProcess:
             raise
         if response["exit_status"] != 0:
             raise create_command_error(COMMAND_NAME, response["exit_status"], response["error_output"])
+        return list(response["columns"])
 
     def _exchange_line(self, request: bytes, listener: ProgressListener) -> bytes:
         assert self._process.stdin
@@ -105,8 +109,8 @@ class TableReader:
                     progress_bar.total = total_bytes
                     progress_bar.update(size_bytes - progress_bar.n)
 
-                self._get_process().write_table(run_id, selection, directory, report_progress)
-            return read_result_file(Path(directory, "manifest.json"), f"{selection.table_name}.{selection.file_format}")
+                columns = self._get_process().write_table(run_id, selection, directory, report_progress)
+            return read_table_file(Path(directory, f"{selection.table_name}.{selection.file_format}"), columns)
 
     def _get_lock(self) -> threading.Lock:
         return self._locks_by_parent_pid.setdefault(os.getpid(), threading.Lock())

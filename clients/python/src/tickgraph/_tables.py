@@ -82,7 +82,8 @@ def read_csv_table(path: Path, columns: list[Column]) -> pd.DataFrame:
     for key in columns_by_key:
         if dtypes[key] == "str":
             is_escaped = table[key].str.startswith("'", na=False)
-            table.loc[is_escaped, key] = table[key][is_escaped].str.replace(FORMULA_ESCAPE, r"\1", regex=True)
+            if is_escaped.any():
+                table.loc[is_escaped, key] = table[key][is_escaped].str.replace(FORMULA_ESCAPE, r"\1", regex=True)
     return table.set_axis(_list_names(columns), axis="columns")
 
 

@@ -65,6 +65,7 @@ class Run:
         self.run_id = run_id
         self._session = session
         self._path = f"runs/{run_id}"
+        self._last_status: RunStatus | None = None
 
     def __repr__(self) -> str:
         return f"Run(run_id={self.run_id})"
@@ -78,7 +79,8 @@ class Run:
         return cls(session, session.send_request("POST", path, body, is_fenced=True)["run_id"])
 
     def get_status(self) -> RunStatus:
-        return RunStatus.from_json(self._session.send_request("GET", self._path))
+        status = self._last_status = RunStatus.from_json(self._session.send_request("GET", self._path))
+        return status
 
     def wait_for_completion(self, *, timeout_seconds: float = math.inf, shows_progress: bool = True) -> "Run":
         """Returns this run once it is COMPLETED, outlasting any outage. Raises RunFailedError or TimeoutError."""
@@ -214,7 +216,9 @@ class Run:
         return self._session.count_vertices(self.get_status().graph_id)
 
     def _estimate_table_row_count(self) -> float:
-        status = self.get_status()
+        status = self._last_status
+        if status is None or status.state != "COMPLETED":
+            status = self.get_status()
         return TYPICAL_ROWS_PER_VERTEX_TICK * self._session.count_vertices(status.graph_id) * status.committed_tick
 
     def _find_last_tick(self, tick: TickArgument) -> int:

@@ -36,6 +36,9 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        if (arguments.length > 0 && arguments[0].equals(ServeTablesCommand.NAME)) {
+            ClientPreloader.startLoading();
+        }
         for (String text : Stream.concat(Stream.of(System.getProperty("user.dir")), Stream.of(arguments))
                 .toList()) {
             if (text.indexOf(REPLACEMENT_CHARACTER) >= 0) {

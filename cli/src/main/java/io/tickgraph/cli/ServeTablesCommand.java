@@ -3,20 +3,25 @@ package io.tickgraph.cli;
 import io.tickgraph.cli.client.ClusterClient;
 import io.tickgraph.cli.client.RunResults;
 import io.tickgraph.cli.run.ClusterOptions;
+import io.tickgraph.engine.results.ResultTasks;
+import io.tickgraph.engine.results.TableColumn;
 import io.tickgraph.engine.scenario.OutputFormat;
 import io.tickgraph.server.api.ApiJson;
+import io.tickgraph.server.api.RunStatus;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -27,8 +32,13 @@ import picocli.CommandLine.Mixin;
  * stdin is a JSON request and gets one line of JSON on stdout. Lines {@code progress BYTES TOTAL_BYTES} may precede it. The parent has at most one
  * pending request.
  */
-@Command(name = "serve-tables", hidden = true, description = "Write output tables for the Python client.")
+@Command(name = ServeTablesCommand.NAME, hidden = true, description = "Write output tables for the Python client.")
 final class ServeTablesCommand implements Callable<Integer> {
+    static final String NAME = "serve-tables";
+
+    private static final ExecutorService EXECUTOR =
+            Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+
     @Mixin
     private ClusterOptions cluster;
 
@@ -41,14 +51,13 @@ final class ServeTablesCommand implements Callable<Integer> {
             @Nullable String to,
             String outputDirectory) {}
 
-    /** What {@code tickgraph results} would have returned, and printed about a failure. */
-    record Response(int exitStatus, String errorOutput) {}
+    /** The columns of the file, or what {@code tickgraph results} would have returned and printed about a failure. */
+    record Response(int exitStatus, String errorOutput, List<TableColumn> columns) {}
 
     @Override
     public Integer call() throws IOException {
         var responses = new PrintStream(System.out, true, StandardCharsets.UTF_8);
         System.setOut(System.err); // A model jar may print while it is configured.
-        preloadLibraries();
         try (ClusterClient client = cluster.openClient();
                 var requests = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))) {
             for (String line = requests.readLine(); line != null; line = requests.readLine()) {
@@ -65,27 +74,22 @@ final class ServeTablesCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
-    /** Loads classes while this thread reads the cluster file. A failure recurs in the first request, which reports it. */
-    private static void preloadLibraries() {
-        var _ = ForkJoinPool.commonPool()
-                .submit(() -> HttpClient.newBuilder().build().close());
-    }
-
     private static Response executeRequest(ClusterClient client, Request request, PrintStream responses) {
         try {
-            new RunResults(client, request.runId())
+            Future<RunStatus> status = EXECUTOR.submit(() -> client.getRun(request.runId()));
+            List<TableColumn> columns = new RunResults(client, request.runId())
                     .selectTable(request.table())
                     .selectFormat(OutputFormat.valueOf(request.format().toUpperCase(Locale.ROOT)))
                     .selectTicks(request.from(), request.to())
-                    .writeResults(
+                    .writeTable(
+                            ResultTasks.awaitResult(status),
                             Path.of(request.outputDirectory()),
-                            (bytes, totalBytes) -> responses.println("progress " + bytes + " " + totalBytes),
-                            _ -> {});
-            return new Response(ExitCode.OK, "");
+                            (bytes, totalBytes) -> responses.println("progress " + bytes + " " + totalBytes));
+            return new Response(ExitCode.OK, "", columns);
         } catch (IOException | RuntimeException exception) {
             var errorOutput = new StringWriter();
             int exitStatus = Main.reportFailure(exception, new PrintWriter(errorOutput));
-            return new Response(exitStatus, errorOutput.toString());
+            return new Response(exitStatus, errorOutput.toString(), List.of());
         }
     }
 }

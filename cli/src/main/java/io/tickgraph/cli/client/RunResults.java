@@ -14,6 +14,7 @@ import io.tickgraph.engine.results.StateFile;
 import io.tickgraph.engine.results.TableColumn;
 import io.tickgraph.engine.results.TableWriter;
 import io.tickgraph.engine.results.TicksWriter;
+import io.tickgraph.engine.results.WrittenFile;
 import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.OutputFormat;
 import io.tickgraph.engine.scenario.Scenario;
@@ -34,11 +35,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -151,11 +154,7 @@ public final class RunResults {
     public Extent writeResults(Path outputDirectory, TransferListener listener, Consumer<String> waitListener)
             throws IOException {
         RunStatus status = client.getRun(runId);
-        int lastTick = getCommittedTick(status);
-        if (lastTick < firstSelectedTick) {
-            throw new InvalidInputException("--from is tick " + firstSelectedTick + ", but run " + runId
-                    + " has committed only ticks 0.." + lastTick);
-        }
+        int lastTick = checkSelectedTicks(status);
         if (status.firstSuspectTick() < 0) {
             return followRun(outputDirectory, () -> new Target(lastTick, true), listener, waitListener);
         }
@@ -173,22 +172,71 @@ public final class RunResults {
     }
 
     /**
+     * Writes only the file of the selected table, as of {@code status}, to the empty {@code directory}, and returns its
+     * columns. Throws if the run has suspect ticks.
+     */
+    public List<TableColumn> writeTable(RunStatus status, Path directory, TransferListener listener)
+            throws IOException {
+        int lastTick = checkSelectedTicks(status);
+        if (status.hasSuspectTicks()) {
+            throw new IOException("Tick " + status.firstSuspectTick() + " of run " + runId
+                    + " could not be reproduced. " + status.reason());
+        }
+        return streamTables(directory, () -> new Target(lastTick, true), _ -> {}, listener, _ -> {})
+                .filesByName()
+                .values()
+                .iterator()
+                .next()
+                .columns();
+    }
+
+    /** Returns the last committed tick; throws if it precedes the selection. */
+    private int checkSelectedTicks(RunStatus status) throws IOException {
+        int lastTick = getCommittedTick(status);
+        if (lastTick < firstSelectedTick) {
+            throw new InvalidInputException("--from is tick " + firstSelectedTick + ", but run " + runId
+                    + " has committed only ticks 0.." + lastTick);
+        }
+        return lastTick;
+    }
+
+    /**
      * Like {@link #writeResults}, but advances to one target after another, and completes the files at the final one.
      * The caller checks for suspect ticks.
      */
     public Extent followRun(
             Path outputDirectory, IOSupplier<Target> targets, TransferListener listener, Consumer<String> waitListener)
             throws IOException {
+        try (var results = ResultDirectory.open(outputDirectory, provenance, listFileNames());
+                var ticks = new TicksWriter(outputDirectory, getSchemaAt(Integer.MAX_VALUE), firstSelectedTick)) {
+            WrittenTables tables = streamTables(
+                    results.getStagingDirectory(),
+                    targets,
+                    target -> writeTicks(ticks, Math.min(target.lastTick(), lastSelectedTick)),
+                    listener,
+                    waitListener);
+            results.commitResults(ticks, tables.filesByName());
+            return new Extent(firstSelectedTick, ticks.getLastTick(), Math.min(tables.lastTick(), lastSelectedTick));
+        }
+    }
+
+    private record WrittenTables(Map<String, WrittenFile> filesByName, int lastTick) {}
+
+    /** {@code targetListener} is called before the tables advance to a target. */
+    private WrittenTables streamTables(
+            Path directory,
+            IOSupplier<Target> targets,
+            IOConsumer<Target> targetListener,
+            TransferListener listener,
+            Consumer<String> waitListener)
+            throws IOException {
         List<ResultSchema> lineage = List.copyOf(schemasByFirstTick.values());
         ResultSelection selection = createSelection(lastSelectedTick);
-        Set<String> fileNames = OutputTables.listFileNames(lineage, selection);
+        boolean hasFiles = !listFileNames().isEmpty();
         boolean writesIds =
                 lineage.getLast().rowTables().stream().anyMatch(table -> selection.containsTable(table.name()));
-        try (var results = ResultDirectory.open(outputDirectory, provenance, fileNames);
-                var ticks = new TicksWriter(outputDirectory, lineage.getLast(), firstSelectedTick);
-                var idFiles = new DownloadDirectory(client, results.getStagingDirectory(), listener);
+        try (var idFiles = new DownloadDirectory(client, directory, listener);
                 var ids = new DownloadedIds()) {
-            Path directory = results.getStagingDirectory();
             IdDictionary dictionary = writesIds ? ids.downloadDictionary(graph, idFiles) : IdDictionary.EMPTY;
             try (var tables = new OutputTables(directory, lineage, selection, dictionary, graph.vertexCount())) {
                 var download = new OutputDownload(client, runId, tables, this::getSchemaAt, directory, listener);
@@ -199,14 +247,12 @@ public final class RunResults {
                 while (true) {
                     Target target = targets.get();
                     try {
-                        writeTicks(ticks, Math.min(target.lastTick(), lastSelectedTick));
-                        int lastOutputTick = fileNames.isEmpty()
-                                ? target.lastTick()
-                                : download.appendOutputs(target.lastTick(), hasSpace, waitListener);
+                        targetListener.accept(target);
+                        int lastOutputTick = hasFiles
+                                ? download.appendOutputs(target.lastTick(), hasSpace, waitListener)
+                                : target.lastTick();
                         if (target.isFinal()) {
-                            results.commitResults(ticks, tables.commitFiles(lastOutputTick));
-                            return new Extent(
-                                    firstSelectedTick, ticks.getLastTick(), Math.min(lastOutputTick, lastSelectedTick));
+                            return new WrittenTables(tables.commitFiles(lastOutputTick), lastOutputTick);
                         }
                     } catch (ClusterUnavailableException exception) {
                         if (target.isFinal()) {
@@ -216,6 +262,10 @@ public final class RunResults {
                 }
             }
         }
+    }
+
+    private Set<String> listFileNames() {
+        return OutputTables.listFileNames(List.copyOf(schemasByFirstTick.values()), createSelection(lastSelectedTick));
     }
 
     private ResultSelection createSelection(int lastTick) {

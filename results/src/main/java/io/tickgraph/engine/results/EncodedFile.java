@@ -45,7 +45,7 @@ final class EncodedFile implements AutoCloseable {
                 StandardOpenOption.WRITE);
         output = new BufferedOutputStream(
                 new DigestOutputStream(Channels.newOutputStream(channel), digest), BUFFER_BYTES);
-        encoder = format == OutputFormat.CSV ? new CsvEncoder(columns, output) : new ParquetEncoder(columns, output);
+        encoder = BlockEncoder.create(format, columns, output);
     }
 
     /** Returns the write of this block, which fails if an earlier one has. */

@@ -43,9 +43,7 @@ public final class TableWriter implements AutoCloseable {
         block = new long[rowLength];
         try {
             for (Path path : paths) {
-                files.put(
-                        path,
-                        new EncodedFile(path, isParquet(path) ? OutputFormat.PARQUET : OutputFormat.CSV, formats));
+                files.put(path, new EncodedFile(path, getFormat(path), formats));
             }
         } catch (IOException | RuntimeException exception) {
             close();
@@ -55,15 +53,15 @@ public final class TableWriter implements AutoCloseable {
 
     /** Loads the classes that write {@code path} in the background, which takes 0.4 s for Parquet. */
     public static void preloadEncoder(Path path) {
-        if (isParquet(path)) {
-            // A failure recurs in the real writer, which reports it.
-            var _ = ResultTasks.startBlockingTask(() -> {
-                var encoder = new ParquetEncoder(
-                        List.of(ColumnFormat.ofNumbers(TableColumn.TICK)), OutputStream.nullOutputStream());
-                encoder.encodeBlock(new long[1], 1).run();
-                encoder.writeFooter();
-            });
-        }
+        // A failure recurs in the real writer, which reports it.
+        var _ = ResultTasks.startBlockingTask(() -> {
+            BlockEncoder encoder = BlockEncoder.create(
+                    getFormat(path),
+                    List.of(ColumnFormat.ofNumbers(TableColumn.TICK)),
+                    OutputStream.nullOutputStream());
+            encoder.encodeBlock(new long[1], 1).run();
+            encoder.writeFooter();
+        });
     }
 
     /** Copies one value per column from the start of {@code values}; see {@link ColumnFormat}. */
@@ -118,8 +116,8 @@ public final class TableWriter implements AutoCloseable {
         IOConsumer.forAll(EncodedFile::close, files.values());
     }
 
-    private static boolean isParquet(Path path) {
-        return path.toString().toLowerCase(Locale.ROOT).endsWith(".parquet");
+    private static OutputFormat getFormat(Path path) {
+        return path.toString().toLowerCase(Locale.ROOT).endsWith(".parquet") ? OutputFormat.PARQUET : OutputFormat.CSV;
     }
 
     private void submitBlock() throws IOException {
