@@ -103,7 +103,8 @@ public class CheckedArray extends NativeArray implements CheckedState {
         switch (getSizeShift()) {
             case 0 -> exchangeBytes(address, checksums, indexes, oldValues, newValues, count);
             case 1 -> exchangeChars(address, checksums, indexes, oldValues, newValues, count);
-            default -> exchangeInWords(indexes, oldValues, newValues, count);
+            case 2 -> exchangeInts(address, checksums, indexes, oldValues, newValues, count);
+            default -> exchangeLongs(indexes, oldValues, newValues, count);
         }
         markElements(indexes, count);
     }
@@ -131,20 +132,50 @@ public class CheckedArray extends NativeArray implements CheckedState {
         }
     }
 
-    private void exchangeInWords(int[] indexes, long[] oldValues, long[] newValues, int count) {
-        long address = getAddress(0);
-        int sizeShift = getSizeShift();
-        long valueMask = getValueMask();
-        long[] pageChecksums = checksums;
+    private static void exchangeInts(
+            long address, long[] pageChecksums, int[] indexes, long[] oldValues, long[] newValues, int count) {
         for (int position = 0; position < count; position++) {
-            long offset = (long) indexes[position] << sizeShift;
-            long wordAddress = address + (offset & -Long.BYTES);
-            long word = UnsafeApi.getLong(wordAddress);
-            long oldValue = (word >>> (offset * Byte.SIZE)) & valueMask;
-            long difference = (newValues[position] - oldValue) << (offset * Byte.SIZE);
-            pageChecksums[indexes[position] >>> PAGE_SHIFT] += difference;
-            UnsafeApi.putLong(wordAddress, word + difference);
+            int index = indexes[position];
+            long element = address + (long) index * Integer.BYTES;
+            long oldValue = Integer.toUnsignedLong(UnsafeApi.getInt(element));
+            pageChecksums[index >>> PAGE_SHIFT] += (newValues[position] - oldValue) << (index * Integer.SIZE);
+            UnsafeApi.putInt(element, (int) newValues[position]);
             oldValues[position] = oldValue;
+        }
+    }
+
+    /** Keeps a page's difference in a register, since additions to one checksum in memory wait for each other. */
+    private void exchangeLongs(int[] indexes, long[] oldValues, long[] newValues, int count) {
+        if (indexes[count - 1] - indexes[0] == count - 1) {
+            exchangeLongRange(indexes[0], oldValues, newValues, count);
+            return;
+        }
+        long address = getAddress(0);
+        int page = indexes[0] >>> PAGE_SHIFT;
+        long difference = 0;
+        for (int position = 0; position < count; position++) {
+            int index = indexes[position];
+            if (index >>> PAGE_SHIFT != page) {
+                checksums[page] += difference;
+                page = index >>> PAGE_SHIFT;
+                difference = 0;
+            }
+            long element = address + (long) index * Long.BYTES;
+            long oldValue = UnsafeApi.getLong(element);
+            difference += newValues[position] - oldValue;
+            UnsafeApi.putLong(element, newValues[position]);
+            oldValues[position] = oldValue;
+        }
+        checksums[page] += difference;
+    }
+
+    private void exchangeLongRange(int firstIndex, long[] oldValues, long[] newValues, int count) {
+        getAll(firstIndex, count, oldValues);
+        NativeMemory.putAllTruncated(getAddress(firstIndex), NativeMemory.LONG_SHIFT, count, newValues);
+        for (int start = 0, end; start < count; start = end) {
+            end = Math.min(count, start + PAGE_SIZE - (firstIndex + start) % PAGE_SIZE);
+            checksums[(firstIndex + start) >>> PAGE_SHIFT] +=
+                    CheckedState.sumRange(newValues, start, end) - CheckedState.sumRange(oldValues, start, end);
         }
     }
 

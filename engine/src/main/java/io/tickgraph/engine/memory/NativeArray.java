@@ -79,9 +79,7 @@ public class NativeArray {
             Arrays.fill(output, 0, count, 0);
             return;
         }
-        for (int offset = 0; offset < count; offset++) {
-            output[offset] = get(firstIndex + offset);
-        }
+        NativeMemory.getAllUnsigned(getAddress(firstIndex), sizeShift, count, output);
     }
 
     /** Reads the elements at {@code indexes[0..count)} in a minimal loop, as a prefetch, and returns a checksum. */

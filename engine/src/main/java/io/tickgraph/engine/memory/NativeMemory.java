@@ -72,6 +72,10 @@ public final class NativeMemory {
 
     /** Reads {@code count} consecutive integers into {@code output}. */
     public static void getAllUnsigned(long address, int sizeShift, int count, long[] output) {
+        if (sizeShift == LONG_SHIFT) {
+            MemorySegment.copy(ADDRESS_SPACE, ValueLayout.JAVA_LONG_UNALIGNED, address, output, 0, count);
+            return;
+        }
         for (int index = 0; index < count; index++) {
             output[index] = getUnsigned(address + ((long) index << sizeShift), sizeShift);
         }
@@ -79,6 +83,10 @@ public final class NativeMemory {
 
     /** Writes {@code values[0..count)} as consecutive integers. */
     static void putAllTruncated(long address, int sizeShift, int count, long[] values) {
+        if (sizeShift == LONG_SHIFT) {
+            MemorySegment.copy(values, 0, ADDRESS_SPACE, ValueLayout.JAVA_LONG_UNALIGNED, address, count);
+            return;
+        }
         for (int index = 0; index < count; index++) {
             putTruncated(address + ((long) index << sizeShift), sizeShift, values[index]);
         }

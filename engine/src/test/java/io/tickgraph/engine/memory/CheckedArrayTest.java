@@ -1,0 +1,53 @@
+package io.tickgraph.engine.memory;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class CheckedArrayTest {
+    private static final int LENGTH = 5000;
+
+    @ParameterizedTest(name = "elementBytes={0}")
+    @ValueSource(ints = {1, 2, 4, 8})
+    void exchangeKeepsPageChecksums(int elementBytes) {
+        var random = new Random(elementBytes);
+        try (var arena = new NativeArena()) {
+            var array = new CheckedArray(LENGTH, elementBytes, arena);
+            array.ensureAllocated();
+            long[] expected = new long[LENGTH];
+            for (int round = 0; round < 200; round++) {
+                int stride = new int[] {1, 7, 700}[round % 3];
+                int[] indexes = IntStream.iterate(random.nextInt(LENGTH), index -> index < LENGTH, index -> index + stride)
+                        .limit(1 + random.nextInt(1500))
+                        .toArray();
+                long[] newValues = random.longs(indexes.length).map(value -> value & array.getValueMask()).toArray();
+                long[] oldValues = new long[indexes.length];
+                array.exchangeElements(indexes, oldValues, newValues, indexes.length);
+                assertArrayEquals(Arrays.stream(indexes).mapToLong(index -> expected[index]).toArray(), oldValues);
+                assertTrue(array.isIntact(), "round=" + round);
+                for (int position = 0; position < indexes.length; position++) {
+                    expected[indexes[position]] = newValues[position];
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest(name = "stride={0}")
+    @ValueSource(ints = {1, 3})
+    void overwrittenHighestBitStaysDetectable(int stride) {
+        try (var arena = new NativeArena()) {
+            var array = new CheckedArray(LENGTH, Long.BYTES, arena);
+            array.enableAccessTracking();
+            array.flipBit(600L * Long.SIZE + Long.SIZE - 1);
+            int[] indexes = IntStream.range(100, 701).map(index -> index * stride).toArray();
+            array.exchangeElements(indexes, new long[indexes.length], new long[indexes.length], indexes.length);
+            assertFalse(array.isIntact());
+        }
+    }
+}
