@@ -97,9 +97,9 @@ final class SourceList implements CheckedState {
 
     /** Returns a checksum of {@code values[start..end)} and their number, which is the sum of those of its parts. */
     static int sumValues(int[] values, int start, int end) {
-        int sum = end - start;
+        int sum = (end - start) * (Integer.MIN_VALUE + 1);
         for (int index = start; index < end; index++) {
-            sum += values[index];
+            sum += values[index] ^ Integer.MIN_VALUE; // Vectorized like CheckedState.sumRange.
         }
         return sum;
     }
@@ -109,11 +109,6 @@ final class SourceList implements CheckedState {
     }
 
     private long sumWords(int first) {
-        int size = getSize();
-        long wordSum = 0;
-        for (int index = first * wordCount; index < size * wordCount; index++) {
-            wordSum += words[index];
-        }
-        return wordSum;
+        return CheckedState.sumRange(words, first * wordCount, getSize() * wordCount);
     }
 }
