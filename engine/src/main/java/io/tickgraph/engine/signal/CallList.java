@@ -7,7 +7,6 @@ import io.tickgraph.graph.BoundaryRows;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
-import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +60,7 @@ final class CallList {
 
     private int markedCount;
 
-    /** The row of each call that {@link #appendBlock} has last appended. */
+    /** Scratch space with an element per row of a block. */
     private final IndexList blockRows = new IndexList();
 
     static int createSelector(IntPredicate predicate) {
@@ -142,8 +141,9 @@ final class CallList {
         }
         int first = getSize();
         int[] values = calls.resize(first + count);
-        int zeroFlags = nonZeroAdds ? WAS_MEMBER : IS_MEMBER;
-        calls.resize(appendToggles(vertices, count, conditions, zeroFlags, set.getWords(), values, first));
+        int[] toggles = blockRows.resize(count);
+        encodeToggles(vertices, count, conditions, nonZeroAdds ? WAS_MEMBER : IS_MEMBER, toggles);
+        calls.resize(appendEffective(toggles, count, set.getWords(), values, first));
         extendRange(first);
         if (resolvedCount == first) {
             resolvedCount = getSize();
@@ -162,7 +162,7 @@ final class CallList {
         for (int row = 0; row < count; row++) {
             int vertex = vertices[row];
             int wordIndex = vertex >>> IndexSet.WORD_SHIFT;
-            setElement(rows, rowCount, row);
+            NativeMemory.setElement(rows, rowCount, row);
             long word = NativeMemory.getElement(members, wordIndex) | NativeMemory.getElement(marked, wordIndex);
             rowCount += ((int) (word >>> vertex) & 1) | (testNonZero(conditions[row]) ^ inversion);
         }
@@ -243,7 +243,7 @@ final class CallList {
         int size = 0;
         for (int index = 0; index < count; index++) {
             int call = values[index];
-            setElement(values, size, call);
+            NativeMemory.setElement(values, size, call);
             size += (selector >>> call) & 1;
         }
         calls.resize(size);
@@ -264,7 +264,7 @@ final class CallList {
         long size = 0;
         for (int index = 0; index < count; index++) {
             int call = values[index];
-            setElement(selected, size, call >>> FLAG_BITS);
+            NativeMemory.setElement(selected, size, call >>> FLAG_BITS);
             size += (selector >>> call) & 1;
         }
         output.resize((int) size);
@@ -277,7 +277,7 @@ final class CallList {
         int[] selected = output.resize(count);
         long size = 0;
         for (int index = 0; index < count; index++) {
-            setElement(selected, size, index);
+            NativeMemory.setElement(selected, size, index);
             size += (selector >>> values[index]) & 1;
         }
         output.resize((int) size);
@@ -322,26 +322,24 @@ final class CallList {
         sortCalls();
     }
 
-    /**
-     * Stores the calls that toggle their vertex from {@code output[first]}, and returns their end. Such a call has
-     * {@code zeroFlags} if its condition is 0, and otherwise the other one of the two flags of membership.
-     */
-    private static int appendToggles(
-            int[] vertices, int count, long[] conditions, long zeroFlags, long[] members, int[] output, int first) {
-        long size = first;
+    /** Stores a call per vertex: with {@code zeroFlags} if its condition is 0, otherwise with the other flag of membership. */
+    private static void encodeToggles(int[] vertices, int count, long[] conditions, int zeroFlags, int[] output) {
         for (int row = 0; row < count; row++) {
-            long condition = conditions[row];
-            long flags = (((condition | -condition) >> (Long.SIZE - 1)) & (IS_MEMBER | WAS_MEMBER)) ^ zeroFlags;
-            long vertex = vertices[row];
-            setElement(output, size, (int) ((vertex << FLAG_BITS) + flags));
-            size += ((NativeMemory.getElement(members, vertex >>> IndexSet.WORD_SHIFT) >>> vertex) ^ flags) & IS_MEMBER;
+            int mask = (int) ((conditions[row] | -conditions[row]) >> (Long.SIZE - 1));
+            output[row] = (vertices[row] << FLAG_BITS) + ((mask & (IS_MEMBER | WAS_MEMBER)) ^ zeroFlags);
         }
-        return (int) size;
     }
 
-    /** Stores an element without a bounds check, which would be a third of the instructions of a selection. */
-    private static void setElement(int[] array, long index, int value) {
-        UnsafeApi.putInt(array, NativeMemory.INT_ARRAY_OFFSET + index * Integer.BYTES, value);
+    /** Stores those of {@code toggles} that change {@code members} from {@code output[first]}, and returns their end. */
+    private static int appendEffective(int[] toggles, int count, long[] members, int[] output, int first) {
+        long size = first;
+        for (int row = 0; row < count; row++) {
+            long call = toggles[row];
+            NativeMemory.setElement(output, size, (int) call);
+            long word = NativeMemory.getElement(members, call >>> (FLAG_BITS + IndexSet.WORD_SHIFT));
+            size += ((word >>> (call >>> FLAG_BITS)) ^ call) & IS_MEMBER;
+        }
+        return (int) size;
     }
 
     private static int testNonZero(long value) {
