@@ -56,8 +56,10 @@ public final class IndexSet implements CheckedState {
 
     public void add(int index) {
         int wordIndex = index >>> WORD_SHIFT;
-        checksum +=
-                setBits(words, wordIndex, 1L << index) + setBits(summary, wordIndex >>> WORD_SHIFT, 1L << wordIndex);
+        if (words[wordIndex] == 0) {
+            checksum += setBits(summary, wordIndex >>> WORD_SHIFT, 1L << wordIndex);
+        }
+        checksum += setBits(words, wordIndex, 1L << index);
     }
 
     /** Adds the first {@code count} of {@code indexes}, which may be in any order. */
@@ -90,11 +92,9 @@ public final class IndexSet implements CheckedState {
     public void toggleAscending(int[] indexes, int count) {
         long difference = 0;
         for (int position = 0; position < count; position++) {
-            int wordIndex = indexes[position] >>> WORD_SHIFT;
-            difference += replaceWord(words, wordIndex, words[wordIndex] ^ (1L << indexes[position]));
+            difference += toggleBit(indexes[position]);
         }
         checksum += difference;
-        updateSummary(indexes, count);
     }
 
     /** Toggles {@code indexes[start..end)}, and replaces the lists' contents with those that this removes and adds. */
@@ -105,18 +105,10 @@ public final class IndexSet implements CheckedState {
         long difference = 0;
         for (int position = start; position < end; position++) {
             int index = indexes[position];
-            int wordIndex = index >>> WORD_SHIFT;
-            long oldWord = words[wordIndex];
-            long newWord = oldWord ^ (1L << index);
-            words[wordIndex] = newWord;
-            difference += newWord - oldWord;
             removedValues[removedCount] = index;
             addedValues[position - start - removedCount] = index;
-            removedCount += (int) (oldWord >>> index) & 1;
-            if ((oldWord & newWord) == 0) {
-                int region = wordIndex >>> WORD_SHIFT;
-                difference += replaceWord(summary, region, summary[region] ^ (1L << wordIndex));
-            }
+            removedCount += getBit(index);
+            difference += toggleBit(index);
         }
         checksum += difference;
         removed.resize(removedCount);
@@ -342,6 +334,19 @@ public final class IndexSet implements CheckedState {
         int summaryIndex = wordIndex >>> WORD_SHIFT;
         long summaryBits = (summary[summaryIndex] & ~(1L << wordIndex)) | (testNonZero(bits) << wordIndex);
         checksum += replaceWord(words, wordIndex, bits) + replaceWord(summary, summaryIndex, summaryBits);
+    }
+
+    /** Returns the change of the checksum. */
+    private long toggleBit(int index) {
+        int wordIndex = index >>> WORD_SHIFT;
+        long oldWord = words[wordIndex];
+        long newWord = oldWord ^ (1L << index);
+        words[wordIndex] = newWord;
+        if ((oldWord & newWord) != 0) {
+            return newWord - oldWord;
+        }
+        int region = wordIndex >>> WORD_SHIFT;
+        return newWord - oldWord + replaceWord(summary, region, summary[region] ^ (1L << wordIndex));
     }
 
     /** Sets {@code bits} in {@code array[index]}, and returns the change of the checksum. */
