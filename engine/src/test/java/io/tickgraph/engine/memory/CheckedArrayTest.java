@@ -23,13 +23,20 @@ final class CheckedArrayTest {
             long[] expected = new long[LENGTH];
             for (int round = 0; round < 200; round++) {
                 int stride = new int[] {1, 7, 700}[round % 3];
-                int[] indexes = IntStream.iterate(random.nextInt(LENGTH), index -> index < LENGTH, index -> index + stride)
+                int[] indexes = IntStream.iterate(
+                                random.nextInt(LENGTH), index -> index < LENGTH, index -> index + stride)
                         .limit(1 + random.nextInt(1500))
                         .toArray();
-                long[] newValues = random.longs(indexes.length).map(value -> value & array.getValueMask()).toArray();
+                long[] newValues = random.longs(indexes.length)
+                        .map(value -> value & array.getValueMask())
+                        .toArray();
                 long[] oldValues = new long[indexes.length];
                 array.exchangeElements(indexes, oldValues, newValues, indexes.length);
-                assertArrayEquals(Arrays.stream(indexes).mapToLong(index -> expected[index]).toArray(), oldValues);
+                assertArrayEquals(
+                        Arrays.stream(indexes)
+                                .mapToLong(index -> expected[index])
+                                .toArray(),
+                        oldValues);
                 assertTrue(array.isIntact(), "round=" + round);
                 for (int position = 0; position < indexes.length; position++) {
                     expected[indexes[position]] = newValues[position];
@@ -45,7 +52,8 @@ final class CheckedArrayTest {
             var array = new CheckedArray(LENGTH, Long.BYTES, arena);
             array.enableAccessTracking();
             array.flipBit(600L * Long.SIZE + Long.SIZE - 1);
-            int[] indexes = IntStream.range(100, 701).map(index -> index * stride).toArray();
+            int[] indexes =
+                    IntStream.range(100, 701).map(index -> index * stride).toArray();
             array.exchangeElements(indexes, new long[indexes.length], new long[indexes.length], indexes.length);
             assertFalse(array.isIntact());
         }
