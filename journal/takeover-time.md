@@ -65,3 +65,11 @@ the event loop. The first now uses the event loop too. It was measured only toge
 | After | 104.5, 106.6, 111.6 | 0.31, 0.26, 0.25 | 1.33, 0.76, 0.90 |
 
 The wall time and the worst gap did not change. Three gaps of a second or more had replays of 125 to 255 ticks, with two shards on some workers.
+
+## A restarted worker
+
+The longest gap of one whole main job was 2.62 s; the next was 0.92 s. A worker that had restarted 9 s earlier, and had executed
+nothing since, took over two of the paused worker's 16 shards with 52 and 86 ticks to replay, in a JVM without compiled code.
+The planner still used the speed of its previous process. A restart now discards that speed, and a takeover by an unmeasured worker
+scores 0.5 s more, which is below the second that a new member costs. Migrations and standbys are unaffected, since they replay in the
+background and so warm the JVM. The case arises about once per run, so its gain was not measured alone.

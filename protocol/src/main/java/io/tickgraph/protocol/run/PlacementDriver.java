@@ -94,6 +94,10 @@ final class PlacementDriver {
                         .isPresent());
     }
 
+    void forgetSpeed(String workerName) {
+        loads.forgetSpeed(workerName);
+    }
+
     /** Returns the inputs of the next plan, unless the workers have yet to say what they hold. */
     Optional<Request> createRequest(Optional<Planner.Audit> audit, boolean mayBalance) {
         if (lastRound.isEmpty() && pool.awaitsWorkers()) {

@@ -173,7 +173,7 @@ public final class RunCoordinator {
     }
 
     private void runStep() {
-        poller.detectRestarts();
+        poller.detectRestarts(placements::forgetSpeed);
         int poolSize = Math.max(1, proposer.getRun().activity().workerNames().size());
         detector.checkTimeouts(
                 window.getCompleted().tick() < 1,

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
 /** Polls the workers of a run, keeps their reports, and tells the {@link FailureDetector} of each poll and answer. */
@@ -117,14 +118,15 @@ public final class WorkerPoller {
         });
     }
 
-    /** Forgets the reports of the workers whose heartbeats come from a new process. */
-    public void detectRestarts() {
+    /** Forgets the reports of the workers whose heartbeats come from a new process, and passes their names to {@code listener}. */
+    public void detectRestarts(Consumer<String> listener) {
         sessions.replaceAll((name, session) -> {
             NodeIdentity identity = directory.findWorker(name).orElseThrow().identity();
             if (identity.equals(session.reports.getIdentity())) {
                 return session;
             }
             detector.recordFailure(name, "it restarted");
+            listener.accept(name);
             return new Session(identity, environment.getNanos());
         });
     }

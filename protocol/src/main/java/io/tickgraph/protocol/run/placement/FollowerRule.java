@@ -113,7 +113,7 @@ final class FollowerRule {
         return score.selectWorker(
                 workers.filter(worker -> canFollow(worker, primary) && occupancy.hasSpareMemory(worker, shard)),
                 shard,
-                ReplicaRole.STANDBY,
+                isStandby ? ReplicaRole.STANDBY : ReplicaRole.CANDIDATE,
                 worker -> occupancy.canStoreReplica(worker, shard));
     }
 

@@ -1,6 +1,7 @@
 package io.tickgraph.protocol.run.placement;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -32,6 +33,17 @@ public record LoadEstimate(
 
     public long getHeapBytes(int shard) {
         return heapBytes[shard];
+    }
+
+    /** Returns whether the current process of the worker has reported ticks of the run. */
+    boolean isMeasured(String workerName) {
+        return speeds.containsKey(workerName);
+    }
+
+    LoadEstimate withoutSpeed(String workerName) {
+        var remainingSpeeds = new HashMap<>(speeds);
+        remainingSpeeds.remove(workerName);
+        return new LoadEstimate(shardNanos, heapBytes, remainingSpeeds, fixedNanos, exchangeNanos);
     }
 
     Speed getSpeed(String workerName) {

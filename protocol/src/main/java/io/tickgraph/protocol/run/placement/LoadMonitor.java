@@ -107,6 +107,13 @@ public final class LoadMonitor {
         }
     }
 
+    /** Discards the measurements of a worker's previous process. */
+    public void forgetSpeed(String workerName) {
+        histories.remove(workerName);
+        arrivalsByWorker.remove(workerName);
+        estimate = estimate.withoutSpeed(workerName);
+    }
+
     /** Folds the recorded ticks into the estimate. Returns false if there are too few. */
     public boolean updateEstimate(ToIntFunction<String> coreCountOfWorker, long nowNanos) {
         if (tickCount < 2 || arrivalsByWorker.isEmpty()) {

@@ -28,6 +28,9 @@ record WorkerScore(ClusterView view, Occupancy occupancy) {
     /** An executor on a further worker displaces a replica, and needs the whole log at once. */
     private static final double NEW_MEMBER_NANOS = SECOND_NANOS;
 
+    /** A JVM that has not executed the model replays it without compiled code; see journal/takeover-time.md. */
+    private static final double COLD_JVM_NANOS = 0.5 * SECOND_NANOS;
+
     private static final double LAST_RESORT_NANOS = 1e4 * SECOND_NANOS;
 
     /** Returns the best of {@code workers} that satisfies {@code isFeasible}, which is evaluated lazily. */
@@ -82,7 +85,14 @@ record WorkerScore(ClusterView view, Occupancy occupancy) {
         return (worker.health().isAvoided() ? 2 * LAST_RESORT_NANOS : 0)
                 + (isMember || worker.isInPool() ? 0 : LAST_RESORT_NANOS)
                 + (isMember ? 0 : NEW_MEMBER_NANOS)
+                + (needsColdTakeover(worker, shard, role) ? COLD_JVM_NANOS : 0)
                 + (role.hasExecutor() ? scoreExecutor(worker, shard) : scoreReplica(worker, shard, maxReplicaCount));
+    }
+
+    private boolean needsColdTakeover(WorkerState worker, int shard, ReplicaRole role) {
+        return (role == ReplicaRole.PRIMARY || role == ReplicaRole.CANDIDATE)
+                && !view.load().isMeasured(worker.name())
+                && !worker.getReplica(shard).hasExecutor();
     }
 
     private double scoreExecutor(WorkerState worker, int shard) {

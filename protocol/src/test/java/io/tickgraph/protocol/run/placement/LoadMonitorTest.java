@@ -3,6 +3,7 @@ package io.tickgraph.protocol.run.placement;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.protocol.message.Report;
@@ -54,6 +55,19 @@ class LoadMonitorTest {
     }
 
     @Test
+    void forgetsSpeedOfRestartedWorkerUntilItReportsAgain() {
+        recordTicks(WORKER_COUNT, SECOND_NANOS);
+        monitor.forgetSpeed("7");
+        assertFalse(monitor.getEstimate().isMeasured("7"));
+        assertTrue(monitor.getEstimate().isMeasured("6"));
+
+        recordTicks(WORKER_COUNT - 1, 2 * SECOND_NANOS);
+        assertFalse(monitor.getEstimate().isMeasured("7"));
+        recordTicks(WORKER_COUNT, 3 * SECOND_NANOS);
+        assertTrue(monitor.getEstimate().isMeasured("7"));
+    }
+
+    @Test
     void chargesMoreForShardThatStartsFurtherRoundOfCores() {
         var load = new LoadEstimate(DoubleStream.generate(() -> 1).limit(10).toArray(), new long[10], Map.of(), 0, 0);
         var health = new WorkerHealth(WorkerHealth.Liveness.RESPONSIVE, 0, Set.of());
@@ -65,6 +79,14 @@ class LoadMonitorTest {
                 .toArray();
 
         assertTrue(times[1] - times[0] > 2 * (times[2] - times[1]), Arrays.toString(times));
+    }
+
+    private void recordTicks(int workerCount, long nowNanos) {
+        List<TickMeasurement.Arrival> arrivals = IntStream.range(0, workerCount)
+                .mapToObj(worker -> createArrival(worker, BUSY_NANOS, 0, 0))
+                .toList();
+        IntStream.range(10, 20).forEach(tick -> monitor.recordTick(new TickMeasurement(tick, 0, false, arrivals)));
+        assertTrue(monitor.updateEstimate(_ -> 2, nowNanos));
     }
 
     private static TickMeasurement.Arrival createArrival(

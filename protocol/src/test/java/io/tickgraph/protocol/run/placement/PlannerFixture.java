@@ -27,6 +27,7 @@ public final class PlannerFixture {
     boolean isHeavy;
     Lifecycle.Suspension suspension = Lifecycle.Suspension.NONE;
     final Set<String> namesWithoutMemory = new HashSet<>();
+    final Map<String, LoadEstimate.Speed> speeds = new HashMap<>();
     private final Map<String, WorkerHealth> healths = new TreeMap<>();
     private final Map<String, WorkerState.ReplicaState> replicas = new HashMap<>();
 
@@ -69,6 +70,7 @@ public final class PlannerFixture {
                             replica == null ? Map.of() : Map.of(0, replica)));
         });
         var size = new ShardSize(1000, isHeavy ? 100_000_000 : 1000, 1000, 1000, isHeavy);
+        LoadEstimate unmeasured = new LoadMonitor(List.of(size), 0).getEstimate();
         return new ClusterView(
                 nowNanos,
                 1,
@@ -76,7 +78,7 @@ public final class PlannerFixture {
                 new ClusterView.Requirements(2, false, false, suspension),
                 List.of(new ClusterView.ShardView(size, COMMITTED_TICK, requiredTick, COMMITTED_TICK + 1)),
                 workers,
-                new LoadMonitor(List.of(size), 0).getEstimate(),
+                new LoadEstimate(unmeasured.shardNanos(), unmeasured.heapBytes(), speeds, 0, 0),
                 new ClusterView.Blobs(List.of(List.copyOf(replicas.keySet())), false, Map.of()));
     }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class PlannerTest {
@@ -26,6 +27,17 @@ class PlannerTest {
 
         fixture.addMembers(ReplicaRole.STORAGE, "b");
         assertEquals("a=STORAGE b=PRIMARY", fixture.planRoles());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"b, a=FORMER_PRIMARY b=PRIMARY c=STORAGE", "c, a=FORMER_PRIMARY b=STORAGE c=PRIMARY"})
+    void promotesSlowWorkerBeforeOneThatHasNotExecutedModel(String measuredName, String expectedRoles) {
+        addThreeMembers();
+        fixture.speeds.put(measuredName, new LoadEstimate.Speed(2, 0, 0));
+        fixture.setHealth("a", Liveness.SUSPECT);
+        assertTrue(fixture.planRoles().contains(measuredName + "=CANDIDATE"));
+        fixture.setHealth("a", Liveness.FAILED);
+        assertEquals(expectedRoles, fixture.planRoles());
     }
 
     @Test
