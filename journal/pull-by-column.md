@@ -77,3 +77,31 @@ Shares of a `realistic` profile, once each, on a machine whose speed varied by a
 - In `covid`, about half of the pulls are for people whom something else woke, and whom their signals cannot infect. An option
   that shows signals only to the vertices that they wake would save up to 8%, but extends the API.
 - `covid` has a payload per infectivity, so its levels get no table and cost as much as before.
+
+## A second pass, for `covid`
+
+Shares of one profile each, on a loaded machine. Low prevalence is ticks 101 to 240, and the whole run ticks 101 to 500 or later.
+
+| Change | Workload | Before | After |
+|---|---|--:|--:|
+| `dropUnlessWoken`: reading signals, with the pulls for people whom a timer or a test woke | Low prevalence | 6.8 | 1.4 |
+| `ScaledWakeFunction`: levels on local edges from the table, times the sender's infectivity | Whole run | 10.4 | SCALED |
+| Slots by counting bits, instead of an array by vertex: assigning them and reading signals | `realistic` | 3.5 | 2.0 |
+| A stop on a cut edge no longer loads its payload | `realistic`; an inactive closure | 0.7; 2.5 | 0 |
+| A region of timers stays dense down to 3 due timers instead of 12, and a block's minimum skips empty words (together) | Low prevalence | 8.3 | 2.9 |
+
+With a scaled function, a level is computed in integers from the table's value and the factor. A stop must subtract exactly what
+the start added, whichever of them used the table.
+
+Timed beside the prototype on 16 shards, the pull and the infection of `realistic` took 30 ms against 27, and local levels 17 against the
+prototype's 24 with its sending. So the pull strategy was not the gap that its share suggested. The gaps were updates (about 18
+against 5), signals on cut edges (13 against 3) and outputs (10 against 1). The prototype names remote targets and the end of a
+broadcast in its batches, and encodes its outputs more simply; the bytes of stored runs rule out both.
+
+Not built, each estimated at 1 to 3.5% of a tick:
+
+| Option | Why not |
+|---|---|
+| An edge function by column | The reference engine evaluates every signal, and would be several times slower through an adapter for one edge |
+| A wake scale by column | It needs a read-only block in the API |
+| The counted signal type while no closure is active | It alone would make an inactive closure free, since payloads more than double the batches. Every sender would have to change its type when the closure starts |

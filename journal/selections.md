@@ -32,3 +32,39 @@ everything but that allocation.
 Setup rounds used to depend on the graph alone. A new coordinator repeats the rounds of uncommitted ticks, and an
 executor that has already run such a tick no longer has the state before it. It remembers the result for 1,024 ticks and
 reports that instead. Early updates are off for a model with selections, since every setup round would roll them back.
+
+## Two rounds instead of five
+
+On 32 machines with 50 million people, `covid` took 275 ms per tick with 0.2.0 (ticks 100 to 400), and `realistic` 117. The
+trace showed that most of the difference lay between the ticks, not in them. Each figure below is one run on new processes.
+
+| Build | ms per tick | Between two ticks: low, high prevalence |
+|---|--:|--:|
+| 0.2.0 | 275 | |
+| Two rounds, and one message per worker instead of one per shard (c2f7b729) | 173 | 101, 124 |
+| A round no longer waits for an open capture (11176dbc) | 104 | 26, 36 |
+
+**The rounds.** The first now counts each class by cohort, which gives the cohort of the last selected rank. Ranks are uniform within a
+cohort, so the second lists only a window of 4.5 standard deviations around the expected rank: about 1,000 ranks of 49,000. If the window
+misses, a third lists the cohort. Log records hash the globals, so the coordinator derives from the two ranks at the boundary the
+words that the radix select would have left. `RankWindowTest` compares the two.
+
+| Option | Why not |
+|---|---|
+| A window in a bin of four cohorts, from the former 256 counts | A campaign exhausts whole cohorts, so ranks are not uniform across them |
+| A finer histogram, which keeps terms as pure sums | It needs about 85 bins per rank of the window to separate two ranks |
+| The first round inside the tick's report | Saves one round trip of about 6 ms, but log positions hash the contributions |
+| A window from the previous tick's cutoff, in one round | The cutoff moves by several percent, and a restored executor does not know it |
+
+**The capture.** I expected the first change to remove nearly all of the delay, and took the remaining 100 ms for lost requests, since
+the resend interval is 80 ms. In fact every operation of a shard was deferred for up to 70 ms while a checkpoint of that shard
+was being written. That deferral was meant for captures only. Among 256 shards, some checkpoint is nearly always open.
+
+**What remains between two ticks** is the last worker's early work, a verification of every shard's state, and two round trips. The
+verification takes 30% of the executors' time at low prevalence, because it runs in every tick instead of every 100 ms. Verifying only the
+columns that classifiers read was rejected: a corrupt value elsewhere can reach a term through a timer that no digest covers.
+
+**The index.** A class now takes as many bits per vertex as the classes need, 5 instead of 24 for `covid`. A rare class is found by a scan
+of one bit per vertex, a frequent one by its cohorts, whose permutation is now inverted instead of computed for all 1,024. In profiles of
+ticks 101 to 240, classifying, the rounds and finding the selected vertices together fell from 18% of a tick to 10%, without the building of
+indexes. A classifier by column was not built: the calls of all classifiers take under 2%.

@@ -24,8 +24,11 @@ final class CandidateIndex {
 
     final VertexClasses classes;
 
-    /** By class, then by cohort; followed by the size of each class. */
+    /** By class, then by cohort. */
     final CheckedArray sizes;
+
+    /** They only choose between two ways to the same result, so they need no checksum. */
+    private final int[] classSizes;
 
     CandidateIndex(SelectionState state, GraphShard graph, CohortIndex cohorts, NativeArena arena) {
         this.state = state;
@@ -33,7 +36,8 @@ final class CandidateIndex {
         this.cohorts = cohorts;
         classCount = state.getClassCount();
         classes = new VertexClasses(graph.getVertexCount(), classCount, arena);
-        sizes = new CheckedArray(classCount * (Selection.COHORT_COUNT + 1), Integer.BYTES, arena);
+        sizes = new CheckedArray(classCount * Selection.COHORT_COUNT, Integer.BYTES, arena);
+        classSizes = new int[classCount];
     }
 
     void allocateMemory() {
@@ -117,7 +121,7 @@ final class CandidateIndex {
     }
 
     private boolean isScanCheaper(int classIndex, long cohortCount) {
-        long classSize = sizes.get(getTotalIndex(classIndex));
+        long classSize = classSizes[classIndex];
         // A cohort without a member is skipped.
         long visitedCount = cohortCount * Math.min(classSize, Selection.COHORT_COUNT) / Selection.COHORT_COUNT;
         return classes.getWordCount() + RANK_COST * classSize
@@ -141,16 +145,12 @@ final class CandidateIndex {
         return state.selection().computeTickKey(state.getTick(globals));
     }
 
-    private int getTotalIndex(int classIndex) {
-        return classCount * Selection.COHORT_COUNT + classIndex;
-    }
-
     private void addToSize(int classIndex, int cohort, int delta) {
         if (classIndex != Selection.NO_CLASS) {
             // A corrupt class must not become an address.
             int index = Objects.checkIndex(classIndex, classCount) * Selection.COHORT_COUNT + cohort;
             sizes.set(index, sizes.get(index) + delta);
-            sizes.set(getTotalIndex(classIndex), sizes.get(getTotalIndex(classIndex)) + delta);
+            classSizes[classIndex] += delta;
         }
     }
 }

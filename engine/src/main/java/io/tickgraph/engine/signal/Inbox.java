@@ -6,6 +6,7 @@ import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
 import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.CheckedLong;
+import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.graph.GraphShard;
@@ -213,6 +214,12 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
             workspace.edges.selectSources(remote, workspace.sources, first, payloads);
             deliverRows(1, workspace);
         }
+    }
+
+    /** Adds ({@code sign} 1) or removes (-1) the signals of a block of incoming groups, with their stored {@code payloads}. */
+    void deliverGroups(IndexList groups, int sign, CheckedArray[] payloads, Workspace workspace) {
+        workspace.edges.selectSources(true, groups, 0, payloads);
+        deliverRows(sign, workspace);
     }
 
     /** Adds the rows of {@code workspace.edges}, which are incoming groups that broadcast in this tick only. */

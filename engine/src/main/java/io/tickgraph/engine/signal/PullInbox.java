@@ -4,6 +4,7 @@ import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.TickView;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ModelException;
+import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
@@ -124,6 +125,15 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
             remoteSignals.markRemoved(batch.sources, batch.rowCount);
         } else {
             super.deliverRows(sign, workspace);
+        }
+    }
+
+    @Override
+    void deliverGroups(IndexList groups, int sign, CheckedArray[] payloads, Workspace workspace) {
+        if (sign < 0) {
+            remoteSignals.markRemoved(groups.getValues(), groups.getSize()); // The entries have the levels.
+        } else {
+            super.deliverGroups(groups, sign, payloads, workspace);
         }
     }
 

@@ -185,8 +185,7 @@ final class RemoteRepeats {
     /** Adds ({@code sign} 1) or removes (-1) the signals of a block of groups, with their stored payloads. */
     private void deliverGroups(IndexList block, int sign, @Nullable Inbox inbox, Workspace workspace) {
         if (inbox != null && block.getSize() > 0) {
-            workspace.edges.selectSources(true, block, 0, broadcasts.payloads());
-            inbox.deliverRows(sign, workspace);
+            inbox.deliverGroups(block, sign, broadcasts.payloads(), workspace);
         }
     }
 

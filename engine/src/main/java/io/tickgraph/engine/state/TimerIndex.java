@@ -1,10 +1,10 @@
 package io.tickgraph.engine.state;
 
-import org.agrona.UnsafeApi;
 import io.tickgraph.engine.TickResult;
 import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeMemory;
+import org.agrona.UnsafeApi;
 
 /**
  * Finds the due vertices of one timer column by scanning it, skipping the ranges that cannot have one. It keeps a lower
@@ -16,9 +16,8 @@ public final class TimerIndex implements CheckedState {
     private static final int FAN_OUT = 1 << FAN_OUT_SHIFT;
     private static final int MIN_DENSE_DUE_COUNT = 12;
 
-/** A dense region becomes sparse only below this count, because that recomputes the bounds of all its blocks. */
-private static final int MIN_RETAINED_DUE_COUNT = 3;
-
+    /** A dense region becomes sparse only below this count, because that recomputes the bounds of all its blocks. */
+    private static final int MIN_RETAINED_DUE_COUNT = 3;
 
     private static final ThreadLocal<TimerMatcher> MATCHER = ThreadLocal.withInitial(TimerMatcher::new);
 
@@ -222,27 +221,27 @@ private static final int MIN_RETAINED_DUE_COUNT = 3;
         return candidateCount;
     }
 
-/** Skips the 64-bit words without a timer, which are most words of a sparse region. */
-private int computeBlockMinimum(int block, int lastTick) {
-long address = column.getAddress(block << FAN_OUT_SHIFT);
-int laneCount = Long.BYTES >> column.getSizeShift();
-long usedWords = 0;
-for (int word = 0; Integer.compareUnsigned(word, Long.BYTES << column.getSizeShift()) < 0; word++) {
-long timers = UnsafeApi.getLong(address + (long) word * Long.BYTES);
-usedWords |= ((timers | -timers) >>> (Long.SIZE - 1)) << word;
-}
-int minimum = TickResult.NEVER;
-for (; usedWords != 0; usedWords &= usedWords - 1) {
-int firstVertex = (block << FAN_OUT_SHIFT) + Long.numberOfTrailingZeros(usedWords) * laneCount;
-for (int lane = 0; Integer.compareUnsigned(lane, laneCount) < 0; lane++) {
-// Masking keeps a flipped sign bit from producing a due tick in the past.
-int dueTick = (int) column.get(firstVertex + lane) & Integer.MAX_VALUE;
-int expiredMask = (dueTick - lastTick - 1) >> (Integer.SIZE - 1);
-minimum = Math.min(minimum, (dueTick | expiredMask) & TickResult.NEVER);
-}
-}
-return minimum;
-}
+    /** Skips the 64-bit words without a timer, which are most words of a sparse region. */
+    private int computeBlockMinimum(int block, int lastTick) {
+        long address = column.getAddress(block << FAN_OUT_SHIFT);
+        int laneCount = Long.BYTES >> column.getSizeShift();
+        long usedWords = 0;
+        for (int word = 0; Integer.compareUnsigned(word, Long.BYTES << column.getSizeShift()) < 0; word++) {
+            long timers = UnsafeApi.getLong(address + (long) word * Long.BYTES);
+            usedWords |= ((timers | -timers) >>> (Long.SIZE - 1)) << word;
+        }
+        int minimum = TickResult.NEVER;
+        for (; usedWords != 0; usedWords &= usedWords - 1) {
+            int firstVertex = (block << FAN_OUT_SHIFT) + Long.numberOfTrailingZeros(usedWords) * laneCount;
+            for (int lane = 0; Integer.compareUnsigned(lane, laneCount) < 0; lane++) {
+                // Masking keeps a flipped sign bit from producing a due tick in the past.
+                int dueTick = (int) column.get(firstVertex + lane) & Integer.MAX_VALUE;
+                int expiredMask = (dueTick - lastTick - 1) >> (Integer.SIZE - 1);
+                minimum = Math.min(minimum, (dueTick | expiredMask) & TickResult.NEVER);
+            }
+        }
+        return minimum;
+    }
 
     private int updateRegionBound(int region) {
         setBound(regionBounds, region, findMinimum(blockBounds, region << FAN_OUT_SHIFT, getEndBlock(region)));
