@@ -85,7 +85,7 @@ Shares of one profile each, on a loaded machine. Low prevalence is ticks 101 to 
 | Change | Workload | Before | After |
 |---|---|--:|--:|
 | `dropUnlessWoken`: reading signals, with the pulls for people whom a timer or a test woke | Low prevalence | 6.8 | 1.4 |
-| `ScaledWakeFunction`: levels on local edges from the table, times the sender's infectivity | Whole run | 10.4 | SCALED |
+| `ScaledWakeFunction`: levels on local edges from the table, times the sender's infectivity | Whole run | 10.4 | 9.7; only the levels themselves fell, from 6.9 to 5.2 |
 | Slots by counting bits, instead of an array by vertex: assigning them and reading signals | `realistic` | 3.5 | 2.0 |
 | A stop on a cut edge no longer loads its payload | `realistic`; an inactive closure | 0.7; 2.5 | 0 |
 | A region of timers stays dense down to 3 due timers instead of 12, and a block's minimum skips empty words (together) | Low prevalence | 8.3 | 2.9 |

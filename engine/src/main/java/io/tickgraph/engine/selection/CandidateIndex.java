@@ -1,13 +1,13 @@
 package io.tickgraph.engine.selection;
 
 import io.tickgraph.api.Selection;
-import io.tickgraph.api.VertexState;
 import io.tickgraph.engine.SetupTerm;
 import io.tickgraph.engine.global.RankWindow;
 import io.tickgraph.engine.global.SelectionState;
 import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.engine.state.ColumnCache;
 import io.tickgraph.graph.GraphShard;
 import java.util.Objects;
 
@@ -16,6 +16,8 @@ final class CandidateIndex {
     // Approximate costs, relative to reading one word of a scan.
     private static final int COHORT_MEMBER_COST = 5;
     private static final int RANK_COST = 20;
+
+    private static final ThreadLocal<IndexList> CHANGES = ThreadLocal.withInitial(IndexList::new);
 
     private final SelectionState state;
     private final GraphShard graph;
@@ -45,14 +47,23 @@ final class CandidateIndex {
         sizes.ensureAllocated();
     }
 
-    void classifyVertex(int vertex, VertexState view) {
-        int classIndex = state.selection().classifyVertex(view);
-        int previousClass = classes.getClass(vertex);
-        if (classIndex != previousClass) {
-            classes.replaceClass(vertex, previousClass, classIndex);
-            int cohort = Selection.computeCohort(view.getId());
+    void storeClasses(ColumnCache batch, int[] newClasses) {
+        // A change has the position in the batch above the previous class. Listing them first avoids an unpredictable
+        // branch.
+        int[] changes = CHANGES.get().resize(batch.getVertexCount());
+        int changeCount = 0;
+        for (int position = 0; position < batch.getVertexCount(); position++) {
+            int previousClass = classes.getClass(batch.getVertex(position));
+            changes[changeCount] = (position << Byte.SIZE) | (previousClass & 0xFF);
+            changeCount += -((previousClass ^ newClasses[position]) & 0xFF) >>> (Integer.SIZE - 1);
+        }
+        for (int index = 0; index < changeCount; index++) {
+            int position = changes[index] >>> Byte.SIZE;
+            int previousClass = (byte) changes[index];
+            classes.replaceClass(batch.getVertex(position), previousClass, newClasses[position]);
+            int cohort = Selection.computeCohort(batch.getVertexId(position));
             addToSize(previousClass, cohort, -1);
-            addToSize(classIndex, cohort, 1);
+            addToSize(newClasses[position], cohort, 1);
         }
     }
 

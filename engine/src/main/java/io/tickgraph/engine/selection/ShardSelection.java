@@ -1,6 +1,5 @@
 package io.tickgraph.engine.selection;
 
-import io.tickgraph.api.VertexState;
 import io.tickgraph.engine.SetupTerm;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.global.DeclaredPlan;
@@ -9,6 +8,7 @@ import io.tickgraph.engine.global.SelectionState;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
+import io.tickgraph.engine.state.ColumnCache;
 import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.graph.GraphShard;
 import java.util.BitSet;
@@ -54,7 +54,7 @@ public final class ShardSelection {
     /**
      * Starts the index if the tick after that of {@code globals} needs it.
      *
-     * @return whether the caller must now pass every vertex to {@link #classifyVertex}
+     * @return whether the caller must now pass every vertex to {@link #storeClasses}
      */
     public boolean startIndex(long[] globals) {
         if (isIndexed || state.getTick(globals) == 0) {
@@ -65,13 +65,19 @@ public final class ShardSelection {
         return true;
     }
 
-    /** Returns whether each updated vertex must be passed to {@link #classifyVertex}. */
+    /** Returns whether each updated vertex must be passed to {@link #storeClasses}. */
     public boolean isIndexed() {
         return isIndexed;
     }
 
-    public void classifyVertex(int vertex, VertexState view) {
-        index.classifyVertex(vertex, view);
+    /** Returns the index of the selection in its model. */
+    public int getIndex() {
+        return state.selection().index();
+    }
+
+    /** Stores the class of each vertex of the current batch of {@code batch}. */
+    public void storeClasses(ColumnCache batch, int[] classes) {
+        index.storeClasses(batch, classes);
     }
 
     /** Appends the term of a setup round, for an executor whose last tick is {@code lastTick}. */

@@ -1,26 +1,26 @@
 package io.tickgraph.engine.shard;
 
-import io.tickgraph.api.RandomWake;
+import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.signal.ScaleFilter;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
 
 /** Evaluates a wake scale on batches of vertices, so that the cache misses on their fields overlap. */
-record CursorScaleFilter(ShardVertex cursor, int vertexCount) implements ScaleFilter {
+record CursorScaleFilter(ShardVertex cursor, int vertexCount, Map<Integer, ReadLoop> loops) implements ScaleFilter {
     @Override
-    public void retainVertices(
-            RandomWake wake, int tick, IndexList vertices, IntToLongFunction units, IndexList minUnits) {
+    public void retainVertices(SignalType type, IndexList vertices, IntToLongFunction units, IndexList minUnits) {
         int[] candidates = vertices.getValues();
         int candidateCount = vertices.getSize();
         if (candidateCount > 0) {
             Objects.checkIndex(candidates[candidateCount - 1], vertexCount);
         }
         minUnits.resize(0);
+        ReadLoop loop = Objects.requireNonNull(loops.get(type.index()));
         cursor.readVertices(candidates, candidateCount, (vertex, count) -> {
-            for (int position = 0; position < count; position++) {
-                minUnits.append(wake.computeMinUnits(vertex.moveTo(position), tick));
-            }
+            int offset = minUnits.getSize();
+            loop.readVertices(vertex, count, minUnits.resize(offset + count), offset);
         });
         int[] thresholds = minUnits.getValues();
         int size = 0;

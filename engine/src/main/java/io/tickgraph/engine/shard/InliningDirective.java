@@ -14,7 +14,7 @@ import javax.management.JMRuntimeException;
 import javax.management.ObjectName;
 
 /**
- * Makes HotSpot inline a model into the cloned update and edge loops, where its parameters are constants. By default, C2 compiles
+ * Makes HotSpot inline a model into the cloned update, read and edge loops, where its parameters are constants. By default, C2 compiles
  * the model's methods first and then finds them too large to inline (journal/column-cache.md). Thread-safe.
  */
 final class InliningDirective {
@@ -48,8 +48,9 @@ final class InliningDirective {
             // A loop that is inlined into its caller would lose its own directive.
             installDirective("""
                     [{match: "*UpdateLoopTemplate+*.updateVertices", c2: {inline: [%1$s, %2$s, %3$s]}},
+                     {match: "*ReadLoopTemplate+*.readVertices", c2: {inline: [%1$s, %2$s, %3$s]}},
                      {match: "*EdgeLoopTemplate+*.*", c2: {inline: [%1$s, %2$s, %3$s, %4$s]}},
-                     {match: "io/tickgraph/*.*", inline: ["-*.updateVertices", "-*EdgeLoopTemplate+*.evaluateEdges", "-*EdgeLoopTemplate+*.computeLevels", %3$s]}]
+                     {match: "io/tickgraph/*.*", inline: ["-*.updateVertices", "-*ReadLoopTemplate+*.readVertices", "-*EdgeLoopTemplate+*.evaluateEdges", "-*EdgeLoopTemplate+*.computeLevels", %3$s]}]
                     """.formatted(EXCLUDED_PATTERNS, patterns, MEMORY_ACCESS_PATTERN, CURSOR_PATTERNS));
         } catch (IOException | JMException | JMRuntimeException exception) {
             System.getLogger(InliningDirective.class.getName())

@@ -44,7 +44,7 @@ record ModelProgram(
                 model,
                 manifest,
                 DeclaredPlan.createFor(model),
-                ProgramLoops.createLoops(model.program(), specialized),
+                ProgramLoops.createLoops(model, specialized),
                 blockLength,
                 new SignalProgram(model.signalTypes(), specialized));
     }

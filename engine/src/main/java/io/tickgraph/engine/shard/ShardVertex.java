@@ -133,10 +133,6 @@ final class ShardVertex implements Vertex {
         return view;
     }
 
-    int getVertexIndex() {
-        return vertex;
-    }
-
     Phase getPhase() {
         return phase;
     }

@@ -35,6 +35,7 @@ final class VertexUpdater {
 
     private static final int MIN_UNDO_CAPACITY = 4096;
     private static final ThreadLocal<IndexList> VERTEX_LIST = ThreadLocal.withInitial(IndexList::new);
+    private static final ThreadLocal<IndexList> CLASS_LIST = ThreadLocal.withInitial(IndexList::new);
 
     private final List<Trigger> triggers;
     private final ProgramLoops loops;
@@ -71,7 +72,7 @@ final class VertexUpdater {
         loops = program.loops();
         undoLog = state.getUndoLog();
         cursor = new ShardVertex(program, graph, state, schedule, signals, output, selections);
-        signals.setScaleFilter(new CursorScaleFilter(cursor, graph.getVertexCount()));
+        signals.setScaleFilter(new CursorScaleFilter(cursor, graph.getVertexCount(), loops.minWakeUnits()));
         // Setup rounds read the state before the tick, so early updates would always be rolled back.
         nextAttemptTick = selections.length > 0 ? Long.MAX_VALUE : 0;
         activeVertices = new IndexSet(graph.getVertexCount());
@@ -187,20 +188,23 @@ final class VertexUpdater {
 
     private void buildIndexIfNeeded(ShardSelection selection, long[] globals, int tick) {
         if (selection.startIndex(globals)) {
-            visitAllVertices(
-                    tick,
-                    ShardVertex.Phase.REGULAR,
-                    UpdateLoop.visitEachVertex(vertex -> selection.classifyVertex(cursor.getVertexIndex(), vertex)));
+            visitAllVertices(tick, ShardVertex.Phase.REGULAR, (_, count) -> classifyVertices(selection, count));
         }
     }
 
     private void updateAndClassify(ShardVertex vertex, int count) {
         loops.update().updateVertices(vertex, count);
         for (ShardSelection selection : selections) {
-            for (int position = 0; selection.isIndexed() && position < count; position++) {
-                selection.classifyVertex(vertex.moveTo(position).getVertexIndex(), vertex);
+            if (selection.isIndexed()) {
+                classifyVertices(selection, count);
             }
         }
+    }
+
+    private void classifyVertices(ShardSelection selection, int count) {
+        int[] classes = CLASS_LIST.get().resize(count);
+        loops.classifiers().get(selection.getIndex()).readVertices(cursor, count, classes, 0);
+        selection.storeClasses(cursor.getCache(), classes);
     }
 
     private void beginEffects(GlobalsView view) {

@@ -177,14 +177,10 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         WakeFilter filter = Objects.requireNonNull(wakeFilter);
         filter.findVertices(tick, signalCount.get(), slots.vertices);
         slots.sortVertices(graph.getVertexCount());
-        RandomWake wake = Objects.requireNonNull(type.randomWake());
+
         if (scaleFilter != null) {
             scaleFilter.retainVertices(
-                    wake,
-                    tick,
-                    slots.vertices,
-                    vertex -> counts.getCount(vertex) * Levels.UNITS_PER_LEVEL,
-                    slots.minUnits);
+                    type, slots.vertices, vertex -> counts.getCount(vertex) * Levels.UNITS_PER_LEVEL, slots.minUnits);
         }
         hasReaderSlots = false;
         double uniformProbability = uniformSignals.findProbability();

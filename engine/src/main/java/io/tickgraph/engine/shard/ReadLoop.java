@@ -1,0 +1,18 @@
+package io.tickgraph.engine.shard;
+
+import io.tickgraph.engine.jit.Specializer;
+import java.lang.invoke.MethodHandles;
+import java.util.function.ToIntFunction;
+
+/** Evaluates a function of a vertex's attributes and fields, such as a classifier, for the vertices of a batch. */
+interface ReadLoop {
+    /** Stores the result for each position of the batch in {@code results}, from {@code offset}. */
+    void readVertices(ShardVertex cursor, int vertexCount, int[] results, int offset);
+
+    /** If {@code specialized}, {@code function} is inlined into a loop of its own. */
+    static ReadLoop createLoop(ToIntFunction<ShardVertex> function, boolean specialized) {
+        return specialized
+                ? (ReadLoop) Specializer.createClone(MethodHandles.lookup(), ReadLoopTemplate.class, function)
+                : new ReadLoopTemplate(function);
+    }
+}
