@@ -8,7 +8,10 @@ public interface ShardExecutor extends AutoCloseable {
     /** The number of executed ticks with setup rounds whose rounds {@link #computeSetup} can repeat. */
     int MAX_REPEATABLE_SETUP_COUNT = 1024;
 
-    /** Returns this shard's term of one setup round. Selections read the state; see {@link #verifyState}. */
+    /**
+     * Returns this shard's {@link SetupTerm} of one setup round. Selections read the state; see {@link #verifyState}. The result is
+     * empty if the round precedes the restored capture or the repeatable ticks; its tick is then committed, and the request stale.
+     */
     long[] computeSetup(long[] globals);
 
     /**

@@ -8,6 +8,7 @@ import io.tickgraph.protocol.state.Stall;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 
 /** One seeded experiment: a random cluster, workload and fault schedule, after which every run must finish correctly. */
@@ -24,11 +25,17 @@ public final class Simulation {
      * like those of a jar.
      */
     public static Result runSeed(long seed) {
+        return runSeed(seed, IntUnaryOperator.identity());
+    }
+
+    /** {@code mapVariant} replaces the variant of the workload that the seed draws. */
+    static Result runSeed(long seed, IntUnaryOperator mapVariant) {
         var world = new World(seed);
         if (world.drawChance(0.7)) {
             world.settings = RandomSettings.drawSettings(world.random.split());
         }
-        Workload workload = Workload.getVariant(world.random.nextInt(Workload.VARIANT_COUNT), seed < 0);
+        Workload workload =
+                Workload.getVariant(mapVariant.applyAsInt(world.random.nextInt(Workload.VARIANT_COUNT)), seed < 0);
         try (var cluster = new SimulatedCluster(world, workload)) {
             addWorkers(cluster);
             IntSupplier optionalTick =

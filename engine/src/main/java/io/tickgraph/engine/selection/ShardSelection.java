@@ -13,6 +13,7 @@ import io.tickgraph.engine.state.ShardState;
 import io.tickgraph.graph.GraphShard;
 import java.util.BitSet;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** One selection in one shard. The index is a cache: it is built when first needed, and dropped after the last tick. */
@@ -80,7 +81,13 @@ public final class ShardSelection {
         index.storeClasses(batch, classes);
     }
 
-    /** Appends the term of a setup round, for an executor whose last tick is {@code lastTick}. */
+    /** Returns whether an executor whose last tick is {@code lastTick} has the state or the outcome of a setup round. */
+    public boolean canAnswerRound(long[] globals, int lastTick) {
+        int tick = state.getTick(globals);
+        return lastTick < tick || !state.needsRound(globals) || wordsByTick.containsKey(tick);
+    }
+
+    /** Appends the term of a setup round. Requires {@link #canAnswerRound}. */
     public void appendTerm(long[] globals, int lastTick, SetupTerm term) {
         if (!state.needsRound(globals)) {
             return;
@@ -88,11 +95,8 @@ public final class ShardSelection {
         int tick = state.getTick(globals);
         if (lastTick < tick) {
             index.appendTerm(globals, term);
-        } else if (wordsByTick.containsKey(tick)) {
-            state.appendWords(term, globals, wordsByTick.get(tick));
         } else {
-            throw new IllegalStateException("Cannot repeat selection '"
-                    + state.selection().name() + "' for tick=" + tick + " at lastTick=" + lastTick);
+            state.appendWords(term, globals, Objects.requireNonNull(wordsByTick.get(tick)));
         }
     }
 

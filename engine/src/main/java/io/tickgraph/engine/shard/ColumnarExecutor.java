@@ -87,6 +87,9 @@ final class ColumnarExecutor implements ShardExecutor {
     @Override
     public long[] computeSetup(long[] globals) {
         return accessState(() -> {
+            if (!updater.canAnswerRound(globals, getLastTick())) {
+                return new long[0];
+            }
             var term = new SetupTerm();
             term.appendSummands(
                     updater.runSetupRound(vertices -> plan.computeHistograms(globals, model, graph, vertices)));

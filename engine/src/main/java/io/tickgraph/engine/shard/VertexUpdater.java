@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,6 +177,10 @@ final class VertexUpdater {
         } catch (Throwable failure) {
             throw wrapFailure("in a sample predicate or a census classifier", failure);
         }
+    }
+
+    boolean canAnswerRound(long[] globals, int lastTick) {
+        return Stream.of(selections).allMatch(selection -> selection.canAnswerRound(globals, lastTick));
     }
 
     /** Appends the terms of all selections in a setup round. */

@@ -2,7 +2,6 @@ package io.tickgraph.engine.models;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.Column;
@@ -137,7 +136,9 @@ class CapacityTest extends ModelTestBase {
                 globalsBeforeSetup.add(executeTick(plan, executors, tick, globalsAfterSetup.getLast()));
             }
             assertArrayEquals(globalsAfterSetup.get(2), executeSetup(plan, executors, globalsBeforeSetup.get(2)));
-            assertThrows(IllegalStateException.class, () -> executeSetup(plan, executors, globalsBeforeSetup.get(1)));
+            // A stale request gets no term, and leaves the executor usable.
+            assertEquals(0, executors.getFirst().computeSetup(globalsBeforeSetup.get(1)).length);
+            assertArrayEquals(globalsAfterSetup.get(2), executeSetup(plan, executors, globalsBeforeSetup.get(2)));
         }
     }
 

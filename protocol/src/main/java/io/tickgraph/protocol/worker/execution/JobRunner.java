@@ -139,6 +139,10 @@ public final class JobRunner {
                                         : () -> new ShardTerm(key, computeVerifiedSetup(loaded, globals), executorTick);
                             },
                             term -> {
+                                if (term.values().length == 0) {
+                                    results.remove(key); // The request is stale.
+                                    return;
+                                }
                                 lastTerms.put(shard, term);
                                 terms.add(term.values());
                                 // An executor that has executed the tick repeats its outcome, not the original term.
