@@ -25,7 +25,8 @@ public record ModelDefinition(
         List<CounterTable> counterTables,
         @Nullable TickCalendar calendar,
         List<String> correctedRules,
-        List<RequiredVertex> requiredVertices)
+        List<RequiredVertex> requiredVertices,
+        boolean allowsRunAhead)
         implements ResultSchema {
     /** Configures {@code model}. {@code parameters} is the scenario's {@code [model]} table. */
     public static ModelDefinition configure(Model model, Parameter parameters, GraphSchema graph, long seed) {
@@ -52,7 +53,8 @@ public record ModelDefinition(
                 counterTables,
                 calendar,
                 correctedRules,
-                requiredVertices);
+                requiredVertices,
+                allowsRunAhead);
     }
 
     /** Throws {@link InvalidInputException} for a stored run that {@link ModelBuilder#requireCorrectedRule} marked. */

@@ -30,7 +30,8 @@ record PlanDeclarations(
         List<Long> sampleCounts,
         List<GroupTrigger> groupTriggers,
         List<Selection> selections,
-        List<Integer> censusGroupCounts) {
+        List<Integer> censusGroupCounts,
+        boolean allowsRunAhead) {
     private static final int FORMAT_VERSION = 1;
 
     static PlanDeclarations extractFrom(ModelDefinition model) {
@@ -41,7 +42,8 @@ record PlanDeclarations(
                 model.samples().stream().map(Sample::count).toList(),
                 model.groupTriggers(),
                 model.selections(),
-                model.censuses().stream().map(Census::groupCount).toList());
+                model.censuses().stream().map(Census::groupCount).toList(),
+                model.allowsRunAhead());
     }
 
     static PlanDeclarations decodeDeclarations(byte[] encoded) {
@@ -70,7 +72,8 @@ record PlanDeclarations(
                         : selections.stream()
                                 .map(selection -> readCountsByTick(input, selection))
                                 .toList(),
-                input.getRemainingBytes() == 0 ? List.of() : input.readList(_ -> input.readCount()));
+                input.getRemainingBytes() == 0 ? List.of() : input.readList(_ -> input.readCount()),
+                input.getRemainingBytes() > 0 && input.readCount(1) == 1);
     }
 
     byte[] encodeDeclarations() {
@@ -97,8 +100,11 @@ record PlanDeclarations(
                         .anyMatch(selection -> !selection.quota().countsByTick().isEmpty())) {
             selections.forEach(selection -> writeCountsByTick(output, selection.quota()));
         }
-        if (!censusGroupCounts.isEmpty()) {
+        if (!censusGroupCounts.isEmpty() || allowsRunAhead) {
             output.writeList(censusGroupCounts, groupCount -> output.writeVarint(groupCount));
+        }
+        if (allowsRunAhead) {
+            output.writeVarint(1); // Such a plan has no selection.
         }
         return output.copyBytes();
     }

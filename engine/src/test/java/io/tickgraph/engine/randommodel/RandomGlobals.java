@@ -28,6 +28,7 @@ final class RandomGlobals {
     private static final int[] GROUPS = {0, 1, 63, 64, 5000, GroupTrigger.GROUP_COUNT - 1};
 
     private final long vertexCount;
+    private final boolean allowsRunAhead;
     private final Counter updates;
     private final Counter level;
     private final List<Counter> counters = new ArrayList<>();
@@ -37,6 +38,7 @@ final class RandomGlobals {
 
     RandomGlobals(ModelBuilder builder, RandomModel model) {
         vertexCount = builder.getGraph().vertexCount();
+        allowsRunAhead = model.allowsRunAhead();
         counters.addAll(declareSubset(model, "counter", 2, name -> builder.addCounter(name)));
         updates = builder.addCounter("updates");
         level = builder.addGauge("level");
@@ -44,7 +46,7 @@ final class RandomGlobals {
         aggregates = declareSubset(
                 model,
                 "aggregate",
-                5,
+                allowsRunAhead ? 0 : 5,
                 name -> builder.addAggregate(
                         name, selectElement(model.createFixedRandom(name), List.of(Reduction.values()))));
         triggers = declareSubset(
@@ -52,7 +54,7 @@ final class RandomGlobals {
         groupTriggers = declareSubset(
                 model,
                 "group_trigger",
-                2,
+                allowsRunAhead ? 0 : 2,
                 name -> builder.addGroupTrigger(name, createGroupThreshold(model.createOptionRandom(name))));
     }
 
@@ -86,7 +88,7 @@ final class RandomGlobals {
                             .boxed()
                             .toList());
         }
-        return random.nextInt(3) == 0 ? rule.withThreshold(createThreshold(random)) : rule;
+        return random.nextInt(3) == 0 && !allowsRunAhead ? rule.withThreshold(createThreshold(random)) : rule;
     }
 
     private Threshold createThreshold(SplittableRandom random) {
@@ -143,8 +145,10 @@ final class RandomGlobals {
     }
 
     void readCounters(Vertex vertex, InputHash inputs) {
-        inputs.addLong(vertex.getCounter(updates));
-        counters.forEach(counter -> inputs.addLong(vertex.getCounter(counter)));
+        if (!allowsRunAhead) {
+            inputs.addLong(vertex.getCounter(updates));
+            counters.forEach(counter -> inputs.addLong(vertex.getCounter(counter)));
+        }
     }
 
     void readGroups(Vertex vertex, InputHash inputs, SplittableRandom random) {

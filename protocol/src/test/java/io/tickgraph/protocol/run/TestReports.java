@@ -59,7 +59,8 @@ public final class TestReports {
                 List.of(shards),
                 0,
                 0,
-                0);
+                0,
+                List.of());
     }
 
     /** Returns a replica of shard 0 without a checkpoint. */

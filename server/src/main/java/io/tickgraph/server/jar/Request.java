@@ -39,6 +39,8 @@ sealed interface Request {
 
     record PrepareNextTick() implements ExecutorCall {}
 
+    record EncodeEarlyOutbox() implements ExecutorCall {}
+
     record VerifyState() implements ExecutorCall {}
 
     record ComputeFullDigest() implements ExecutorCall {}

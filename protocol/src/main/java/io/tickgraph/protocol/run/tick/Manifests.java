@@ -37,7 +37,8 @@ final class Manifests {
             UnaryOperator<long[]> selectGlobals,
             SetupRounds setupRounds,
             List<Integer> shards,
-            int relayVersion) {
+            int relayVersion,
+            boolean requestsEarlyFrames) {
         if (sourceWords == null) {
             sourceWords = transposeDestinations();
         }
@@ -50,7 +51,12 @@ final class Manifests {
                     setupRounds.createLog(before.tick() + 1, shard)));
         }
         return new Order.Release(
-                epoch, before.tick() + 1, selectGlobals.apply(before.globals()), releases, relayVersion);
+                epoch,
+                before.tick() + 1,
+                selectGlobals.apply(before.globals()),
+                releases,
+                relayVersion,
+                requestsEarlyFrames);
     }
 
     private long[][] transposeDestinations() {

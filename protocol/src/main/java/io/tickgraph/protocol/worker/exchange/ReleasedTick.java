@@ -19,7 +19,10 @@ final class ReleasedTick {
     /** {@link Order.Release#NO_RELAY} once the relays have had their bundles. */
     int relayVersion;
 
-    /** When the last inbox became complete. */
+    /** As in the latest {@link Order.Release}. */
+    boolean requestsEarlyFrames;
+
+    /** When the last inbox became complete, or the previous tick was reported if that is later. */
     long lastStartNanos;
 
     ReleasedTick(Order.Release release, long nowNanos) {
