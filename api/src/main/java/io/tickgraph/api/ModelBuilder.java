@@ -43,7 +43,6 @@ public final class ModelBuilder {
 
     private final Set<String> tableColumnNames = new HashSet<>();
     private @Nullable TickCalendar calendar;
-    private boolean allowsRunAhead;
 
     ModelBuilder(Parameter parameters, GraphSchema graph, long seed) {
         this.parameters = parameters;
@@ -321,20 +320,6 @@ public final class ModelBuilder {
         calendar = newCalendar;
     }
 
-    /**
-     * Lets a cluster send a tick's signals before that tick's inbox has arrived. It changes no result. The model
-     * guarantees the following, and the run fails if it does not hold:
-     *
-     * <ul>
-     *   <li>It reads no counter, and has no aggregate, threshold, group trigger, selection or per-edge signal type.
-     *   <li>An update changes its vertex's broadcast or payload only if a timer or {@link Vertex#stayActive} has requested
-     *       that update. The first tick of a run or fork is exempt.
-     * </ul>
-     */
-    public void allowRunAhead() {
-        allowsRunAhead = true;
-    }
-
     SignalType registerSignalType(String name, IntFunction<SignalType> factory) {
         return registerDeclaration("signal type", name, signalTypes, factory);
     }
@@ -348,9 +333,6 @@ public final class ModelBuilder {
                 && isSubmittedAfter(ScenarioHistory.SECOND_VERSION)) {
             throw new InvalidInputException(
                     "The table name 'rt' is reserved for the table that is derived from the transition list");
-        }
-        if (allowsRunAhead) {
-            checkRunAhead();
         }
         return new ModelDefinition(
                 program,
@@ -369,27 +351,7 @@ public final class ModelBuilder {
                 List.copyOf(counterTables),
                 calendar,
                 List.copyOf(correctedRules),
-                List.copyOf(requiredVertices),
-                allowsRunAhead);
-    }
-
-    private void checkRunAhead() {
-        List<String> conflicts = Stream.of(
-                        aggregates.stream().map(aggregate -> "aggregate '" + aggregate.name() + "'"),
-                        triggers.stream()
-                                .filter(trigger -> trigger.rule().threshold() != null)
-                                .map(trigger -> "threshold of trigger '" + trigger.name() + "'"),
-                        groupTriggers.stream().map(trigger -> "group trigger '" + trigger.name() + "'"),
-                        selections.stream().map(selection -> "selection '" + selection.name() + "'"),
-                        signalTypes.stream()
-                                .filter(SignalType::perEdge)
-                                .map(type -> "per-edge signal type '" + type.name() + "'"))
-                .flatMap(names -> names)
-                .toList();
-        if (!conflicts.isEmpty()) {
-            throw new InvalidInputException(
-                    "A model that calls allowRunAhead cannot have the " + String.join(", ", conflicts));
-        }
+                List.copyOf(requiredVertices));
     }
 
     private <T> T registerDeclaration(String kind, String name, List<T> declarations, IntFunction<T> factory) {

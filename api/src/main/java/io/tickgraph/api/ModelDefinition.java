@@ -25,8 +25,7 @@ public record ModelDefinition(
         List<CounterTable> counterTables,
         @Nullable TickCalendar calendar,
         List<String> correctedRules,
-        List<RequiredVertex> requiredVertices,
-        boolean allowsRunAhead)
+        List<RequiredVertex> requiredVertices)
         implements ResultSchema {
     /** Configures {@code model}. {@code parameters} is the scenario's {@code [model]} table. */
     public static ModelDefinition configure(Model model, Parameter parameters, GraphSchema graph, long seed) {
@@ -53,8 +52,7 @@ public record ModelDefinition(
                 counterTables,
                 calendar,
                 correctedRules,
-                requiredVertices,
-                allowsRunAhead);
+                requiredVertices);
     }
 
     /** Throws {@link InvalidInputException} for a stored run that {@link ModelBuilder#requireCorrectedRule} marked. */

@@ -34,14 +34,6 @@ public interface GlobalPlan {
         return globals;
     }
 
-    /**
-     * Returns whether a tick may be released before its predecessor is complete. If so, no contribution affects the
-     * result of {@link #selectShardGlobals}, and only the first tick of a run or fork needs a setup round.
-     */
-    default boolean allowsRunAhead() {
-        return false;
-    }
-
     List<String> getCounterNames();
 
     /** Returns the counters of the tick that produced {@code globals}, in the order of {@link #getCounterNames}. */

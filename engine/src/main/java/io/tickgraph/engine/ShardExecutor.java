@@ -2,7 +2,6 @@ package io.tickgraph.engine;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Optional;
 
 /** The state of one shard and the code that advances it. Calls may come from any thread, but never concurrently. */
 public interface ShardExecutor extends AutoCloseable {
@@ -27,14 +26,6 @@ public interface ShardExecutor extends AutoCloseable {
 
     /** Does the part of the next tick that needs neither inbox nor globals. Optional; never changes a result. */
     void prepareNextTick();
-
-    /**
-     * Returns the outbox that the next tick will have, if the model allows run-ahead and the directly preceding {@link
-     * #prepareNextTick} has determined it. Changes no result.
-     */
-    default Optional<BatchSet> encodeEarlyOutbox() {
-        return Optional.empty();
-    }
 
     /**
      * Proves that no call since the previous successful one read corrupt state, even if it then overwrote that state.

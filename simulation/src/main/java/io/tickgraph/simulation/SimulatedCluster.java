@@ -12,7 +12,6 @@ import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.worker.Worker;
 import io.tickgraph.protocol.worker.WorkerSettings;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,10 +33,6 @@ final class SimulatedCluster implements AutoCloseable {
     final SimulatedCommitLog commitLog;
     final PromiseChecker checker;
     final Set<Integer> selfAuditedShards = new TreeSet<>();
-
-    /** The ticks that were released before some shard had executed their predecessor. */
-    final BitSet aheadTicks = new BitSet();
-
     int minRelayWorkerCount;
 
     int residentRunCount = CoordinatorSettings.DEFAULT_RESIDENT_RUN_COUNT;
@@ -61,9 +56,6 @@ final class SimulatedCluster implements AutoCloseable {
             } else if (message instanceof Order.JobRequest request && request.job() instanceof Job.Replay) {
                 world.recordPath("observed: primary audits itself", request.shards());
                 selfAuditedShards.addAll(request.shards());
-            } else if (message instanceof Order.Release release && isReleasedAhead(release)) {
-                world.recordPath("observed: tick released ahead", release.tick());
-                aheadTicks.set(release.tick());
             } else if (message instanceof PeerMessage.RejectCursor) {
                 world.recordPath("recovery: forked replica rejected", message);
             }
@@ -125,12 +117,6 @@ final class SimulatedCluster implements AutoCloseable {
         if (process != null) {
             process.deliverEvent(() -> action.accept((ClusterService) process.node));
         }
-    }
-
-    private boolean isReleasedAhead(Order.Release release) {
-        return release.shards().stream()
-                .anyMatch(shard ->
-                        shard.previousTick() >= 0 && engine.countPrograms(shard.shard(), shard.previousTick()) == 0);
     }
 
     private List<String> listCoordinatorAddresses() {

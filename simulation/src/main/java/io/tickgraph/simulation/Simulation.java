@@ -13,9 +13,6 @@ import java.util.stream.Collectors;
 
 /** One seeded experiment: a random cluster, workload and fault schedule, after which every run must finish correctly. */
 public final class Simulation {
-    /** The model of a seed of at least this magnitude allows run-ahead. */
-    static final long FIRST_RUN_AHEAD_SEED = 1_000_000;
-
     private static final long COMPLETION_TIMEOUT_NANOS = 400 * SECOND_NANOS;
 
     private Simulation() {}
@@ -37,9 +34,8 @@ public final class Simulation {
         if (world.drawChance(0.7)) {
             world.settings = RandomSettings.drawSettings(world.random.split());
         }
-        int firstVariant = Math.abs(seed) < FIRST_RUN_AHEAD_SEED ? 0 : Workload.FIRST_RUN_AHEAD_VARIANT;
-        int variant = mapVariant.applyAsInt(firstVariant + world.random.nextInt(Workload.VARIANT_COUNT));
-        Workload workload = Workload.getVariant(variant, seed < 0);
+        Workload workload =
+                Workload.getVariant(mapVariant.applyAsInt(world.random.nextInt(Workload.VARIANT_COUNT)), seed < 0);
         try (var cluster = new SimulatedCluster(world, workload)) {
             addWorkers(cluster);
             IntSupplier optionalTick =

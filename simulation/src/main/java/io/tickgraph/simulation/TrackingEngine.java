@@ -1,6 +1,5 @@
 package io.tickgraph.simulation;
 
-import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.Engine;
 import io.tickgraph.engine.GlobalPlan;
@@ -17,12 +16,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Registers each open executor in {@code closers}, because a simulated kill does not free a process's memory. */
@@ -46,10 +43,6 @@ final class TrackingEngine implements Engine {
 
     /** Whether {@code verifyState} has failed on the executor that reported the wrong count. */
     boolean hasDetectedMiscount;
-
-    /** Replaces each early outbox of shard 0, as after a miscalculation; or null. */
-    @Nullable
-    UnaryOperator<BatchSet> earlyOutboxChange;
 
     /** The tick whose tasks never return, or -1; and the shards for which that holds. */
     int blockedTick = -1;
@@ -173,10 +166,6 @@ final class TrackingEngine implements Engine {
                 if (shard == 0 && lastTick.get() >= firstIrreproducibleTick) {
                     return copyResult(tick, tick.digest() + programNumber, tick.contributions());
                 }
-            }
-            UnaryOperator<BatchSet> change = earlyOutboxChange;
-            if (shard == 0 && change != null && result instanceof Optional<?> outbox && outbox.isPresent()) {
-                return Optional.of(change.apply((BatchSet) outbox.get()));
             }
             if (methodName.equals("close")) {
                 openExecutors.remove(open);

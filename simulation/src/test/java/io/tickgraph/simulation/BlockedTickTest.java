@@ -34,12 +34,6 @@ class BlockedTickTest {
         assertCommitsBeforeBlockedTick(seed, Workload.getVariant(DENSE_VARIANT, true));
     }
 
-    @ParameterizedTest(name = "seed={0}")
-    @MethodSource("generateSeeds")
-    void commitsEveryTickBeforeBlockedOneWithRunAhead(long seed) {
-        assertCommitsBeforeBlockedTick(seed, Workload.getVariant(Workload.DENSE_RUN_AHEAD_VARIANT, seed % 2 == 1));
-    }
-
     private static void assertCommitsBeforeBlockedTick(long seed, Workload workload) {
         var random = new SplittableRandom(seed);
         try (var run = new ScriptedRun(seed, workload, random.nextInt(1, 5), SimulatedCluster.AMPLE_MEMORY_BYTES)) {

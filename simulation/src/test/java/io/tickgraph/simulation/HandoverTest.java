@@ -12,8 +12,7 @@ import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
 import java.util.List;
 import java.util.Objects;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 class HandoverTest {
     /** Seven shards whose vertices all send in every tick. */
@@ -23,12 +22,11 @@ class HandoverTest {
     private static final int LAST_TICK = 140;
     private static final long RESEND_INTERVAL_NANOS = 200 * MILLISECOND_NANOS;
 
-    @ParameterizedTest(name = "variant={0}")
-    @ValueSource(ints = {DENSE_VARIANT, Workload.DENSE_RUN_AHEAD_VARIANT})
-    void migrationDoesNotWaitForResendTimer(int variant) {
+    @Test
+    void migrationDoesNotWaitForResendTimer() {
         for (int seed = 0; seed < 20; seed++) {
             var world = new World(seed);
-            try (var cluster = new SimulatedCluster(world, Workload.getVariant(variant))) {
+            try (var cluster = new SimulatedCluster(world, Workload.getVariant(DENSE_VARIANT))) {
                 List<TickTime> tickTimes = drainWorkerDuringRun(cluster);
 
                 assertTrue(world.pathCounts.containsKey("event: MIGRATION"), "seed=" + seed);

@@ -250,17 +250,7 @@ public final class DeclaredPlan implements GlobalPlan {
 
     @Override
     public long[] selectShardGlobals(long[] globals) {
-        if (!allowsRunAhead()) {
-            return groups.removeTables(globals);
-        }
-        long[] selected = globals.clone();
-        Arrays.fill(selected, 0, triggersOffset, 0);
-        return selected;
-    }
-
-    @Override
-    public boolean allowsRunAhead() {
-        return declarations.allowsRunAhead();
+        return groups.removeTables(globals);
     }
 
     @Override

@@ -46,10 +46,6 @@ public record GlobalsView(DeclaredPlan plan, int tick, long[] globals, long[] pr
     }
 
     public long getCounter(Counter counter) {
-        if (plan.allowsRunAhead()) {
-            throw new IllegalStateException(
-                    "A model that calls allowRunAhead cannot read counter '" + counter.name() + "'");
-        }
         return globals[counter.index()];
     }
 

@@ -30,8 +30,7 @@ record PlanDeclarations(
         List<Long> sampleCounts,
         List<GroupTrigger> groupTriggers,
         List<Selection> selections,
-        List<Integer> censusGroupCounts,
-        boolean allowsRunAhead) {
+        List<Integer> censusGroupCounts) {
     private static final int FORMAT_VERSION = 1;
 
     static PlanDeclarations extractFrom(ModelDefinition model) {
@@ -42,8 +41,7 @@ record PlanDeclarations(
                 model.samples().stream().map(Sample::count).toList(),
                 model.groupTriggers(),
                 model.selections(),
-                model.censuses().stream().map(Census::groupCount).toList(),
-                model.allowsRunAhead());
+                model.censuses().stream().map(Census::groupCount).toList());
     }
 
     static PlanDeclarations decodeDeclarations(byte[] encoded) {
@@ -72,8 +70,7 @@ record PlanDeclarations(
                         : selections.stream()
                                 .map(selection -> readCountsByTick(input, selection))
                                 .toList(),
-                input.getRemainingBytes() == 0 ? List.of() : input.readList(_ -> input.readCount()),
-                input.getRemainingBytes() > 0 && input.readCount(1) == 1);
+                input.getRemainingBytes() == 0 ? List.of() : input.readList(_ -> input.readCount()));
     }
 
     byte[] encodeDeclarations() {
@@ -100,11 +97,8 @@ record PlanDeclarations(
                         .anyMatch(selection -> !selection.quota().countsByTick().isEmpty())) {
             selections.forEach(selection -> writeCountsByTick(output, selection.quota()));
         }
-        if (!censusGroupCounts.isEmpty() || allowsRunAhead) {
+        if (!censusGroupCounts.isEmpty()) {
             output.writeList(censusGroupCounts, groupCount -> output.writeVarint(groupCount));
-        }
-        if (allowsRunAhead) {
-            output.writeVarint(1); // Such a plan has no selection.
         }
         return output.copyBytes();
     }

@@ -26,7 +26,6 @@ import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
 import java.util.Arrays;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Orders the steps of a shard's tick: deliver signals, find the active vertices, run the model, encode the results. */
@@ -49,9 +48,6 @@ final class ColumnarExecutor implements ShardExecutor {
 
     /** The hash of the globals of {@link #lastView}. After a mismatch, the next tick is not prepared. */
     private int lastViewHash;
-
-    /** Whether {@link #prepareNextTick} has succeeded since the last tick. */
-    private boolean isPrepared;
 
     /** Set while the state is being modified, so it remains set after an exception. */
     private boolean inconsistent;
@@ -129,14 +125,10 @@ final class ColumnarExecutor implements ShardExecutor {
             updater.executeUpdates(view);
         }
         long sentCount = signals.finishTick();
-        if (tick > 0 && !startsFork) {
-            updater.checkBroadcastChanges(tick);
-        }
         schedule.finishTick();
         lastTick.set(tick);
         nextWakeTick.set(findNextWakeTick());
         lastView = view;
-        isPrepared = false;
         lastViewHash = Arrays.hashCode(view.globals());
         return new TickResult(
                 signals.encodeOutbox(),
@@ -163,25 +155,10 @@ final class ColumnarExecutor implements ShardExecutor {
                     updater.executeEarlyUpdates(plan.createView(sendingTick.tick() + 1, sendingTick.globals()));
                 }
             });
-            isPrepared = true;
         } catch (ModelException failure) {
             deferredFailure = failure;
             inconsistent = false; // The state after the last tick is intact and may still be captured.
         }
-    }
-
-    @Override
-    public Optional<BatchSet> encodeEarlyOutbox() {
-        // The first tick of a fork follows a restore, and may change any broadcast.
-        if (!model.allowsRunAhead() || !isPrepared) {
-            return Optional.empty();
-        }
-        return accessState(() -> {
-            if (nextWakeTick.get() > getLastTick() + 1L) {
-                return Optional.of(BatchSet.createEmpty(graph.getShardCount()));
-            }
-            return updater.hasEarlyUpdates() ? signals.encodeEarlyOutbox() : Optional.empty();
-        });
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.tickgraph.engine.shard;
 
-import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.Trigger;
 import io.tickgraph.api.VertexView;
 import io.tickgraph.engine.ModelException;
@@ -51,9 +50,6 @@ final class VertexUpdater {
     private final IndexSet activeVertices;
     private final IndexSet earlyVertices;
 
-    /** Within a tick, the vertices that have requested its update. Null unless the model allows run-ahead. */
-    private final @Nullable IndexSet requestingVertices;
-
     /** The predicted view of the pending early updates; null if there are none. */
     private @Nullable GlobalsView earlyView;
 
@@ -82,7 +78,6 @@ final class VertexUpdater {
         nextAttemptTick = selections.length > 0 ? Long.MAX_VALUE : 0;
         activeVertices = new IndexSet(graph.getVertexCount());
         earlyVertices = new IndexSet(graph.getVertexCount());
-        requestingVertices = program.model().allowsRunAhead() ? new IndexSet(graph.getVertexCount()) : null;
         state.addCheckedState("active vertices", activeVertices);
         state.addCheckedState("vertices of early updates", earlyVertices);
     }
@@ -107,10 +102,6 @@ final class VertexUpdater {
             backoffTicks = Math.min(MAX_BACKOFF_TICKS, 2 * backoffTicks + 1);
         }
         nextAttemptTick = tick + 1L + backoffTicks;
-    }
-
-    boolean hasEarlyUpdates() {
-        return earlyView != null;
     }
 
     /** Restores the state after the last finished tick. */
@@ -159,14 +150,10 @@ final class VertexUpdater {
 
     /** Executes the updates that were not early. The tick's signals must have been received. */
     void executeUpdates(GlobalsView view) {
+        schedule.getTriggerWakes().addWokenVertices(view, activeVertices);
         if (earlyView == null) {
             schedule.addDueVertices(view.tick(), activeVertices);
         }
-        if (requestingVertices != null) {
-            requestingVertices.clear();
-            requestingVertices.addAll(earlyView == null ? activeVertices : earlyVertices);
-        }
-        schedule.getTriggerWakes().addWokenVertices(view, activeVertices);
         for (ShardSelection selection : selections) {
             selection.wakeVertices(activeVertices);
         }
@@ -176,18 +163,6 @@ final class VertexUpdater {
         visitVertices(view.tick(), activeVertices, selections.length == 0 ? loops.update() : this::updateAndClassify);
         earlyVertices.clear();
         activeVertices.clear();
-    }
-
-    /** Enforces {@link ModelBuilder#allowRunAhead} for {@link #executeUpdates}. The tick's signals must be finished. */
-    void checkBroadcastChanges(int tick) {
-        int vertex = requestingVertices == null ? -1 : signals.findChangedSenderOutside(requestingVertices);
-        if (vertex >= 0) {
-            cursor.moveToVertex(vertex);
-            throw wrapFailure(
-                    "at tick=" + tick,
-                    new IllegalStateException(
-                            "A model that calls allowRunAhead can change a broadcast only in an update that a timer or stayActive has requested"));
-        }
     }
 
     long[] drainContributions() {

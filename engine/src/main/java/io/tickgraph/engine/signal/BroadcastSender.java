@@ -71,9 +71,6 @@ public final class BroadcastSender implements Sender {
     private CallList calls = buffers.calls();
     private boolean resumed;
 
-    /** Whether a suspended call is missing from the changes of {@link #repeatSections}. */
-    private boolean hasUnpreparedCalls;
-
     /** Whether calls after {@link #resumeTick} last had an effect, which makes it futile to prepare sections. A hint. */
     private boolean expectsLateChanges;
 
@@ -177,14 +174,12 @@ public final class BroadcastSender implements Sender {
         calls = buffers.calls();
         calls.clear(format.getWordCount());
         resumed = false;
-        hasUnpreparedCalls = false;
     }
 
     @Override
     public void suspendTick(Workspace workspace) {
         resolveCalls(workspace);
         calls.copyTo(suspendedCalls);
-        hasUnpreparedCalls = expectsLateChanges || calls.mayMatch(ONCE_SENDERS);
         if (expectsLateChanges) {
             repeatSections.discardChanges();
         } else {
@@ -237,27 +232,6 @@ public final class BroadcastSender implements Sender {
             onceSections.clearSections();
             repeatSections.discardChanges();
         }
-    }
-
-    /** See {@link ShardSignals#findChangedSenderOutside}. {@code allowed} contains the vertices of suspended calls. */
-    int findChangedSenderOutside(IndexSet allowed, IndexList scratch) {
-        calls.selectVertices(resumed && !expectsLateChanges ? 0 : EFFECTIVE_CALLS, scratch);
-        for (int index = 0; index < scratch.getSize(); index++) {
-            if (!allowed.contains(scratch.getValues()[index])) {
-                return scratch.getValues()[index];
-            }
-        }
-        return -1;
-    }
-
-    boolean hasUnpreparedCalls() {
-        return hasUnpreparedCalls;
-    }
-
-    /** Returns the encoder of the next tick's batches. Requires that {@link #hasUnpreparedCalls} is false. */
-    BatchEncoder createEarlyEncoder() {
-        parts.markAccessed();
-        return repeatSections.createEarlyEncoder();
     }
 
     @Override

@@ -19,8 +19,8 @@ final class RepeatCounts implements CheckedState {
         return total.get() > 0;
     }
 
-    int getCount(int destinationShard) {
-        return counts[destinationShard];
+    boolean hasRepeats(int destinationShard) {
+        return counts[destinationShard] != 0;
     }
 
     /** Adds one of {@code changes} per destination shard. */

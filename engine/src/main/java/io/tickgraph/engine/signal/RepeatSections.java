@@ -131,27 +131,13 @@ final class RepeatSections {
 
     /** Appends the sections for {@code destinationShard}, after {@link #commitChanges}. */
     void writeSections(int destinationShard, ByteWriter output) {
-        if (repeatCounts.getCount(destinationShard) != 0) {
-            writeChanges(committedBytes, destinationShard, output);
+        if (!repeatCounts.hasRepeats(destinationShard)) {
+            return;
         }
-    }
-
-    /** Returns an encoder that appends now what {@link #writeSections} will append after {@link #commitChanges}. */
-    Sender.BatchEncoder createEarlyEncoder() {
-        byte[] bytes = hasChanges() ? sections.getVerifiedBytes() : NO_BYTES;
-        int[] countChanges = repeatCountChanges.getSources().getValues();
-        return (destinationShard, output, _) -> {
-            if (repeatCounts.getCount(destinationShard) + (hasChanges() ? countChanges[destinationShard] : 0) != 0) {
-                writeChanges(bytes, destinationShard, output);
-            }
-        };
-    }
-
-    private void writeChanges(byte[] bytes, int destinationShard, ByteWriter output) {
         int[] ends = sectionEnds.getSources().getValues();
         int start = hasChanges() && destinationShard > 0 ? ends[destinationShard - 1] : 0;
         if (hasChanges() && start < ends[destinationShard]) {
-            output.writeBytes(bytes, start, ends[destinationShard]);
+            output.writeBytes(committedBytes, start, ends[destinationShard]);
         } else {
             SectionKind.writeHeader(output, type, SectionKind.computeCode(SectionKind.TOGGLE, SectionKind.GAPS), 0);
         }

@@ -8,11 +8,6 @@ import io.tickgraph.engine.memory.ByteWriter;
  * {@link #finishTick}.
  */
 sealed interface Sender permits BroadcastSender, EdgeSender {
-    /** See {@link Sender#encodeBatch}. */
-    interface BatchEncoder {
-        void encodeBatch(int destinationShard, ByteWriter output, Workspace workspace);
-    }
-
     /** Returns whether the last finished tick may have sent a signal on a local edge. */
     boolean hasSignals();
 

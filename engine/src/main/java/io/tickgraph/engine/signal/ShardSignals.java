@@ -10,8 +10,6 @@ import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.state.ShardState;
 import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
 
 /**
  * All signals of one shard. A tick calls {@link #beginTick}, {@link #receiveSignals}, {@link #wakeRecipients}, then
@@ -155,56 +153,24 @@ public final class ShardSignals {
         return sentCount;
     }
 
-    /** Returns a vertex outside {@code allowed} whose broadcast {@link #finishTick} has just changed, or -1. */
-    public int findChangedSenderOutside(IndexSet allowed) {
-        int vertex = -1;
-        for (int index = 0; index < channels.length && vertex < 0; index++) {
-            if (channels[index].getSender() instanceof BroadcastSender sender) {
-                vertex = sender.findChangedSenderOutside(allowed, Workspace.getCurrent().sources);
-            }
-        }
-        return vertex;
-    }
-
     public BatchSet encodeOutbox() {
-        var senders = new ArrayList<Sender.BatchEncoder>(channels.length);
-        for (SignalChannel channel : channels) {
-            if (channel.getSender().hasBatches()) {
-                senders.add(channel.getSender()::encodeBatch);
-            }
-        }
-        return encodeBatches(senders);
-    }
-
-    private BatchSet encodeBatches(List<Sender.BatchEncoder> senders) {
         Workspace workspace = Workspace.getCurrent();
         ByteWriter output = workspace.outbox;
         output.clear(RETAINED_OUTBOX_BYTES);
+        var senders = new ArrayList<Sender>(channels.length);
+        for (SignalChannel channel : channels) {
+            if (channel.getSender().hasBatches()) {
+                senders.add(channel.getSender());
+            }
+        }
         int[] offsets = new int[shardCount + 1];
         for (int destinationShard = 0; !senders.isEmpty() && destinationShard < shardCount; destinationShard++) {
-            for (Sender.BatchEncoder sender : senders) {
+            for (Sender sender : senders) {
                 sender.encodeBatch(destinationShard, output, workspace);
             }
             offsets[destinationShard + 1] = output.getSizeBytes();
         }
         return new BatchSet(output.copyBytes(), offsets);
-    }
-
-    /**
-     * Returns what {@link #encodeOutbox} will return in the next tick, provided that it has no other calls than those that
-     * {@link #prepareCalls} has kept. Returns nothing if their sections have not been prepared.
-     */
-    public Optional<BatchSet> encodeEarlyOutbox() {
-        var senders = new ArrayList<Sender.BatchEncoder>(channels.length);
-        for (SignalChannel channel : channels) {
-            if (channel.getSender() instanceof BroadcastSender sender) {
-                if (sender.hasUnpreparedCalls()) {
-                    return Optional.empty();
-                }
-                senders.add(sender.createEarlyEncoder());
-            }
-        }
-        return Optional.of(encodeBatches(senders));
     }
 
     /** Returns whether the shard must execute the next tick to deliver or to repeat a signal. */

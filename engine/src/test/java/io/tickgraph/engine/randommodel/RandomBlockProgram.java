@@ -7,7 +7,7 @@ import io.tickgraph.api.VertexBlock;
 record RandomBlockProgram(RandomProgram program) implements BlockProgram {
     @Override
     public void initializeBlock(VertexBlock block) {
-        program.executeColumnCalls(block, 0, true, false);
+        program.executeColumnCalls(block, 0, true);
         for (int row = 0; row < block.getRowCount(); row++) {
             program.initialize(block.getVertex(row));
         }
@@ -24,10 +24,7 @@ record RandomBlockProgram(RandomProgram program) implements BlockProgram {
         }
         VertexBlock active = block.selectRows(activeFlags);
         requestFlags = active.gatherColumn(requestFlags);
-        program.executeColumnCalls(active, 1, false, false);
-        if (program.allowsRunAhead()) {
-            program.executeColumnCalls(active.selectRows(requestFlags), 4, false, true);
-        }
+        program.executeColumnCalls(active, 1, false);
         long[] lateFlags = active.createColumn();
         // A descending order must not show in the output, and permits no send.
         boolean ascends = block.getTick() % 4 > 0;
@@ -36,7 +33,7 @@ record RandomBlockProgram(RandomProgram program) implements BlockProgram {
             program.executeCalls(active.getVertex(row), requestFlags[row] != 0, ascends);
             lateFlags[row] = program.makesLateCalls(block.getTick(), requestFlags[row] != 0) ? 1 : 0;
         }
-        program.executeColumnCalls(active.selectRows(lateFlags), 2, true, false);
+        program.executeColumnCalls(active.selectRows(lateFlags), 2, true);
     }
 
     @Override
@@ -45,7 +42,7 @@ record RandomBlockProgram(RandomProgram program) implements BlockProgram {
             program.adaptToFork(block.getVertex(row));
         }
         if (program.startsGeneration(block.getTick())) {
-            program.executeColumnCalls(block, 3, true, false);
+            program.executeColumnCalls(block, 3, true);
         }
     }
 }

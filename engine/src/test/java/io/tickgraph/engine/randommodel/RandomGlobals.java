@@ -28,7 +28,6 @@ final class RandomGlobals {
     private static final int[] GROUPS = {0, 1, 63, 64, 5000, GroupTrigger.GROUP_COUNT - 1};
 
     private final long vertexCount;
-    private final boolean allowsRunAhead;
     private final Counter updates;
     private final Counter level;
     private final List<Counter> counters = new ArrayList<>();
@@ -38,7 +37,6 @@ final class RandomGlobals {
 
     RandomGlobals(ModelBuilder builder, RandomModel model) {
         vertexCount = builder.getGraph().vertexCount();
-        allowsRunAhead = model.allowsRunAhead();
         counters.addAll(declareSubset(model, "counter", 2, name -> builder.addCounter(name)));
         updates = builder.addCounter("updates");
         level = builder.addGauge("level");
@@ -46,7 +44,7 @@ final class RandomGlobals {
         aggregates = declareSubset(
                 model,
                 "aggregate",
-                allowsRunAhead ? 0 : 5,
+                5,
                 name -> builder.addAggregate(
                         name, selectElement(model.createFixedRandom(name), List.of(Reduction.values()))));
         triggers = declareSubset(
@@ -54,7 +52,7 @@ final class RandomGlobals {
         groupTriggers = declareSubset(
                 model,
                 "group_trigger",
-                allowsRunAhead ? 0 : 2,
+                2,
                 name -> builder.addGroupTrigger(name, createGroupThreshold(model.createOptionRandom(name))));
     }
 
@@ -88,7 +86,7 @@ final class RandomGlobals {
                             .boxed()
                             .toList());
         }
-        return random.nextInt(3) == 0 && !allowsRunAhead ? rule.withThreshold(createThreshold(random)) : rule;
+        return random.nextInt(3) == 0 ? rule.withThreshold(createThreshold(random)) : rule;
     }
 
     private Threshold createThreshold(SplittableRandom random) {
@@ -145,10 +143,8 @@ final class RandomGlobals {
     }
 
     void readCounters(Vertex vertex, InputHash inputs) {
-        if (!allowsRunAhead) {
-            inputs.addLong(vertex.getCounter(updates));
-            counters.forEach(counter -> inputs.addLong(vertex.getCounter(counter)));
-        }
+        inputs.addLong(vertex.getCounter(updates));
+        counters.forEach(counter -> inputs.addLong(vertex.getCounter(counter)));
     }
 
     void readGroups(Vertex vertex, InputHash inputs, SplittableRandom random) {

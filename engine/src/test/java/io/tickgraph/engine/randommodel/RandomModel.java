@@ -17,20 +17,8 @@ import java.util.function.Function;
 public record RandomModel(long seed, int generation, int firstTick) implements Function<ModelBuilder, VertexProgram> {
     @Override
     public VertexProgram apply(ModelBuilder builder) {
-        if (allowsRunAhead()) {
-            builder.allowRunAhead();
-        }
         var program = new RandomProgram(builder, this);
         return createFixedRandom("blocks").nextInt(3) == 0 ? new RandomBlockProgram(program) : program;
-    }
-
-    /** Returns whether any generation may allow run-ahead, which rules out per-edge signal types in all of them. */
-    boolean mayAllowRunAhead() {
-        return createFixedRandom("run-ahead").nextInt(5) == 0;
-    }
-
-    boolean allowsRunAhead() {
-        return mayAllowRunAhead() && createOptionRandom("run-ahead").nextInt(4) > 0;
     }
 
     /** Returns the random values of {@code purpose} that are equal in all generations. */

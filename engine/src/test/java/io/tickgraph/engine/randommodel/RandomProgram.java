@@ -99,17 +99,13 @@ final class RandomProgram implements VertexProgram {
         return !isRequested || !isEarlyTick(tick);
     }
 
-    boolean allowsRunAhead() {
-        return model.allowsRunAhead();
-    }
-
     /** A fork in any other tick has an unchanged scenario. */
     boolean startsGeneration(int tick) {
         return tick == model.firstTick();
     }
 
     /** Makes calls that depend on the tick and on {@code stage} only, on random selections of the rows. */
-    void executeColumnCalls(VertexBlock block, int stage, boolean readsSignals, boolean isRequested) {
+    void executeColumnCalls(VertexBlock block, int stage, boolean readsSignals) {
         SplittableRandom random = createTickRandom(block.getTick() ^ (stage + 1) << 24);
         var all = new RandomRows(block, hashField);
         for (RandomRows rows = all; random.nextInt(5) > 0; ) {
@@ -118,7 +114,7 @@ final class RandomProgram implements VertexProgram {
                 case 0 -> readIdentityColumns(rows);
                 case 1 -> state.accessColumns(rows, random);
                 case 2 -> tables.writeColumns(rows, random);
-                case 3 -> signals.writeColumns(rows, random, mayBroadcast(block.getTick(), isRequested));
+                case 3 -> signals.writeColumns(rows, random);
                 default -> {
                     if (readsSignals) {
                         signals.readColumns(rows, random);
@@ -126,10 +122,6 @@ final class RandomProgram implements VertexProgram {
                 }
             }
         }
-    }
-
-    private boolean mayBroadcast(int tick, boolean isRequested) {
-        return !model.allowsRunAhead() || isRequested || startsGeneration(tick);
     }
 
     private void readIdentityColumns(RandomRows rows) {
@@ -168,7 +160,7 @@ final class RandomProgram implements VertexProgram {
             executeLateCalls(vertex, inputs, acts && maySend);
         }
         if (acts) {
-            executeActions(vertex, inputs, isTimerDue, mayBroadcast(vertex.getTick(), isRequested));
+            executeActions(vertex, inputs, isTimerDue);
         }
         deferWakes(vertex, isRequested, random);
         if (makesLateCalls && actsFirst) {
@@ -200,7 +192,7 @@ final class RandomProgram implements VertexProgram {
         return new InputHash().addLong(model.seed()).addLong(tick).createRandom();
     }
 
-    private void executeActions(Vertex vertex, InputHash inputs, boolean isTimerDue, boolean mayBroadcast) {
+    private void executeActions(Vertex vertex, InputHash inputs, boolean isTimerDue) {
         SplittableRandom random = inputs.createRandom();
         if (isTimerDue) {
             state.scheduleMainTimer(vertex, random);
@@ -209,9 +201,7 @@ final class RandomProgram implements VertexProgram {
         globals.contributeValues(vertex, random);
         tables.emitRows(vertex, random);
         signals.changeWakeFlags(vertex, random);
-        if (mayBroadcast) {
-            signals.changeBroadcasts(vertex, random);
-        }
+        signals.changeBroadcasts(vertex, random);
         signals.readEdges(vertex, inputs, random);
         state.readState(vertex, inputs, random);
     }

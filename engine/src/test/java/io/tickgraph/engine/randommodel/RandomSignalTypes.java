@@ -45,16 +45,11 @@ final class RandomSignalTypes {
     }
 
     /** {@code format} determines what a fork must keep, and {@code options} the rest. */
-    SignalType declareType(
-            ModelBuilder builder,
-            String name,
-            SplittableRandom format,
-            SplittableRandom options,
-            boolean allowsPerEdge) {
+    SignalType declareType(ModelBuilder builder, String name, SplittableRandom format, SplittableRandom options) {
         int payloadBytes = selectInt(format, 0, 0, 0, 1, 2, 3, 4, 8, 9, 19, 91);
         SignalType.Builder type = builder.addSignalType(name, payloadBytes);
         boolean hasFunction = format.nextBoolean();
-        if (!hasFunction && format.nextInt(5) < 2 && allowsPerEdge) {
+        if (!hasFunction && format.nextInt(5) < 2) {
             type.sendPerEdge();
         }
         SplittableRandom words = hasFunction ? options : format;

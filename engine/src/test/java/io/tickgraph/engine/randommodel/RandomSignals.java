@@ -23,10 +23,6 @@ final class RandomSignals {
     private static final int PHASE_TICKS = 9;
 
     private final long seed;
-
-    /** Usually 0 with run-ahead, because a broadcast of one tick prevents an early outbox. */
-    private final int onceFactor;
-
     private final RandomSignalTypes functions;
     private final List<SignalType> types = new ArrayList<>();
 
@@ -35,23 +31,18 @@ final class RandomSignals {
 
     RandomSignals(ModelBuilder builder, RandomModel model, RandomSignalTypes functions, Field disabledWakes) {
         seed = model.seed();
-        onceFactor = model.allowsRunAhead() && model.createOptionRandom("once").nextInt(3) > 0 ? 0 : 1;
         this.functions = functions;
         this.disabledWakes = disabledWakes;
         // Only the first send of an early update is executed, and few random types have both sendPerEdge and a short
         // payload.
-        if (model.createFixedRandom("short per-edge types").nextBoolean() && !model.mayAllowRunAhead()) {
+        if (model.createFixedRandom("short per-edge types").nextBoolean()) {
             types.add(builder.addSignalType("empty", 0).sendPerEdge().buildUncombined(0));
             types.add(builder.addSignalType("word", 4).sendPerEdge().buildUncombined(1));
         }
         IntStream.range(0, model.countDeclarations("signal types", 5))
                 .mapToObj(index -> "type" + index)
                 .map(name -> functions.declareType(
-                        builder,
-                        name,
-                        model.createFixedRandom(name),
-                        model.createOptionRandom(name),
-                        !model.mayAllowRunAhead()))
+                        builder, name, model.createFixedRandom(name), model.createOptionRandom(name)))
                 .forEachOrdered(types::add);
     }
 
@@ -113,20 +104,20 @@ final class RandomSignals {
         }
     }
 
-    void writeColumns(RandomRows rows, SplittableRandom random, boolean mayBroadcast) {
+    void writeColumns(RandomRows rows, SplittableRandom random) {
         VertexBlock block = rows.block();
         SignalType type = selectElement(random, types);
         double probability = selectDouble(random, 0, 0.1, 0.5, 1);
         long[] conditions = rows.createColumn(values -> values.nextDouble() < probability ? values.nextLong() : 0);
         long[][] payloads = rows.createColumns(type.getPayloadWordCount(), values -> createPayload(type, values));
-        if (type.perEdge() || random.nextInt(3) == 0 || !mayBroadcast) {
+        if (type.perEdge() || random.nextInt(3) == 0) {
             long[] flags = block.readLongs(disabledWakes);
             for (int row = 0; row < block.getRowCount(); row++) {
                 flags[row] = (flags[row] & ~(1L << type.index())) | (conditions[row] != 0 ? 0 : 1L << type.index());
             }
             block.writeLongs(disabledWakes, flags);
             block.setWakeOnSignal(type, conditions);
-        } else if (random.nextInt(3) == 0 && onceFactor > 0) {
+        } else if (random.nextInt(3) == 0) {
             block.broadcast(type, payloads);
         } else {
             block.setRepeatingBroadcast(type, conditions, payloads);
@@ -148,7 +139,7 @@ final class RandomSignals {
         for (SignalType type : types) {
             SplittableRandom phase = createPhaseRandom(vertex, type);
             double repeatRate = selectDouble(phase, 0, 0.003, 0.1, 0.5, 1);
-            double onceRate = selectDouble(phase, 0, 0, 0.003, 0.2, 1) * onceFactor;
+            double onceRate = selectDouble(phase, 0, 0, 0.003, 0.2, 1);
             double callRate = vertex.getTick() % PHASE_TICKS < 4 ? 1 : selectDouble(phase, 0.05, 0.3, 1);
             for (; !type.perEdge() && random.nextDouble() < callRate; callRate = 0.125) {
                 boolean repeats = random.nextDouble() < repeatRate;

@@ -49,7 +49,7 @@ final class RandomSubsets {
             }));
         }
         // A selection disables early updates, so most models have none.
-        boolean hasSelections = model.createFixedRandom("selections").nextInt(3) == 0 && !model.allowsRunAhead();
+        boolean hasSelections = model.createFixedRandom("selections").nextInt(3) == 0;
         selections = RandomGlobals.declareSubset(model, "selection", hasSelections ? 3 : 0, name -> {
             SplittableRandom random = model.createOptionRandom(name);
             Quota quota = createQuota(random);

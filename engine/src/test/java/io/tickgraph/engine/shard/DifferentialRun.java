@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tickgraph.api.ModelDefinition;
-import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.ShardExecutor;
 import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.engine.TickResult;
@@ -59,8 +58,6 @@ final class DifferentialRun implements AutoCloseable {
     }
 
     void compareNextTick() {
-        Map<Integer, BatchSet> earlyOutboxes = Map.copyOf(perturbedRecorder.earlyOutboxesByShard());
-        perturbedRecorder.earlyOutboxesByShard().clear();
         TickTotals perturbedTotals = perturbed.executeNextTick();
         TickTotals baselineTotals = baseline.executeNextTick();
         TickSummary expected = reference.executeTick();
@@ -70,7 +67,6 @@ final class DifferentialRun implements AutoCloseable {
         assertTickMatches("perturbed", expected, expectedOutput, perturbedTotals);
         previousSentCount = expected.signalsSent();
         assertSameResults(baselineTotals.tick());
-        earlyOutboxes.forEach((shard, early) -> assertEarlyOutboxMatches(shard, early, expected.tick()));
         baselineRecorder.resultsByShard().clear();
         perturbedRecorder.resultsByShard().clear();
         if (random.nextInt(4) == 0) {
@@ -93,7 +89,6 @@ final class DifferentialRun implements AutoCloseable {
 
     /** Forks the sharded runs only, which must change no result. */
     void continueAsUnchangedFork() {
-        perturbedRecorder.earlyOutboxesByShard().clear();
         baseline.continueAsFork(createProgram(baselineRecorder));
         perturbedProgram = createProgram(perturbedRecorder);
         perturbed.continueAsFork(perturbedProgram);
@@ -154,14 +149,6 @@ final class DifferentialRun implements AutoCloseable {
         });
     }
 
-    private void assertEarlyOutboxMatches(int shard, BatchSet early, int tick) {
-        TickResult result = baselineRecorder.resultsByShard().get(shard);
-        BatchSet expected = result == null ? BatchSet.createEmpty(shardCount) : result.outbox();
-        String location = " of shard=" + shard + " at tick=" + tick;
-        assertArrayEquals(expected.offsets(), early.offsets(), "early batch offsets" + location);
-        assertArrayEquals(expected.data(), early.data(), "early batch bytes" + location);
-    }
-
     private long computeFullDigest(LocalRun run) {
         return IntStream.range(0, shardCount)
                 .mapToLong(shard -> run.getExecutor(shard).computeFullDigest())
@@ -178,13 +165,10 @@ final class DifferentialRun implements AutoCloseable {
         public void prepareNextTick(ShardExecutor executor, int shard) {}
     }
 
-    private record Recorder(
-            ExecutorInterceptor delegate,
-            Map<Integer, TickResult> resultsByShard,
-            Map<Integer, BatchSet> earlyOutboxesByShard)
+    private record Recorder(ExecutorInterceptor delegate, Map<Integer, TickResult> resultsByShard)
             implements ExecutorInterceptor {
         Recorder(ExecutorInterceptor delegate) {
-            this(delegate, new ConcurrentSkipListMap<>(), new ConcurrentSkipListMap<>());
+            this(delegate, new ConcurrentSkipListMap<>());
         }
 
         @Override
@@ -197,7 +181,6 @@ final class DifferentialRun implements AutoCloseable {
         @Override
         public void prepareNextTick(ShardExecutor executor, int shard) {
             delegate.prepareNextTick(executor, shard);
-            executor.encodeEarlyOutbox().ifPresent(outbox -> earlyOutboxesByShard.put(shard, outbox));
         }
     }
 }

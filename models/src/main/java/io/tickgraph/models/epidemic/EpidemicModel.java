@@ -3,7 +3,6 @@ package io.tickgraph.models.epidemic;
 import io.tickgraph.api.Model;
 import io.tickgraph.api.ModelBuilder;
 import io.tickgraph.api.RowTable;
-import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.api.TriggerRule;
 import io.tickgraph.api.VertexProgram;
 import org.jspecify.annotations.Nullable;
@@ -37,20 +36,6 @@ public final class EpidemicModel implements Model {
         return program;
     }
 
-    /** Returns whether only dwell times and demography start, change and end a person's signals after tick 0. */
-    private static boolean allowsRunAhead(Stage stage, TransmissionTable table) {
-        return stage.listLineage().stream()
-                        .allMatch(ancestor ->
-                                InterventionEntry.listEntries(ancestor).isEmpty())
-                && SeedEntry.listEntries(stage).stream()
-                        .allMatch(seed -> seed.tick() == 0
-                                && !seed.isPeriodic()
-                                && !seed.table().get("among").isPresent())
-                && stage.disease().transmissions().stream()
-                        .noneMatch(entry -> table.isContagious(entry.to())
-                                || entry.from().stream().anyMatch(table::isContagious));
-    }
-
     private static EpidemicProgram declareProgram(Configuration configuration, @Nullable Testing testing) {
         ModelBuilder builder = configuration.builder();
         Stage stage = configuration.stage();
@@ -77,9 +62,6 @@ public final class EpidemicModel implements Model {
         var table = TransmissionTable.buildTable(stage.model(), disease, stage.layers());
         var function = ExposureFunction.parseFunction(configuration, table, restrictions);
         Variants variants = Variants.parseVariants(configuration);
-        if (builder.isSubmittedAfter(ScenarioHistory.SECOND_VERSION) && allowsRunAhead(stage, table)) {
-            builder.allowRunAhead();
-        }
         var types = SignalTypes.declareTypes(configuration, table, trial, function, tracing, variants);
 
         boolean sendsDetailed = Contagion.needsDetailed(stage, builder.getGraph(), table, restrictions.current());

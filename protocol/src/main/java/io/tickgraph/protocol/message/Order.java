@@ -77,15 +77,8 @@ public sealed interface Order extends Message {
      * Lets the receiver's primaries execute {@code tick}. One that has executed it repeats its report.
      *
      * @param relayVersion the placement whose workers all execute this tick and may relay its frames, or {@link #NO_RELAY}
-     * @param requestsEarlyFrames whether the report should wait for the next tick's early work, and leave with its frames
      */
-    record Release(
-            RunEpoch run,
-            int tick,
-            long[] globals,
-            List<ShardRelease> shards,
-            int relayVersion,
-            boolean requestsEarlyFrames)
+    record Release(RunEpoch run, int tick, long[] globals, List<ShardRelease> shards, int relayVersion)
             implements Order {
         public static final int NO_RELAY = -1;
     }

@@ -5,7 +5,6 @@ import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.LogPosition;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -19,20 +18,9 @@ public sealed interface Report extends Message {
     /** Answers a poll of an epoch whose descriptor the worker lacks. */
     record DescriptorRequest(Sender sender) implements Report {}
 
-    /**
-     * The results of the worker's released shards, and where its time went; see {@code TickTimings}.
-     *
-     * @param earlyDestinations for each of {@code shards}, the destinations of its batches of the next tick, if the worker
-     *     has sent them; otherwise empty
-     */
+    /** The results of the worker's released shards, and where its time went; see {@code TickTimings}. */
     record TickReport(
-            Sender sender,
-            int tick,
-            List<ShardReport> shards,
-            long exchangeNanos,
-            long computeNanos,
-            long encodeNanos,
-            List<BitSet> earlyDestinations)
+            Sender sender, int tick, List<ShardReport> shards, long exchangeNanos, long computeNanos, long encodeNanos)
             implements Report {}
 
     /**

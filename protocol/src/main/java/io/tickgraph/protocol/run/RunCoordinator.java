@@ -21,7 +21,6 @@ import io.tickgraph.protocol.run.tick.CommitTracker;
 import io.tickgraph.protocol.run.tick.Jobs;
 import io.tickgraph.protocol.run.tick.ReleaseGate;
 import io.tickgraph.protocol.run.tick.Routing;
-import io.tickgraph.protocol.run.tick.RunAheadPolicy;
 import io.tickgraph.protocol.run.tick.RunUpdateProposer;
 import io.tickgraph.protocol.run.tick.TickMeasurement;
 import io.tickgraph.protocol.run.tick.TickWindow;
@@ -89,9 +88,7 @@ public final class RunCoordinator {
                 .orElse(committed.globals());
         proposer = new RunUpdateProposer(scope, services.commitLog(), cluster, run);
         window = new TickWindow(committed);
-        var runAhead = new RunAheadPolicy(
-                plan.allowsRunAhead(), spec.finalTick(), run.progress().discards());
-        barrier = new Barrier(scope, epoch, plan, window, globals, runAhead, new BarrierHost());
+        barrier = new Barrier(scope, epoch, plan, window, globals, new BarrierHost());
         jobs = new Jobs(scope, epoch);
         gate = new ReleaseGate(window, scope.getNanos());
         commitRule = new CommitRule(window, spec.verifiesAll(), spec.replaysAll());
@@ -192,11 +189,7 @@ public final class RunCoordinator {
     }
 
     private void releaseTicks() {
-        for (int count = 0;
-                count < MAX_TICKS_PER_CALL
-                        && canRelease()
-                        && gate.tryRelease(barrier.getLastReleasedTick() + 1, scope.getNanos());
-                count++) {
+        for (int count = 0; count < MAX_TICKS_PER_CALL && canRelease() && gate.tryRelease(scope.getNanos()); count++) {
             lastReleaseNanos = scope.getNanos();
             barrier.releaseNextTick(jobs);
             if (!barrier.isIdle()) {
@@ -207,10 +200,10 @@ public final class RunCoordinator {
     }
 
     private boolean canRelease() {
-        return barrier.canRelease()
-                && barrier.getLastReleasedTick() < spec.finalTick()
+        return barrier.isIdle()
+                && window.getCompleted().tick() < spec.finalTick()
                 && mayAdvance()
-                && !archiver.blocksRelease(barrier.getLastReleasedTick());
+                && !archiver.blocksRelease();
     }
 
     private void proposeUpdate() {
@@ -224,7 +217,7 @@ public final class RunCoordinator {
         if (getPhase() == RunPhase.OPERATIONAL || getPhase() == RunPhase.BLOCKED) {
             raisesReplicaCount =
                     placements.recordLayoutIfDue(this::getPendingShards, scope.getNanos() - lastReleaseNanos);
-            archiver.startDueJobs(auditor.isFinished(), stalls.getStalledNanos(), barrier.getLastReleasedTick());
+            archiver.startDueJobs(auditor.isFinished(), stalls.getStalledNanos());
         }
         if (isCommitDue && hasNewStatus && !raisesReplicaCount && !plans.isComputing() && mayAdvance()) {
             hasNewStatus = false;
@@ -279,9 +272,7 @@ public final class RunCoordinator {
     }
 
     private boolean isBarrierAwaitingCommit() {
-        return gate.isWindowFull()
-                || window.getCompleted().tick() == spec.finalTick()
-                || archiver.blocksRelease(window.getCompleted().tick());
+        return gate.isWindowFull() || window.getCompleted().tick() == spec.finalTick() || archiver.blocksRelease();
     }
 
     private void checkStatus(Report.Status status) {

@@ -56,7 +56,7 @@ final class TickTrace {
         addLine(
                 nowNanos,
                 () -> joinFields(
-                        "tick", tick.tick(), (nowNanos - tick.openNanos()) / MICROSECOND_NANOS, tick.isRerouted()));
+                        "tick", tick.tick(), (nowNanos - tick.releaseNanos()) / MICROSECOND_NANOS, tick.isRerouted()));
     }
 
     void recordReplays(Report.Status status, Frontier committed) {

@@ -59,8 +59,7 @@ public final class TestReports {
                 List.of(shards),
                 0,
                 0,
-                0,
-                List.of());
+                0);
     }
 
     /** Returns a replica of shard 0 without a checkpoint. */

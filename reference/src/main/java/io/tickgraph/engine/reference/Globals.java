@@ -124,9 +124,6 @@ final class Globals {
     }
 
     long getCounter(Counter counter) {
-        if (model.allowsRunAhead()) {
-            throw new IllegalStateException("Counter '" + counter.name() + "' is not readable after allowRunAhead");
-        }
         return counters[counter.index()];
     }
 

@@ -4,7 +4,6 @@ import io.tickgraph.api.SignalType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /** The signals of one type that all vertices send. */
 final class Outbox {
@@ -55,16 +54,6 @@ final class Outbox {
     void stopBroadcast(int vertex) {
         checkSendMethod(false);
         broadcastModes[vertex] = NO_BROADCAST;
-    }
-
-    byte getBroadcastMode(int vertex) {
-        return broadcastModes[vertex];
-    }
-
-    /** Returns whether {@code payload} is the last one that {@code vertex} has passed, or 0 if it has passed none. */
-    boolean hasPayload(int vertex, long[] payload) {
-        return payload.length == payloads.length
-                && IntStream.range(0, payload.length).allMatch(word -> payloads[word].getBits(vertex) == payload[word]);
     }
 
     void sendOnEdge(int rangeIndex, long sourceId, int target, long[] payload) {

@@ -10,7 +10,6 @@ import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Executes a model on a whole graph, which must stay open. One thread at a time may call it. */
@@ -53,7 +52,6 @@ public final class ReferenceEngine implements AutoCloseable {
         boolean wakesAll = globals.startTick();
         int tick = globals.getTickValues().tick();
         VertexProgram program = state.model().program();
-        boolean restrictsBroadcasts = state.model().allowsRunAhead() && tick > 0 && !startsFork;
         effects.clear();
         globals.setSelectedVertices(state.model().selections().stream()
                 .map(selection -> Selections.selectVertices(selection, state))
@@ -67,17 +65,8 @@ public final class ReferenceEngine implements AutoCloseable {
             channel.deliverSignals(previousTick);
         }
         Consumer<Vertex> step = tick == 0 ? program::initialize : program::update;
-        effects.addAll(ranges.mapRanges((rangeIndex, start, end) -> {
-            IntPredicate mayBroadcast = restrictsBroadcasts ? state.createRequestTest(start, end, tick) : _ -> true;
-            return visitVertices(
-                    rangeIndex, state.takeAwakeVertices(start, end, tick, tick == 0 || wakesAll), vertex -> {
-                        if (mayBroadcast.test(vertex.getVertex())) {
-                            step.accept(vertex);
-                        } else {
-                            vertex.runUnrequestedUpdate(step);
-                        }
-                    });
-        }));
+        effects.addAll(ranges.mapRanges((rangeIndex, start, end) ->
+                visitVertices(rangeIndex, state.takeAwakeVertices(start, end, tick, tick == 0 || wakesAll), step)));
         long signalsSent = 0;
         for (Channel channel : state.channels()) {
             signalsSent += channel.getOutbox().finishTick();
@@ -135,7 +124,7 @@ public final class ReferenceEngine implements AutoCloseable {
         return ranges.sumRanges((_, start, end) -> state.computeDigest(start, end));
     }
 
-    private TickEffects visitVertices(int rangeIndex, int[] vertices, Consumer<ReferenceVertex> step) {
+    private TickEffects visitVertices(int rangeIndex, int[] vertices, Consumer<Vertex> step) {
         var rangeEffects = new TickEffects(state.model());
         var cursor = new ReferenceVertex(state, rangeIndex, rangeEffects, startsFork);
         for (int vertex : vertices) {

@@ -17,10 +17,7 @@ import io.tickgraph.api.Trigger;
 import io.tickgraph.api.Vertex;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** The {@link Vertex} that one task passes to the model during one tick. It visits each vertex at most once. */
 final class ReferenceVertex extends GraphCursor implements Vertex {
@@ -39,7 +36,6 @@ final class ReferenceVertex extends GraphCursor implements Vertex {
     private final EdgeCursor sendEdge;
     private final ReceivedSignals[] receivedByType;
     private final UsedEdges[] usedEdgesByType;
-    private boolean hasNewPayload;
 
     ReferenceVertex(RunState state, int rangeIndex, TickEffects effects, boolean adaptsToFork) {
         super(state.graph());
@@ -147,7 +143,7 @@ final class ReferenceVertex extends GraphCursor implements Vertex {
 
     @Override
     public void broadcast(SignalType type, long[] payload) {
-        setBroadcast(type, Outbox.SINGLE_BROADCAST, payload);
+        getChannel(type).getOutbox().setBroadcast(getVertex(), Outbox.SINGLE_BROADCAST, payload);
     }
 
     @Override
@@ -162,7 +158,7 @@ final class ReferenceVertex extends GraphCursor implements Vertex {
 
     @Override
     public void startBroadcast(SignalType type, long[] payload) {
-        setBroadcast(type, Outbox.REPEATING_BROADCAST, payload);
+        getChannel(type).getOutbox().setBroadcast(getVertex(), Outbox.REPEATING_BROADCAST, payload);
     }
 
     @Override
@@ -277,29 +273,6 @@ final class ReferenceVertex extends GraphCursor implements Vertex {
     @Override
     public long getAggregate(Aggregate aggregate) {
         return tickValues.getAggregate(aggregate);
-    }
-
-    /** Calls {@code update}, which no timer or {@link #stayActive} has requested, in a model that allows run-ahead. */
-    void runUnrequestedUpdate(Consumer<Vertex> update) {
-        List<Byte> modes = listBroadcastModes();
-        hasNewPayload = false;
-        update.accept(this);
-        if (hasNewPayload || !modes.equals(listBroadcastModes())) {
-            throw new IllegalStateException("After allowRunAhead, only a requested update may change a broadcast");
-        }
-    }
-
-    private List<Byte> listBroadcastModes() {
-        return Stream.of(state.channels())
-                .map(channel -> channel.getOutbox().getBroadcastMode(getVertex()))
-                .toList();
-    }
-
-    private void setBroadcast(SignalType type, byte mode, long[] payload) {
-        Outbox outbox = getChannel(type).getOutbox();
-        boolean isNewPayload = !outbox.hasPayload(getVertex(), payload);
-        outbox.setBroadcast(getVertex(), mode, payload);
-        hasNewPayload |= isNewPayload;
     }
 
     private void writeField(int fieldIndex, long value) {

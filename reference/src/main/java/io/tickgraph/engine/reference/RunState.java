@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.IntConsumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,13 +81,6 @@ record RunState(
     /** Returns the term of one field of one vertex in the state digest. */
     static long hashField(long vertexId, int fieldIndex, long bits) {
         return Hashing.mix64(Hashing.mix64(vertexId + (fieldIndex + 1L) * Hashing.GAMMA) ^ bits);
-    }
-
-    /** Returns a test, valid until a vertex's update, of whether a timer or {@code stayActive} has requested that update. */
-    IntPredicate createRequestTest(int start, int end, int tick) {
-        byte[] requests = Arrays.copyOfRange(wakeRequests[tick % 2], start, end);
-        return vertex ->
-                requests[vertex - start] != 0 || Arrays.stream(timers).anyMatch(timer -> timer.getInt(vertex) == tick);
     }
 
     /** Returns the vertices in {@code start..end-1} that are updated in {@code tick}, and clears their requests. */

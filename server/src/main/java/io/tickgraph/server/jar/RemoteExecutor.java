@@ -11,7 +11,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
-import java.util.Optional;
 
 /** Forwards each call to an executor in a child process. */
 final class RemoteExecutor implements IsolatedExecutor {
@@ -53,11 +52,6 @@ final class RemoteExecutor implements IsolatedExecutor {
     @Override
     public void prepareNextTick() {
         session.executeRequest(prepareRequest(new Request.PrepareNextTick()));
-    }
-
-    @Override
-    public Optional<BatchSet> encodeEarlyOutbox() {
-        return ((Reply.EarlyOutbox) session.executeRequest(prepareRequest(new Request.EncodeEarlyOutbox()))).outbox();
     }
 
     @Override

@@ -1,7 +1,6 @@
 package io.tickgraph.server.jar;
 
 import io.tickgraph.api.InvalidInputException;
-import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.RejectedTickException;
@@ -9,7 +8,6 @@ import io.tickgraph.engine.TickResult;
 import io.tickgraph.engine.jar.JarStackTraces;
 import io.tickgraph.storage.RecordCodec;
 import java.io.IOException;
-import java.util.Optional;
 
 /** A message from the child process. Any number of {@link InputNeeded} and {@link Output} precede a request's result. */
 sealed interface Reply {
@@ -27,8 +25,6 @@ sealed interface Reply {
     record Plan(byte[] encoded) implements Reply {}
 
     record Tick(TickResult result) implements Reply {}
-
-    record EarlyOutbox(Optional<BatchSet> outbox) implements Reply {}
 
     /** An exception of the child, reduced to the types that the engine's callers distinguish. */
     record Failure(Kind kind, String message) implements Reply {

@@ -39,8 +39,6 @@ sealed interface Request {
 
     record PrepareNextTick() implements ExecutorCall {}
 
-    record EncodeEarlyOutbox() implements ExecutorCall {}
-
     record VerifyState() implements ExecutorCall {}
 
     record ComputeFullDigest() implements ExecutorCall {}

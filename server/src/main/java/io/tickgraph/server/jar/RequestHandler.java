@@ -163,9 +163,6 @@ final class RequestHandler {
                 case Request.ComputeFullDigest() -> {
                     return new Reply.Numbers(executor.computeFullDigest());
                 }
-                case Request.EncodeEarlyOutbox() -> {
-                    return new Reply.EarlyOutbox(executor.encodeEarlyOutbox());
-                }
                 case Request.PrepareNextTick() -> executor.prepareNextTick();
                 case Request.VerifyState() -> executor.verifyState();
                 case Request.CaptureState(boolean includeVertexIds) ->

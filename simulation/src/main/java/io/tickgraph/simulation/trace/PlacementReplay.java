@@ -137,7 +137,7 @@ final class PlacementReplay {
         }
         var arrivals = new ArrayList<TickMeasurement.Arrival>();
         shardsByPrimary.forEach((name, shards) -> arrivals.add(executeShards(tick, name, shards)));
-        loads.recordTick(new TickMeasurement(tick, nowNanos, nowNanos, false, arrivals));
+        loads.recordTick(new TickMeasurement(tick, nowNanos, false, arrivals));
         DoubleSummaryStatistics times = arrivals.stream()
                 .mapToDouble(arrival -> (double) arrival.report().computeNanos())
                 .summaryStatistics();
@@ -176,7 +176,7 @@ final class PlacementReplay {
         }
         long computeNanos = coreNanos[coreNanos.length - 1];
         var report = new Report.TickReport(
-                new Report.Sender(new RunEpoch(1, 1), name, 1), tick, reports, 0, computeNanos, 0, List.of());
+                new Report.Sender(new RunEpoch(1, 1), name, 1), tick, reports, 0, computeNanos, 0);
         return new TickMeasurement.Arrival(report, TRANSIT_NANOS + computeNanos);
     }
 

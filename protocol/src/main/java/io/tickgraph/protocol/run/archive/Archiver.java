@@ -110,9 +110,10 @@ public final class Archiver {
         lastSealNanos = environment.getNanos();
     }
 
-    /** Returns whether the barrier must wait after {@code tick} for a snapshot, or for the unsealed rows to shrink. */
-    public boolean blocksRelease(int tick) {
-        return needsSnapshot(tick) || backups.isSelected(tick) || getUnsealedFraction() > 6;
+    /** Returns whether the barrier must wait for a snapshot, or for the unsealed rows to shrink. */
+    public boolean blocksRelease() {
+        int completedTick = window.getCompleted().tick();
+        return needsSnapshot(completedTick) || backups.isSelected(completedTick) || getUnsealedFraction() > 6;
     }
 
     /**
@@ -121,7 +122,7 @@ public final class Archiver {
      * @param isAudited whether the final audit has finished
      * @param stalledNanos for how long the run has been paused for a shortage
      */
-    public void startDueJobs(boolean isAudited, long stalledNanos, int lastReleasedTick) {
+    public void startDueJobs(boolean isAudited, long stalledNanos) {
         RunRecord run = proposer.getRun();
         Frontier committed = window.getCommitted();
         RunState phase = run.lifecycle().phase();
@@ -145,7 +146,7 @@ public final class Archiver {
             storeSnapshot(committed);
         }
         if (!run.isInternal()) {
-            advanceBackup(run, committed, lastReleasedTick);
+            advanceBackup(run, committed);
         }
         boolean isCompleting = isAtEnd && run.lifecycle().acceptsCommits();
         boolean isCancelledWithTicks = phase == RunState.CANCELLED && committed.tick() >= 0;
@@ -220,9 +221,8 @@ public final class Archiver {
         });
     }
 
-    private void advanceBackup(RunRecord run, Frontier committed, int lastReleasedTick) {
+    private void advanceBackup(RunRecord run, Frontier committed) {
         int completedTick = window.getCompleted().tick();
-        int nextTick = Math.max(completedTick + 1, lastReleasedTick);
         backups.checkTimeout(completedTick, environment.getNanos());
         if (!backingUp.isIdle() || !run.lifecycle().acceptsCommits()) {
             return;
@@ -236,8 +236,8 @@ public final class Archiver {
                             ? Optional.empty()
                             : Optional.of(new RunChange.AddSnapshot(
                                     new Archive.Snapshot(committed, listBlobs(blobs), true))));
-        } else if (!needsSnapshot(nextTick)) {
-            backups.selectTickIfDue(run, nextTick - 1, window.getLastTickLogBytes(), this::canStoreBackup);
+        } else if (!needsSnapshot(completedTick + 1)) {
+            backups.selectTickIfDue(run, completedTick, window.getLastTickLogBytes(), this::canStoreBackup);
         }
     }
 

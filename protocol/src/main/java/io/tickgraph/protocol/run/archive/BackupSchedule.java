@@ -52,24 +52,24 @@ final class BackupSchedule {
     }
 
     /**
-     * Selects the tick after {@code previousTick}, which may already be released, if a backup is due.
+     * Selects the tick after {@code completedTick}, which may already be released, if a backup is due.
      *
      * @param outboxBytes the size of the last tick's signals, which a backup contains
      * @param canStoreBackup takes the estimated size of one copy
      */
-    void selectTickIfDue(RunRecord run, int previousTick, long outboxBytes, LongPredicate canStoreBackup) {
+    void selectTickIfDue(RunRecord run, int completedTick, long outboxBytes, LongPredicate canStoreBackup) {
         long sizeBytes = stateBytes + outboxBytes;
         long executionNanos = sumExecutionNanos(run.activity().timings());
         long intervalNanos = MIN_INTERVAL_NANOS + sizeBytes * INTERVAL_NANOS_PER_BYTE;
         // An epoch commits first, so that a run whose epochs end before any backup succeeds still advances.
         if (tick != NO_TICK
                 || run.getCommittedTick() == firstCommittedTick
-                || previousTick + 1 >= run.getSpec().finalTick()
+                || completedTick + 1 >= run.getSpec().finalTick()
                 || executionNanos - lastExecutionNanos < intervalNanos) {
             return;
         }
         if (canStoreBackup.test(sizeBytes)) {
-            tick = previousTick + 1;
+            tick = completedTick + 1;
             lastExecutionNanos = executionNanos;
             remainingWaitNanos = MIN_INTERVAL_NANOS + sizeBytes * MAX_WAIT_NANOS_PER_BYTE;
         } else {

@@ -16,12 +16,8 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Completes a released tick once every awake shard has reported it. It waits for no disk. If all shards have sent their
- * batches of the open tick early, the next tick is released ahead; ticks still complete in order.
- */
+/** Completes a released tick once every awake shard has reported it. It waits for no disk. */
 public final class Barrier {
     /** Sending a larger frame twice costs more than the packets that relaying saves. */
     private static final long MAX_RELAYED_FRAME_BYTES = 6 << 10;
@@ -32,13 +28,8 @@ public final class Barrier {
     private final TickWindow window;
     private final Host host;
     private final SetupRounds setupRounds = new SetupRounds();
-    private final RunAheadPolicy runAhead;
     private Routing routing = Routing.EMPTY;
     private State state;
-
-    /** The successor of the open tick, if it has been released. */
-    private @Nullable AheadTick ahead;
-
     private long lastReleaseNanos;
 
     /** What the barrier needs from the run's coordinator. None of these methods calls the barrier. */
@@ -55,30 +46,20 @@ public final class Barrier {
     /** {@code Idle} leads to {@code InSetup} or an {@link OpenTick}, and each of those back to {@code Idle}. */
     sealed interface State permits Idle, InSetup, OpenTick {}
 
-    /**
-     * {@code next} is the completed frontier, with the globals that the next tick receives. {@code earlyDestinations} are
-     * {@link OpenTick#listNextDestinations} of the completed tick.
-     */
-    record Idle(Frontier next, List<BitSet> earlyDestinations) implements State {}
+    /** {@code next} is the completed frontier, with the globals that the next tick receives. */
+    record Idle(Frontier next) implements State {}
 
     record InSetup() implements State {}
 
     /** {@code globals} are those that the tick after the committed one receives. */
     public Barrier(
-            Environment environment,
-            RunEpoch epoch,
-            GlobalPlan plan,
-            TickWindow window,
-            long[] globals,
-            RunAheadPolicy runAhead,
-            Host host) {
+            Environment environment, RunEpoch epoch, GlobalPlan plan, TickWindow window, long[] globals, Host host) {
         this.environment = environment;
         this.epoch = epoch;
         this.plan = plan;
         this.window = window;
         this.host = host;
-        this.runAhead = runAhead;
-        state = new Idle(window.getCommitted().withGlobals(globals), List.of());
+        state = new Idle(window.getCommitted().withGlobals(globals));
         lastReleaseNanos = environment.getNanos();
     }
 
@@ -86,30 +67,14 @@ public final class Barrier {
         return state instanceof Idle;
     }
 
-    public boolean canRelease() {
-        return isIdle() || (state instanceof OpenTick open && ahead == null && !open.earlyDestinations.isEmpty());
-    }
-
-    public int getLastReleasedTick() {
-        return ahead != null ? ahead.tick : window.getCompleted().tick() + (state instanceof OpenTick ? 1 : 0);
-    }
-
     /** Returns the shards whose report of the open tick is missing. */
     public BitSet getPendingShards() {
         return state instanceof OpenTick open ? (BitSet) open.pendingShards.clone() : new BitSet();
     }
 
-    /** Releases the next tick, or first runs the setup round that it needs. Requires {@link #canRelease}. */
+    /** Releases the next tick, or first runs the setup round that it needs. Requires {@link #isIdle}. */
     public void releaseNextTick(Jobs jobs) {
-        long nowNanos = environment.getNanos();
-        if (state instanceof OpenTick open) {
-            ahead = new AheadTick(
-                    plan, open.before, open.earlyDestinations, runAhead.requestsEarlyFrames(open.tick + 1), nowNanos);
-            sendReleases(ahead.manifests, _ -> true, ahead.requestsEarlyFrames);
-            return;
-        }
-        Idle idle = (Idle) state;
-        Frontier next = idle.next();
+        Frontier next = ((Idle) state).next();
         if (plan.needsSetup(next.globals())) {
             state = new InSetup();
             jobs.startJob(
@@ -118,24 +83,23 @@ public final class Barrier {
                     results -> finishSetup(next, results));
             return;
         }
-        var open = new OpenTick(plan, idle, runAhead.requestsEarlyFrames(next.tick() + 1), nowNanos, nowNanos);
+        var open = new OpenTick(
+                next,
+                plan.selectShardGlobals(next.globals()),
+                plan.wakesAllShards(next.tick() + 1, next.globals()),
+                environment.getNanos());
         state = open;
         if (open.pendingShards.isEmpty()) {
             completeTick(open);
         } else {
-            sendReleases(open.manifests, open.pendingShards::get, open.requestsEarlyFrames);
+            lastReleaseNanos = environment.getNanos();
+            int relayVersion = selectRelayVersion(open);
+            routing.targets()
+                    .forEach(target -> sendRelease(target, open.manifests, open.pendingShards::get, relayVersion));
         }
     }
 
     public void handleReport(Report.TickReport report) {
-        if (ahead != null && ahead.tick == report.tick()) {
-            ahead.addReport(report, environment.getNanos());
-        } else {
-            checkReport(report, environment.getNanos());
-        }
-    }
-
-    private void checkReport(Report.TickReport report, long arrivalNanos) {
         String workerName = report.sender().workerName();
         if (!(state instanceof OpenTick open) || open.tick != report.tick()) {
             report.shards()
@@ -143,7 +107,7 @@ public final class Barrier {
                             workerName, shard.shard(), shard.result().position()));
             return;
         }
-        OptionalInt mismatchedShard = open.addReport(report, arrivalNanos);
+        OptionalInt mismatchedShard = open.addReport(report, environment.getNanos());
         if (mismatchedShard.isPresent()) {
             reportMismatch(workerName, mismatchedShard.getAsInt(), open.tick);
         } else if (open.pendingShards.isEmpty()) {
@@ -168,32 +132,26 @@ public final class Barrier {
             if (state instanceof OpenTick open) {
                 open.markRerouted();
             }
-            if (ahead != null) {
-                ahead.isRerouted = true;
-            }
             Map<NodeIdentity, List<Integer>> previousShards =
                     previous.stream().collect(Collectors.toMap(Routing.Target::worker, Routing.Target::shards));
-            resendReleases(
-                    routing.targets().stream()
-                            .filter(target -> !previousShards
-                                    .getOrDefault(target.worker(), List.of())
-                                    .containsAll(target.shards()))
-                            .toList(),
-                    true);
+            resendReleases(routing.targets().stream()
+                    .filter(target -> !previousShards
+                            .getOrDefault(target.worker(), List.of())
+                            .containsAll(target.shards()))
+                    .toList());
         }
     }
 
-    /** Also withdraws the requests for early frames, since early work may be long or never return. */
     public void resendOverdueReleases() {
         if (environment.getNanos() - lastReleaseNanos
                 >= environment.getSettings().run().resendIntervalNanos()) {
             lastReleaseNanos = environment.getNanos();
-            resendReleases(routing.targets(), false);
+            resendReleases(routing.targets());
         }
     }
 
-    /** Sends each primary the uncommitted ticks that its log lacks, and the released ticks whose report is missing. */
-    private void resendReleases(List<Routing.Target> targets, boolean keepsRequests) {
+    /** Sends each primary the uncommitted ticks that its log lacks, and the open tick if its report is missing. */
+    private void resendReleases(List<Routing.Target> targets) {
         List<Routing.Target> lagging = targets.stream()
                 .filter(target -> target.shards().stream()
                         .anyMatch(shard -> lacksTick(
@@ -209,8 +167,7 @@ public final class Barrier {
                         target,
                         manifests,
                         shard -> past.after().getPosition(shard).tick() == tick && lacksTick(target, shard, tick),
-                        Order.Release.NO_RELAY,
-                        false));
+                        Order.Release.NO_RELAY));
             }
         }
         if (state instanceof OpenTick open) {
@@ -220,17 +177,7 @@ public final class Barrier {
                     open.manifests,
                     shard -> open.pendingShards.get(shard)
                             || (open.hasReport(shard) && lacksTick(target, shard, open.tick)),
-                    Order.Release.NO_RELAY,
-                    keepsRequests && open.requestsEarlyFrames));
-        }
-        AheadTick next = ahead;
-        if (next != null) {
-            targets.forEach(target -> sendRelease(
-                    target,
-                    next.manifests,
-                    shard -> !next.reportedShards.get(shard) || lacksTick(target, shard, next.tick),
-                    Order.Release.NO_RELAY,
-                    keepsRequests && next.requestsEarlyFrames));
+                    Order.Release.NO_RELAY));
         }
     }
 
@@ -238,34 +185,21 @@ public final class Barrier {
         return host.getLastTick(target.worker().name(), shard) < tick;
     }
 
-    private void sendReleases(Manifests manifests, IntPredicate isReleased, boolean requestsEarlyFrames) {
-        lastReleaseNanos = environment.getNanos();
-        int relayVersion = selectRelayVersion(isReleased);
-        routing.targets()
-                .forEach(target -> sendRelease(target, manifests, isReleased, relayVersion, requestsEarlyFrames));
-    }
-
     /** Frames are relayed if they are small and every worker with primaries, being a relay, takes part in the tick. */
-    private int selectRelayVersion(IntPredicate isReleased) {
+    private int selectRelayVersion(OpenTick open) {
         long workerCount = routing.targets().size();
         boolean isRelayed = window.getLastTickLogBytes() <= MAX_RELAYED_FRAME_BYTES * workerCount * workerCount
                 && routing.targets().stream()
-                        .allMatch(target -> target.shards().stream().anyMatch(isReleased::test));
+                        .allMatch(target -> target.shards().stream().anyMatch(open.pendingShards::get));
         return isRelayed ? routing.relayVersion() : Order.Release.NO_RELAY;
     }
 
-    private void sendRelease(
-            Routing.Target target,
-            Manifests manifests,
-            IntPredicate isReleased,
-            int relayVersion,
-            boolean requestsEarlyFrames) {
+    private void sendRelease(Routing.Target target, Manifests manifests, IntPredicate isReleased, int relayVersion) {
         List<Integer> shards = target.selectShards(isReleased);
         if (!shards.isEmpty()) {
             environment.send(
                     target.worker().address(),
-                    manifests.createRelease(
-                            epoch, plan::selectShardGlobals, setupRounds, shards, relayVersion, requestsEarlyFrames));
+                    manifests.createRelease(epoch, plan::selectShardGlobals, setupRounds, shards, relayVersion));
         }
     }
 
@@ -278,31 +212,9 @@ public final class Barrier {
                     "the signals that the shards consumed are not those that were sent in the previous tick");
             return;
         }
-        OptionalInt mismatchedShard = open.findEarlyMismatch();
-        if (mismatchedShard.isPresent()) {
-            reportMismatch("", mismatchedShard.getAsInt(), open.tick);
-            return;
-        }
         window.addTick(open.complete(plan, environment.getNanos()));
-        var idle = new Idle(window.getCompleted(), open.listNextDestinations());
-        state = idle;
-        if (open.requestsEarlyFrames) {
-            runAhead.recordOutcome(open.tick, !idle.earlyDestinations().isEmpty());
-        }
+        state = new Idle(window.getCompleted());
         host.handleCompletedTick(open.getMeasurement());
-        if (ahead != null) {
-            openAheadTick(idle, ahead);
-        }
-    }
-
-    private void openAheadTick(Idle idle, AheadTick next) {
-        ahead = null;
-        var open = new OpenTick(plan, idle, next.requestsEarlyFrames, next.releaseNanos, environment.getNanos());
-        state = open;
-        if (next.isRerouted) {
-            open.markRerouted();
-        }
-        next.arrivals.forEach(arrival -> checkReport(arrival.report(), next.releaseNanos + arrival.elapsedNanos()));
     }
 
     private void finishSetup(Frontier next, List<Report.JobResult> results) {
@@ -310,7 +222,7 @@ public final class Barrier {
         setupRounds.addRound(next.tick() + 1, plan.selectShardGlobals(next.globals()), results);
         long[] term = SetupTerm.mergeTerms(
                 results.stream().map(Report.JobResult::values).toList());
-        state = new Idle(next.withGlobals(plan.applySetup(next.globals(), term)), List.of());
+        state = new Idle(next.withGlobals(plan.applySetup(next.globals(), term)));
     }
 
     private void reportMismatch(String workerName, int shard, int tick) {

@@ -37,8 +37,7 @@ final class Manifests {
             UnaryOperator<long[]> selectGlobals,
             SetupRounds setupRounds,
             List<Integer> shards,
-            int relayVersion,
-            boolean requestsEarlyFrames) {
+            int relayVersion) {
         if (sourceWords == null) {
             sourceWords = transposeDestinations();
         }
@@ -51,12 +50,7 @@ final class Manifests {
                     setupRounds.createLog(before.tick() + 1, shard)));
         }
         return new Order.Release(
-                epoch,
-                before.tick() + 1,
-                selectGlobals.apply(before.globals()),
-                releases,
-                relayVersion,
-                requestsEarlyFrames);
+                epoch, before.tick() + 1, selectGlobals.apply(before.globals()), releases, relayVersion);
     }
 
     private long[][] transposeDestinations() {

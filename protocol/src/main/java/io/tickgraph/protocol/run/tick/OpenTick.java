@@ -6,12 +6,9 @@ import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.state.TickSummary;
 import io.tickgraph.protocol.state.TickTimings;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalInt;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A released tick, and the reports that have arrived for it. */
@@ -23,32 +20,19 @@ final class OpenTick implements Barrier.State {
     final Manifests manifests;
     final BitSet pendingShards;
 
-    /** The destinations of each shard's early batches in this tick if the next one may be released ahead, or empty. */
-    final List<BitSet> earlyDestinations;
-
-    final boolean requestsEarlyFrames;
-
     private final long globalsHash;
     private final long releaseNanos;
-    private final long openNanos;
-    private final @Nullable BitSet[] nextDestinations;
     private final Report.@Nullable ShardReport[] reports;
     private final List<TickMeasurement.Arrival> arrivals = new ArrayList<>();
     private boolean isRerouted;
 
-    OpenTick(GlobalPlan plan, Barrier.Idle idle, boolean mayRequestEarlyFrames, long releaseNanos, long nowNanos) {
-        before = idle.next();
-        this.releaseNanos = releaseNanos;
+    OpenTick(Frontier before, long[] shardGlobals, boolean wakesAll, long nowNanos) {
+        this.before = before;
         tick = before.tick() + 1;
         manifests = new Manifests(before);
-        pendingShards = manifests.findAwakeShards(plan.wakesAllShards(tick, before.globals()));
-        boolean isEveryShardAwake =
-                pendingShards.cardinality() == before.shards().size();
-        earlyDestinations = isEveryShardAwake ? idle.earlyDestinations() : List.of();
-        requestsEarlyFrames = mayRequestEarlyFrames && isEveryShardAwake;
-        globalsHash = Report.ShardReport.hashGlobals(plan.selectShardGlobals(before.globals()));
-        openNanos = nowNanos;
-        nextDestinations = new BitSet[before.shards().size()];
+        pendingShards = manifests.findAwakeShards(wakesAll);
+        globalsHash = Report.ShardReport.hashGlobals(shardGlobals);
+        releaseNanos = nowNanos;
         reports = new Report.ShardReport[before.shards().size()];
     }
 
@@ -56,10 +40,6 @@ final class OpenTick implements Barrier.State {
     OptionalInt addReport(Report.TickReport report, long nowNanos) {
         if (report.shards().stream().anyMatch(shard -> pendingShards.get(shard.shard()))) {
             arrivals.add(new TickMeasurement.Arrival(report, nowNanos - releaseNanos));
-        }
-        for (int index = 0; index < report.earlyDestinations().size(); index++) {
-            nextDestinations[report.shards().get(index).shard()] =
-                    report.earlyDestinations().get(index);
         }
         for (Report.ShardReport shard : report.shards()) {
             if (!addShardReport(shard)) {
@@ -89,39 +69,21 @@ final class OpenTick implements Barrier.State {
         return reports[shard] != null;
     }
 
-    /** Returns the destinations of each shard's early batches of the next tick if they wake all shards, or else none. */
-    List<BitSet> listNextDestinations() {
-        List<BitSet> known =
-                Arrays.stream(nextDestinations).filter(Objects::nonNull).toList();
-        var wokenShards = new BitSet();
-        known.forEach(wokenShards::or);
-        return known.size() == reports.length && wokenShards.cardinality() == reports.length ? known : List.of();
-    }
-
-    /** Returns a shard whose batches have other destinations than its early ones, if any. Requires all reports. */
-    OptionalInt findEarlyMismatch() {
-        return IntStream.range(0, earlyDestinations.size())
-                .filter(shard -> !earlyDestinations
-                        .get(shard)
-                        .equals(Objects.requireNonNull(reports[shard]).result().destinations()))
-                .findFirst();
-    }
-
     void markRerouted() {
         isRerouted = true;
     }
 
     TickMeasurement getMeasurement() {
-        return new TickMeasurement(tick, releaseNanos, openNanos, isRerouted, arrivals);
+        return new TickMeasurement(tick, releaseNanos, isRerouted, arrivals);
     }
 
-    /** Limits the phases to the time for which the tick was open, because the worker's may have begun earlier. */
+    /** Limits the phases to this release's duration, because the worker's may have begun with an earlier epoch's. */
     private TickTimings computeTimings(long executorNanos) {
         if (arrivals.isEmpty()) {
             return new TickTimings(1, 0, 0, 0, 0, 0, 0, 0);
         }
         Report.TickReport report = arrivals.getLast().report();
-        long elapsedNanos = Math.max(0, releaseNanos + arrivals.getLast().elapsedNanos() - openNanos);
+        long elapsedNanos = arrivals.getLast().elapsedNanos();
         long computeNanos = Math.clamp(report.computeNanos(), 0, elapsedNanos);
         long exchangeNanos = Math.clamp(report.exchangeNanos(), 0, elapsedNanos - computeNanos);
         long remainingNanos = elapsedNanos - computeNanos - exchangeNanos;

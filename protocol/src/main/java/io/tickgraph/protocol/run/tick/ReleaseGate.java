@@ -19,7 +19,7 @@ public final class ReleaseGate {
     private int workerCount = 1;
     private double nanosPerLogByte;
     private long lastReleaseNanos;
-    private int releasedTick = -1;
+    private long releasedTick = -1;
     private long logBoundUntilTick = -1;
 
     public ReleaseGate(TickWindow window, long nowNanos) {
@@ -37,16 +37,16 @@ public final class ReleaseGate {
         }
     }
 
-    /** Returns whether {@code tick} may be released now, and if so counts it and its setup rounds as released. */
-    public boolean tryRelease(int tick, long nowNanos) {
-        if (releasedTick >= tick) {
+    /** Returns whether the next tick may be released now, and if so counts it and its setup rounds as released. */
+    public boolean tryRelease(long nowNanos) {
+        if (releasedTick > window.getCompleted().tick()) {
             return true;
         }
         if (isWindowFull() || nowNanos - lastReleaseNanos < (long) (nanosPerLogByte * window.getLastTickLogBytes())) {
             logBoundUntilTick = (long) window.getCompleted().tick() + LOG_BOUND_TICK_COUNT;
             return false;
         }
-        releasedTick = tick;
+        releasedTick = window.getCompleted().tick() + 1L;
         lastReleaseNanos = nowNanos;
         return true;
     }

@@ -6,10 +6,9 @@ import java.util.List;
 /**
  * The reports of a tick that has passed the barrier, in order of arrival.
  *
- * @param openNanos when the tick was released or its predecessor completed, whichever is later
  * @param isRerouted whether a primary changed during the tick, so that its times do not measure the workers
  */
-public record TickMeasurement(int tick, long releaseNanos, long openNanos, boolean isRerouted, List<Arrival> arrivals) {
+public record TickMeasurement(int tick, long releaseNanos, boolean isRerouted, List<Arrival> arrivals) {
     /** A report, which arrived {@code elapsedNanos} after the release. */
     public record Arrival(Report.TickReport report, long elapsedNanos) {
         public String getWorkerName() {

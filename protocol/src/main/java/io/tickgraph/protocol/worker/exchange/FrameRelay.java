@@ -30,7 +30,7 @@ final class FrameRelay {
     private final Runnable onForwarded;
     private final TreeMap<Integer, PendingTick> pendingTicks = new TreeMap<>();
 
-    /** This worker's frames of its last four ticks, since a receiver may lack those three before the early ones. */
+    /** This worker's frames of its last two ticks, since a receiver may be one tick behind. */
     private final TreeMap<Integer, List<PeerMessage.RoutedFrame>> sentFrames = new TreeMap<>();
 
     private int detourIndex;
@@ -63,13 +63,9 @@ final class FrameRelay {
         return relayVersion == gridVersion && grid.getWorkerCount() >= minRelayWorkerCount;
     }
 
-    boolean hasSentFrames(int tick) {
-        return sentFrames.containsKey(tick);
-    }
-
     /** Sends one bundle to every relay, even an empty one, because a relay waits for all of its feeders. */
     void sendFrames(int tick, List<PeerMessage.RoutedFrame> frames) {
-        sentFrames.headMap(tick - 3).clear();
+        sentFrames.headMap(tick - 1).clear();
         sentFrames.put(tick, frames);
         Map<String, List<PeerMessage.RoutedFrame>> framesByRelay =
                 groupFrames(frames, frame -> grid.getRelay(frame.destination()));

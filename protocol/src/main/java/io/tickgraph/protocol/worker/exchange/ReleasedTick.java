@@ -19,10 +19,7 @@ final class ReleasedTick {
     /** {@link Order.Release#NO_RELAY} once the relays have had their bundles. */
     int relayVersion;
 
-    /** As in the latest {@link Order.Release}. */
-    boolean requestsEarlyFrames;
-
-    /** When the last inbox became complete, or the previous tick was reported if that is later. */
+    /** When the last inbox became complete. */
     long lastStartNanos;
 
     ReleasedTick(Order.Release release, long nowNanos) {

@@ -10,7 +10,6 @@ import io.tickgraph.protocol.worker.common.PeerMonitor;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.execution.LoadedShard;
 import io.tickgraph.protocol.worker.execution.TickSource;
-import io.tickgraph.protocol.worker.heap.Outbox;
 import io.tickgraph.protocol.worker.heap.SignalHeap;
 import io.tickgraph.protocol.worker.heap.SpillableBytes;
 import java.util.ArrayList;
@@ -18,7 +17,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -52,11 +50,6 @@ public final class TickExchange implements TickSource {
 
     /** A report precedes its tick's frames, so it states the time that the previous tick's took. */
     private long lastEncodeNanos;
-
-    /** The last tick with early frames, and the shards whose batches they had. */
-    private int earlyTick = -1;
-
-    private final BitSet earlyShards = new BitSet();
 
     private record Step(int shard, int previousTick) {}
 
@@ -97,7 +90,6 @@ public final class TickExchange implements TickSource {
             fetcher.recordProgress();
             return new ReleasedTick(release, environment.getNanos());
         });
-        released.requestsEarlyFrames = release.requestsEarlyFrames();
         for (Order.ShardRelease manifest : release.shards()) {
             released.manifests.put(manifest.shard(), manifest);
             released.unreportedShards.set(manifest.shard());
@@ -186,20 +178,6 @@ public final class TickExchange implements TickSource {
     }
 
     @Override
-    public boolean awaitsEarlyWork(int shard, int tick) {
-        ReleasedTick released = releases.get(tick);
-        return released != null && released.requestsEarlyFrames && released.unreportedShards.get(shard);
-    }
-
-    @Override
-    public void handleEarlyWork(int tick) {
-        ReleasedTick released = releases.get(tick);
-        if (released != null && released.requestsEarlyFrames && !released.unreportedShards.isEmpty()) {
-            finishIfExecuted(released);
-        }
-    }
-
-    @Override
     public void handleOutbox(int shard, int tick) {
         Map<Integer, Inbox> consumed = inboxesByTick.get(tick - 1);
         if (consumed != null) {
@@ -209,14 +187,11 @@ public final class TickExchange implements TickSource {
         if (tick < coordinator.getCommittedTick() || primary == null) {
             return;
         }
-        handleEarlyWork(tick - 1); // A replay of the tick replaces its early work.
         ReleasedTick released = releases.get(tick);
-        if (tick == earlyTick && earlyShards.get(shard)) {
-            earlyShards.clear(shard);
-        } else if (released == null
+        // A large outbox is sent at once, so that its transfer overlaps the execution of other shards.
+        if (released == null
                 || !released.unreportedShards.get(shard)
-                || BatchSender.isLarge(primary.findOutbox(tick))) {
-            // A large outbox is sent at once, so that its transfer overlaps the execution of other shards.
+                || BatchSender.isLarge(primary.getOutboxes(tick, tick).get(tick))) {
             var source = new BitSet();
             source.set(shard);
             sender.sendOutboxes(tick, source);
@@ -235,11 +210,7 @@ public final class TickExchange implements TickSource {
             if (coordinator.getPlacement().hasRole(shard, Role.PRIMARY)) {
                 LoadedShard primary = executors.apply(shard);
                 Report.ShardReport report = primary == null ? null : primary.findReport(released.tick);
-                if (primary == null
-                        || report == null
-                        || (released.requestsEarlyFrames
-                                && primary.getPosition().tick() == released.tick
-                                && primary.needsPreparation())) {
+                if (report == null) {
                     return;
                 }
                 reports.add(report);
@@ -249,8 +220,6 @@ public final class TickExchange implements TickSource {
         var sources = (BitSet) released.unsentShards.clone();
         released.unsentShards.clear();
         unreported.clear();
-        List<BitSet> earlyDestinations =
-                released.requestsEarlyFrames ? listEarlyDestinations(released.tick + 1, reports) : List.of();
         // The report goes first, so that its round trip overlaps the transfer of the frames.
         if (!reports.isEmpty()) {
             coordinator.sendReport(new Report.TickReport(
@@ -259,59 +228,17 @@ public final class TickExchange implements TickSource {
                     reports,
                     released.lastStartNanos - released.releaseNanos,
                     executedNanos - released.lastStartNanos,
-                    lastEncodeNanos,
-                    earlyDestinations));
-            ReleasedTick next = releases.get(released.tick + 1);
-            if (next != null) {
-                next.lastStartNanos = executedNanos;
-            }
+                    lastEncodeNanos));
         }
         // Relays wait for this worker even if all of its outboxes were large and have been sent already.
-        int relayVersion = Order.Release.NO_RELAY;
-        if (!reports.isEmpty()) {
-            relayVersion = released.relayVersion;
+        if (!reports.isEmpty() && relay.isEnabled(released.relayVersion)) {
             released.relayVersion = Order.Release.NO_RELAY;
-        }
-        sendFrames(released.tick, sources, relayVersion);
-        if (!earlyDestinations.isEmpty()) {
-            sendEarlyFrames(released.tick + 1, reports, relayVersion);
-        }
-        if (!sources.isEmpty() || !earlyDestinations.isEmpty()) {
-            lastEncodeNanos = environment.getNanos() - executedNanos;
-        }
-    }
-
-    /** Returns the destinations of each reported shard in {@code tick}, or none if one lacks a small outbox. */
-    private List<BitSet> listEarlyDestinations(int tick, List<Report.ShardReport> reports) {
-        var destinations = new ArrayList<BitSet>(reports.size());
-        for (Report.ShardReport report : reports) {
-            Outbox outbox = Objects.requireNonNull(findPrimary(report.shard())).findOutbox(tick);
-            if (outbox == null || BatchSender.isLarge(outbox)) {
-                return List.of();
-            }
-            destinations.add(outbox.getDestinations());
-        }
-        return destinations;
-    }
-
-    private void sendEarlyFrames(int tick, List<Report.ShardReport> reports, int relayVersion) {
-        var sources = new BitSet();
-        reports.forEach(report -> sources.set(report.shard()));
-        if (tick != earlyTick) {
-            earlyTick = tick;
-            earlyShards.clear();
-        }
-        earlyShards.or(sources);
-        sendFrames(tick, sources, relayVersion);
-    }
-
-    private void sendFrames(int tick, BitSet sources, int relayVersion) {
-        if (relay.isEnabled(relayVersion) && !relay.hasSentFrames(tick)) {
-            relay.sendFrames(tick, sender.routeOutboxes(tick, sources));
+            relay.sendFrames(released.tick, sender.routeOutboxes(released.tick, sources));
         } else if (!sources.isEmpty()) {
-            sender.sendOutboxes(tick, sources);
+            sender.sendOutboxes(released.tick, sources);
             onFramesSent.run();
         }
+        lastEncodeNanos = sources.isEmpty() ? lastEncodeNanos : environment.getNanos() - executedNanos;
     }
 
     private void receiveFrame(PeerMessage.Batches batches) {

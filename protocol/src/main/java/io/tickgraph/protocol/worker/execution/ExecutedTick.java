@@ -8,7 +8,6 @@ import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.SetupLog;
 import io.tickgraph.protocol.state.Frontier;
 import io.tickgraph.protocol.worker.common.RunDescription;
-import io.tickgraph.protocol.worker.heap.Outbox;
 import io.tickgraph.storage.CheckpointFile;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
@@ -50,7 +49,12 @@ record ExecutedTick(Report.ShardReport report, BatchSet outbox, RetainedRows out
             var header = new LogRecord.Header(shard, run.generation().generation(), request.previous(), position);
             record = inputs.finishRecord(run.runKey(), header);
         }
-        BitSet destinations = new Outbox(outbox).getDestinations();
+        var destinations = new BitSet(outbox.getShardCount());
+        for (int destination = 0; destination < outbox.getShardCount(); destination++) {
+            if (outbox.getSizeBytes(destination) > 0) {
+                destinations.set(destination);
+            }
+        }
         var report = new Report.ShardReport(
                 shard,
                 request.previous().hash(),

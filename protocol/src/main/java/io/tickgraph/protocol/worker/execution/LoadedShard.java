@@ -1,6 +1,5 @@
 package io.tickgraph.protocol.worker.execution;
 
-import io.tickgraph.engine.BatchSet;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.IsolatedExecutor;
 import io.tickgraph.engine.ShardExecutor;
@@ -15,7 +14,6 @@ import io.tickgraph.storage.ResidentBlobs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -32,7 +30,7 @@ public final class LoadedShard implements AutoCloseable {
 
     private final int loadedTick;
 
-    /** The outboxes from the committed tick on, and always that of the last tick. An early one may follow. */
+    /** The outboxes from the committed tick on, and always the last one. */
     private final TreeMap<Integer, Outbox> outboxes = new TreeMap<>();
 
     private final TreeMap<Integer, Report.ShardReport> uncommittedReports = new TreeMap<>();
@@ -98,10 +96,6 @@ public final class LoadedShard implements AutoCloseable {
         return outboxes.subMap(firstTick, true, lastTick, true);
     }
 
-    public @Nullable Outbox findOutbox(int tick) {
-        return outboxes.get(tick);
-    }
-
     public Report.@Nullable ShardReport findReport(int tick) {
         return uncommittedReports.get(tick);
     }
@@ -144,7 +138,7 @@ public final class LoadedShard implements AutoCloseable {
         return busyNanosSinceCheckpoint;
     }
 
-    public boolean needsPreparation() {
+    boolean needsPreparation() {
         return earlyNanos < 0 && position.tick() >= 0;
     }
 
@@ -152,9 +146,8 @@ public final class LoadedShard implements AutoCloseable {
         return Math.max(0, earlyNanos);
     }
 
-    void recordPreparation(long durationNanos, Optional<BatchSet> earlyOutbox) {
+    void recordPreparation(long durationNanos) {
         earlyNanos = durationNanos;
-        earlyOutbox.ifPresent(outbox -> outboxes.put(position.tick() + 1, new Outbox(outbox)));
     }
 
     /** A replayed tick is verified by its record. */
@@ -220,7 +213,7 @@ public final class LoadedShard implements AutoCloseable {
         List<RetainedRows> rows = getUnsealedRows();
         LogPosition capturedPosition = position;
         long capturedDigest = digest;
-        Outbox outbox = Objects.requireNonNull(outboxes.get(position.tick()));
+        Outbox outbox = outboxes.lastEntry().getValue();
         Runnable verifyInputs = () -> {
             verifyTopology();
             rows.forEach(RetainedRows::verifyChecksum);

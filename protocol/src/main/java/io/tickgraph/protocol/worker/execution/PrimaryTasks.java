@@ -1,6 +1,5 @@
 package io.tickgraph.protocol.worker.execution;
 
-import io.tickgraph.engine.BatchSet;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.heap.SignalHeap;
@@ -8,7 +7,6 @@ import io.tickgraph.protocol.worker.replica.ReplicaStore;
 import io.tickgraph.storage.LogPosition;
 import io.tickgraph.storage.LogRecord;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
@@ -16,9 +14,6 @@ import java.util.function.Consumer;
 final class PrimaryTasks {
     /** A larger record fills packets of its own, so it gains nothing by waiting for later ones. */
     private static final int MAX_UNVERIFIED_RECORD_BYTES = 256 << 10;
-
-    /** An early outbox takes heap without admission. A tick with a larger one is not bound by latency. */
-    private static final int MAX_EARLY_OUTBOX_BYTES = 256 << 10;
 
     private static final int NO_DEADLINE = Integer.MAX_VALUE;
 
@@ -36,8 +31,6 @@ final class PrimaryTasks {
 
     /** The executor verifies its state when it is idle, and at the latest after this tick. */
     private int verificationDeadlineTick = NO_DEADLINE;
-
-    private record EarlyWork(long durationNanos, Optional<BatchSet> outbox) {}
 
     PrimaryTasks(
             Environment environment,
@@ -83,13 +76,10 @@ final class PrimaryTasks {
                 : ticks.findReadyTick(shard, loaded.getPosition().tick());
         // Early work after the final tick would execute model code that may never return.
         boolean hasNextTick = loaded.getPosition().tick() < run.spec().finalTick();
-        if (loaded.needsPreparation()
-                && ticks.awaitsEarlyWork(shard, loaded.getPosition().tick())) {
-            runEarlyWork(loaded, true);
-        } else if (ready != null) {
+        if (ready != null) {
             executeTick(loaded, ready);
         } else if (hasNextTick && loaded.needsPreparation()) {
-            runEarlyWork(loaded, false);
+            runEarlyWork(loaded);
         } else if (verificationDeadlineTick != NO_DEADLINE) {
             verifyState(loaded);
         }
@@ -101,7 +91,7 @@ final class PrimaryTasks {
         var request = new ExecutedTick.Request(
                 shard, loaded.getPosition(), ready.tick(), ready.inputs(), null, loaded.getEarlyNanos());
         slot.runAllocatingTask(
-                createTickLauncher(loaded, loaded.getPosition().tick() + 1),
+                createTickLauncher(loaded),
                 () -> {
                     ExecutedTick executed = ExecutedTick.execute(environment, run, loaded.executor, request);
                     heap.checkShardBytes(executed.outbox().data().length);
@@ -130,36 +120,21 @@ final class PrimaryTasks {
                 failure -> faults.handleFailure(ready.tick(), failure));
     }
 
-    private <T> ExecutorSlot.Launcher<T> createTickLauncher(LoadedShard loaded, int tick) {
-        return (task, onSuccess, onFailure) ->
-                tickTasks.addTask(tick, loaded.getLastTickNanos(), task, onSuccess, onFailure);
+    private <T> ExecutorSlot.Launcher<T> createTickLauncher(LoadedShard loaded) {
+        return (task, onSuccess, onFailure) -> tickTasks.addTask(
+                loaded.getPosition().tick() + 1, loaded.getLastTickNanos(), task, onSuccess, onFailure);
     }
 
-    /** Early work that the last tick's report {@code isAwaited} by has that tick's priority, and encodes the next outbox. */
-    private void runEarlyWork(LoadedShard loaded, boolean isAwaited) {
-        int tick = loaded.getPosition().tick();
+    private void runEarlyWork(LoadedShard loaded) {
         slot.runTask(
-                createTickLauncher(loaded, isAwaited ? tick : tick + 1),
+                createTickLauncher(loaded),
                 () -> {
                     long startNanos = environment.getNanos();
                     loaded.executor.prepareNextTick();
-                    Optional<BatchSet> outbox = isAwaited ? loaded.executor.encodeEarlyOutbox() : Optional.empty();
-                    if (outbox.isPresent() && run.spec().replaysAll()) {
-                        loaded.executor.verifyState(); // As for the result of a tick.
-                    }
-                    return new EarlyWork(
-                            environment.getNanos() - startNanos,
-                            outbox.filter(batches -> batches.data().length <= MAX_EARLY_OUTBOX_BYTES));
+                    return environment.getNanos() - startNanos;
                 },
-                work -> {
-                    loaded.recordPreparation(work.durationNanos(), work.outbox());
-                    work.outbox().ifPresent(outbox -> {
-                        heap.recordAllocation(outbox.data().length);
-                        faults.recordExecutedTick(tick + 1);
-                    });
-                    ticks.handleEarlyWork(tick);
-                },
-                failure -> faults.handleFailure(tick + 1, failure));
+                loaded::recordPreparation,
+                failure -> faults.handleFailure(loaded.getPosition().tick() + 1, failure));
     }
 
     /** No record reaches a disk or a follower earlier, so every tick that can be committed has been verified. */

@@ -13,12 +13,6 @@ public interface TickSource {
     @Nullable
     ReadyTick findReadyTick(int shard, int previousTick);
 
-    /** Returns whether the report of {@code tick} waits for the early work that follows that tick in {@code shard}. */
-    boolean awaitsEarlyWork(int shard, int tick);
-
-    /** A primary has finished the early work that follows {@code tick}. */
-    void handleEarlyWork(int tick);
-
     /** The executor of {@code shard} has just produced or restored the outbox of {@code tick}. */
     void handleOutbox(int shard, int tick);
 }

@@ -40,7 +40,7 @@ class LoadMonitorTest {
             arrivals.add(createArrival(2, BUSY_NANOS, 0, tick == 50 ? 30 * SECOND_NANOS : 0));
             IntStream.range(3, WORKER_COUNT)
                     .forEach(worker -> arrivals.add(createArrival(worker, BUSY_NANOS, worker * BUSY_NANOS, 0)));
-            monitor.recordTick(new TickMeasurement(tick, 0, 0, false, arrivals));
+            monitor.recordTick(new TickMeasurement(tick, 0, false, arrivals));
         }
         assertTrue(monitor.updateEstimate(_ -> 2, 10 * SECOND_NANOS));
 
@@ -96,7 +96,7 @@ class LoadMonitorTest {
         var shard = new Report.ShardReport(worker, 0, 0, result, new long[0], flow, flow, 0, 0, 0, 1000, 0, busyNanos);
         var sender = new Report.Sender(TestReports.EPOCH, String.valueOf(worker), 1);
         return new TickMeasurement.Arrival(
-                new Report.TickReport(sender, 0, List.of(shard), exchangeNanos, busyNanos + stallNanos, 0, List.of()),
+                new Report.TickReport(sender, 0, List.of(shard), exchangeNanos, busyNanos + stallNanos, 0),
                 exchangeNanos + busyNanos + stallNanos);
     }
 }

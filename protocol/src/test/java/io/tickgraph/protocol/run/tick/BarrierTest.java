@@ -30,14 +30,8 @@ import org.junit.jupiter.api.Test;
 class BarrierTest implements Barrier.Host {
     private final FakeServices services = new FakeServices();
     private final TickWindow window = new TickWindow(Frontier.createInitial(2, new long[1]));
-    private final Barrier barrier = new Barrier(
-            services,
-            TestReports.EPOCH,
-            new CountingEngine(),
-            window,
-            new long[1],
-            new RunAheadPolicy(false, 9, List.of()),
-            this);
+    private final Barrier barrier =
+            new Barrier(services, TestReports.EPOCH, new CountingEngine(), window, new long[1], this);
     private final Jobs jobs = new Jobs(services, TestReports.EPOCH);
     private final Map<String, Integer> lastTicks = new HashMap<>();
     private final List<String> mismatches = new ArrayList<>();
@@ -161,8 +155,8 @@ class BarrierTest implements Barrier.Host {
         reportTick("a", 0, 0);
         services.nowNanos += 500;
         Report.TickReport report = createTickReport("b", createShardReport(1, 0));
-        barrier.handleReport(new Report.TickReport(
-                report.sender(), 0, report.shards(), SECOND_NANOS, 12 * SECOND_NANOS, 7, List.of()));
+        barrier.handleReport(
+                new Report.TickReport(report.sender(), 0, report.shards(), SECOND_NANOS, 12 * SECOND_NANOS, 7));
 
         assertEquals(
                 new TickTimings(1, 0, 500, 0, 0, 0, 0, 0),
@@ -180,7 +174,7 @@ class BarrierTest implements Barrier.Host {
             shards.forEach(
                     shard -> random.ints(shardCount / 2 + 1, 0, shardCount).forEach(shard.destinations()::set));
             Order.Release release = new Manifests(new Frontier(0, new long[0], shards, 0, 0, -1))
-                    .createRelease(TestReports.EPOCH, globals -> globals, new SetupRounds(), indexes, 0, false);
+                    .createRelease(TestReports.EPOCH, globals -> globals, new SetupRounds(), indexes, 0);
 
             for (Order.ShardRelease manifest : release.shards()) {
                 assertEquals(
