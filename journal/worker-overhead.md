@@ -58,7 +58,7 @@ Ticks took 21 to 26 ms.
 | No checkpoint starts in this second, as a bound | -2.2 ± 0.5 | The other seconds had more, so checkpoints cost about 5% |
 
 A grid of three dimensions was only calculated: 7 messages instead of 9.4 with 2.06 times the bytes instead of 1.68 saves 0.2
-core-ms. No exchange pattern was tried in the probe.
+core-ms. [Other exchange patterns](run-ahead.md#other-exchange-patterns) were later tried in a probe.
 
 ## The critical path
 
