@@ -62,6 +62,7 @@ One file per design decision, with its options, measurements and wrong guesses. 
 - [Incremental signals](incremental-signals.md)
 - [Pulling by column](pull-by-column.md)
 - [Push or pull](push-or-pull.md)
+- [`realistic` and `covid` on a cluster](realistic-on-a-cluster.md)
 - [Reference engine](reference-engine.md)
 - [Remote edge visits](remote-edge-visits.md)
 - [The sending side of a tick](sender-phases.md)
