@@ -53,7 +53,7 @@ public final class BoundaryRows {
             shard.locateRecords(vertices, first, rowCount, addresses);
             prefetcher.touchShortRanges(addresses, isScattered ? rowCount : 0, GraphShard.RECORD_PAIR_BYTES);
             reserveEntries(locateEntries(shard.rows, rowCount));
-            prefetcher.touchShortRanges(addresses, isScattered ? rowCount : 0, BLOCK_BYTES);
+            prefetcher.touchShortRanges(addresses, sizesBytes, isScattered ? rowCount : 0, BLOCK_BYTES);
             degreeSum += sumDegrees(tags, first, rowCount);
             entryCount = copyEntries(tags, first, rowCount);
         }

@@ -63,6 +63,15 @@ public final class Prefetcher {
         touchWords(output, count);
     }
 
+    /** Like the overload, for the first two lines of ranges of {@code sizesBytes}, rounded up to {@code blockBytes}. */
+    void touchShortRanges(long[] addresses, int[] sizesBytes, int count, int blockBytes) {
+        long[] output = reserveLines(count);
+        for (int index = 0; index < count; index++) {
+            output[index] = findSpanningWord(addresses[index], (Math.max(1, sizesBytes[index]) + blockBytes - 1) & -blockBytes);
+        }
+        touchWords(output, count);
+    }
+
     /** Like {@link #touchElements}, for the first two lines of elements of at least 8 bytes. */
     public void touchRecords(long address, long strideBytes, int[] indexes, int start, int end) {
         long[] output = reserveLines(end - start);

@@ -131,19 +131,15 @@ final class BoundaryOutbox {
         int[] vertices = entries.getKeys();
         int firstSlot = topology.getFirstSlot(destinationShard);
         int end = entries.getEnd(destinationShard);
-        for (int position = entries.getStart(destinationShard); position < end; position++) {
-            int boundaryIndex = indexes[position];
-            int vertex = vertices[position];
-            int slot = firstSlot + boundaryIndex;
-            if (!fanIn.slots().contains(slot)) {
-                retainedIndexes[retainedCount] = boundaryIndex;
-                retainedVertices[retainedCount++] = vertex;
-                continue;
-            }
-            int classIndex = fanIn.classIndexes()[slot];
-            partials.addBroadcast(classIndex, boundaryIndex);
-            for (int word = 0; word < payloads.length; word++) {
-                partials.combineWord(classIndex, word, payloads[word].get(vertex));
+        for (int position = entries.getStart(destinationShard); position < end; ) {
+            int runEnd = fanIn.findRunEnd(firstSlot, indexes, position, end);
+            if (runEnd == position) {
+                retainedIndexes[retainedCount] = indexes[position];
+                retainedVertices[retainedCount++] = vertices[position++];
+            } else {
+                int classIndex = fanIn.classIndexes()[firstSlot + indexes[position]];
+                partials.addBroadcasts(classIndex, indexes[position], payloads, vertices, position, runEnd);
+                position = runEnd;
             }
         }
         partials.drainTo(output);

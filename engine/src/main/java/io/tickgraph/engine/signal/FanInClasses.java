@@ -45,6 +45,19 @@ record FanInClasses(int classCount, IndexSet slots, int[] classIndexes) {
         return classes.isEmpty() ? NONE : indexClasses(classes, topology.getSlotCount());
     }
 
+    /** Returns the end of the leading {@code boundaryIndexes[start..end)} of one class; {@code start} if the first has none. */
+    int findRunEnd(int firstSlot, int[] boundaryIndexes, int start, int end) {
+        int startSlot = firstSlot + boundaryIndexes[start];
+        int classIndex = slots.contains(startSlot) ? classIndexes[startSlot] : -1;
+        for (int position = start; position < end; position++) {
+            int slot = firstSlot + boundaryIndexes[position];
+            if (!slots.contains(slot) || classIndexes[slot] != classIndex) {
+                return position;
+            }
+        }
+        return end;
+    }
+
     private static FanInClasses indexClasses(List<IntArrayList> classes, int slotCount) {
         var result = new FanInClasses(classes.size(), new IndexSet(slotCount), new int[slotCount]);
         for (int classIndex = 0; classIndex < classes.size(); classIndex++) {

@@ -4,6 +4,7 @@ import io.tickgraph.api.Combiner;
 import io.tickgraph.api.Reduction;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.ByteWriter;
+import io.tickgraph.engine.memory.NativeArray;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** The broadcasts to one destination shard that are combined at the sender, one partial result per fan-in class. */
@@ -23,20 +24,23 @@ final class PartialResults {
         words = new long[classCount * reductions.length];
     }
 
-    /** Counts one broadcast. The caller then passes each of its words to {@link #combineWord}. */
-    void addBroadcast(int classIndex, int boundaryIndex) {
-        if (multiplicities[classIndex]++ == 0) {
+    /** Combines the broadcasts of {@code vertices[start..end)}, the first of which has {@code boundaryIndex}. */
+    void addBroadcasts(int classIndex, int boundaryIndex, NativeArray[] payloads, int[] vertices, int start, int end) {
+        boolean isNew = multiplicities[classIndex] == 0;
+        if (isNew) {
             usedClasses.add(classIndex);
             boundaryIndexes[classIndex] = boundaryIndex;
-            for (int word = 0; word < reductions.length; word++) {
-                words[classIndex * reductions.length + word] = reductions[word].getIdentity();
-            }
         }
-    }
-
-    void combineWord(int classIndex, int wordIndex, long value) {
-        int position = classIndex * reductions.length + wordIndex;
-        words[position] = reductions[wordIndex].apply(words[position], value);
+        multiplicities[classIndex] += end - start;
+        for (int word = 0; word < reductions.length; word++) {
+            Reduction reduction = reductions[word];
+            NativeArray values = payloads[word];
+            long result = isNew ? reduction.getIdentity() : words[classIndex * reductions.length + word];
+            for (int position = start; position < end; position++) {
+                result = reduction.apply(result, values.get(vertices[position]));
+            }
+            words[classIndex * reductions.length + word] = result;
+        }
     }
 
     /** Appends a section with the partial results, if there are any, and resets them. */

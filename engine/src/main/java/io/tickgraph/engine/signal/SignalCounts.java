@@ -188,13 +188,14 @@ final class SignalCounts implements CheckedState, RowChunks.CarryHandler {
     long countNeighbors(GraphShard graph, @Nullable IndexSet senders) {
         lowBytes.ensureAllocated();
         addedCount = vertexCount;
+        long address = getAddress(0);
         long sum = 0;
-        for (int vertex = 0; vertex < vertexCount; vertex++) {
-            int degree = senders == null
-                    ? graph.getLocalDegree(vertex)
-                    : graph.countLocalTargets(vertex, senders.getWords());
+        for (int vertex = 0, edge = graph.getLocalEdgeStart(0); vertex < vertexCount; vertex++) {
+            int nextEdge = graph.getLocalEdgeStart(vertex + 1);
+            int degree = senders == null ? nextEdge - edge : graph.countLocalTargets(vertex, senders.getWords());
+            edge = nextEdge;
             sum += degree;
-            addWithCarry(vertex, degree);
+            RowChunks.addWithCarry(address, vertex, degree, this);
         }
         checksum += sum;
         return sum;
