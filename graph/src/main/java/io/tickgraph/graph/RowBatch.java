@@ -21,7 +21,6 @@ public class RowBatch {
     private static final int TARGET_MASK = GraphShard.MAX_VERTEX_COUNT - 1;
     private static final long INT_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(int[].class);
 
-    static final boolean NP = Boolean.getBoolean("np");
     public int rowCount;
     public int targetCount;
 
@@ -89,7 +88,7 @@ public class RowBatch {
             setRow(row, shard.rows, offset, length * GraphShard.TARGET_BYTES, position);
         }
         setTargetCount(shard.rows, position);
-        if (!NP) Prefetcher.getCurrent().touchRows(rowAddresses, rowStarts, countScatteredRows(), surplusBytes);
+        Prefetcher.getCurrent().touchRows(rowAddresses, rowStarts, countScatteredRows(), surplusBytes);
     }
 
     /** Loads the targets of the local edges of the sources, which are vertices. */

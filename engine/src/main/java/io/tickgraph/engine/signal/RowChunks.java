@@ -39,7 +39,6 @@ final class RowChunks {
      * additions. {@code mask} extracts a 24-bit target from a word, and bounds it by the number of bytes.
      */
     long addRows(RowBatch batch, int[] addends, long address, long mask, CarryHandler handler) {
-        if (V > 0) return addFlat(batch, addends, address, (int) mask, handler);
         long targetBytes = (long) batch.rowCount * CHUNK_TARGET_BYTES;
         long addendBytes = (long) batch.rowCount * LENGTH * Short.BYTES;
         long chunkBytes = ((long) batch.targetCount / LENGTH + UNROLL_COUNT) * Long.BYTES;
@@ -60,60 +59,6 @@ final class RowChunks {
                 (int) count,
                 handler);
         return sumAddends(batch.rowStarts, addends, batch.rowCount);
-    }
-
-    static final int V = Integer.getInteger("v", 0), C = Integer.getInteger("c", 0);
-    long addFlat(RowBatch batch, int[] addends, long address, int mask, CarryHandler handler) {
-        if (V == 4) {
-            for (int row = 0; row < batch.rowCount; row++) addQ(address, mask, batch.rowAddresses[row], batch.getRowLength(row), addends[row], handler);
-            return (long) addends[0] * batch.targetCount;
-        }
-        long t = buffer.reserveBytes(batch.targetCount * 3L + 256);
-        copyRows(batch.rowAddresses, batch.rowStarts, batch.rowCount, t);
-        if (V == 1) addSimple(address, mask, t, batch.targetCount, addends[0], handler);
-        else addQ(address, mask, t, batch.targetCount, addends[0], handler);
-        return (long) addends[0] * batch.targetCount;
-    }
-    static void copyRows(long[] a, int[] starts, int n, long t) {
-        for (int row = 0; row < n; row++) {
-            long size = (starts[row + 1] - starts[row]) * 3L;
-            long o = t + starts[row] * 3L, i = a[row];
-            if (C == 0) UnsafeApi.copyMemory(i, o, size | 1);
-            else if (C == 1) UnsafeApi.copyMemory(i, o, size | 127);
-            else { long e = i + size; do {
-                UnsafeApi.putLong(o, UnsafeApi.getLong(i)); UnsafeApi.putLong(o+8, UnsafeApi.getLong(i+8));
-                UnsafeApi.putLong(o+16, UnsafeApi.getLong(i+16)); UnsafeApi.putLong(o+24, UnsafeApi.getLong(i+24));
-                i += 32; o += 32; } while (i - e < 0); }
-        }
-    }
-    static void addSimple(long address, int mask, long t, int n, int addend, CarryHandler h) {
-        for (int i = 0; (i = simple(address, mask, t, i, n, addend)) < n; i++) addWithCarry(address, UnsafeApi.getInt(t + 3L * i) & mask, addend, h);
-    }
-    static int simple(long address, int mask, long t, int s, int n, int addend) {
-        int m = mask & 0xFFFFFF;
-        for (int i = 3 * s; i < 3 * n; i += 3) {
-            long e = address + (UnsafeApi.getInt(t + i) & m);
-            int sum = (UnsafeApi.getByte(e) & 255) + addend;
-            if ((sum & ~255) != 0) return i / 3;
-            UnsafeApi.putByte(e, (byte) sum);
-        }
-        return n;
-    }
-    static void addQ(long address, int mask, long t, int n, int addend, CarryHandler h) {
-        long end = t + (n & -8) * 3L;
-        for (long x = t; (x = oct(address, mask, x, end, addend)) != end; x += 24) repairChunk(address, mask, x + ((long) addend << 48), h);
-        for (long x = end; x - (t + 3L * n) < 0; x += 3) addWithCarry(address, UnsafeApi.getInt(x) & mask, addend, h);
-    }
-    static long oct(long address, int mask, long s, long end, int addend) {
-        int m = mask & 0xFFFFFF;
-        for (long x = s; x - end < 0; x += 24) {
-            if (((quad(address, m, x, addend) | quad(address, m, x + 12, addend)) & ~255) != 0) return x;
-        }
-        return end;
-    }
-    static int quad(long address, int m, long x, int addend) {
-        int a = UnsafeApi.getInt(x) & m, b = UnsafeApi.getInt(x + 3) & m, c = UnsafeApi.getInt(x + 6) & m, d = UnsafeApi.getInt(x + 9) & m;
-        return addToByte(address + a, addend) | addToByte(address + b, addend) | addToByte(address + c, addend) | addToByte(address + d, addend);
     }
 
     /** Adds to a byte, and returns the sum before it wraps. */
