@@ -97,16 +97,13 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
             Arrays.fill(output, 0, count, 0);
             return;
         }
-        if (directCountsAddress == 0) {
+        if (!(this instanceof PushInbox && counts.isDense())) {
             for (int row = 0; row < count; row++) {
                 output[row] = getSignalCount(vertices[row]);
             }
             return;
         }
-        long address = directCountsAddress;
-        for (int row = 0; row < count; row++) {
-            output[row] = Byte.toUnsignedLong(UnsafeApi.getByte(address + vertices[row]));
-        }
+        counts.readCounts(vertices, count, output);
         if (type.wakingOnly()) {
             IndexSet nonWaking = flags.getNonWaking();
             for (int row = 0; row < count; row++) {

@@ -50,7 +50,7 @@ final class SignalCounts implements CheckedState, RowChunks.CarryHandler {
     /** Unless {@link #isDense}, a superset of the vertices with a positive count. */
     private final IndexSet targets;
 
-    /** The number of signals that were added since the counts were cleared. */
+    /** The number of current signals. Once {@link #isDense}, removals no longer lower it. */
     private long addedCount;
 
     private long checksum;
@@ -106,8 +106,25 @@ final class SignalCounts implements CheckedState, RowChunks.CarryHandler {
 
     /** Like {@link #getCount}, for a vertex that {@link #getTargets} does not rule out. */
     long getTargetCount(int vertex) {
-        long carry = carriers.contains(vertex) ? carries.getAndMark(vertex) << Byte.SIZE : 0;
+        long carry = carriers.containsRare(vertex) ? carries.getAndMark(vertex) << Byte.SIZE : 0;
         return carry + Byte.toUnsignedInt(UnsafeApi.getByte(getAddress(vertex)));
+    }
+
+    /** Stores {@link #getCount} of the first {@code count} of the ascending {@code vertices}. Requires {@link #isDense}. */
+    void readCounts(int[] vertices, int count, long[] output) {
+        long address = getAddress(0);
+        for (int row = 0; row < count; row++) {
+            output[row] = Byte.toUnsignedLong(UnsafeApi.getByte(address + vertices[row]));
+        }
+        if (count > 0
+                && carriers.findNextWord(vertices[0] >>> IndexSet.WORD_SHIFT)
+                        <= vertices[count - 1] >>> IndexSet.WORD_SHIFT) {
+            for (int row = 0; row < count; row++) {
+                if (carriers.containsRare(vertices[row])) {
+                    output[row] = getTargetCount(vertices[row]);
+                }
+            }
+        }
     }
 
     /** Returns the first word of an {@link IndexSet} from {@code wordIndex} that may have a positive count. */
@@ -144,6 +161,7 @@ final class SignalCounts implements CheckedState, RowChunks.CarryHandler {
                 addWithCarry(vertices[index], addend);
             }
         }
+        finishAdditions(vertices, count, addend);
     }
 
     /**
@@ -182,6 +200,7 @@ final class SignalCounts implements CheckedState, RowChunks.CarryHandler {
                 addWithCarry(vertices[index], addends[index]);
             }
         }
+        finishAdditions(vertices, count, addends[0]);
     }
 
     /** Sets each count, which must be zero, to the local neighbors in {@code senders} (null for all). Returns their sum. */
@@ -252,6 +271,18 @@ final class SignalCounts implements CheckedState, RowChunks.CarryHandler {
         }
         lowBytes.ensureAllocated();
         return getAddress(0);
+    }
+
+    /** Removes the targets that have lost their last signal, each of which would cost a cache miss in every tick. */
+    private void finishAdditions(int[] vertices, int count, int sign) {
+        if (sign < 0 && !isDense()) {
+            for (int index = 0; index < count; index++) {
+                if (UnsafeApi.getByte(getAddress(vertices[index])) == 0 && !carriers.containsRare(vertices[index])) {
+                    targets.remove(vertices[index]);
+                }
+            }
+            addedCount -= count;
+        }
     }
 
     /** Returns the index of the first of {@code vertices[start..end)} whose byte would wrap, or {@code end}. */
