@@ -9,7 +9,7 @@ import org.agrona.UnsafeApi;
  * is: batch by batch, after a loop that only touches the cache lines.
  */
 public final class BoundaryRows {
-    private static final int BATCH_LENGTH = Integer.getInteger("bl", 2048);
+    private static final int BATCH_LENGTH = 2048;
     private static final int BLOCK_LENGTH = 4;
     private static final int BLOCK_BYTES = BLOCK_LENGTH * GraphShard.BOUNDARY_ENTRY_BYTES;
     private static final long INT_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(int[].class);

@@ -68,7 +68,7 @@ record Section(MemorySegment segment, long address, long maxOffset) {
     }
 
     private static long getIndexedValue(long indexAddress, long valuesAddress, long indexMask) {
-        return UnsafeApi.getLong(valuesAddress + (long) (UnsafeApi.getInt(indexAddress) & ((int) indexMask & (GraphShard.MAX_VERTEX_COUNT - 1))) * Long.BYTES);
+        return UnsafeApi.getLong(valuesAddress + (UnsafeApi.getLong(indexAddress) & indexMask) * Long.BYTES);
     }
 
     /** Returns the address of {@code offset}, at which 8 bytes can be read. */

@@ -96,8 +96,6 @@ final class CombinedWords implements CheckedState {
             long base = getAddress(0, word);
             if (reductions[word] != Reduction.SUM) {
                 reduceBatch(batch, words, word, base);
-            } else if (batch.hasShortRows() && hasWideSumsOnly && reductions.length == 1 && sign > 0) {
-                checksum += addWideOperands(batch.targets, batch.targetRows, batch.targetCount, words, base);
             } else if (batch.hasShortRows()) {
                 checksum += addShortRows(batch, words, word, sign, base);
             } else {
@@ -194,18 +192,6 @@ final class CombinedWords implements CheckedState {
         for (int position = 0; position < batch.targetCount; position++) {
             long operand = sign * words[rows[position] * wordCount + wordIndex];
             addOperand(base + targets[position] * strideBytes, operand);
-            sum += operand;
-        }
-        return sum;
-    }
-
-    /** {@link #addShortRows} for one 64-bit sum. With fewer instructions per edge, more cache misses overlap. */
-    private static long addWideOperands(int[] targets, int[] rows, int count, long[] words, long base) {
-        long sum = 0;
-        for (int position = 0; position < count; position++) {
-            long operand = words[rows[position]];
-            long element = base + (long) targets[position] * Long.BYTES;
-            UnsafeApi.putLong(element, UnsafeApi.getLong(element) + operand);
             sum += operand;
         }
         return sum;

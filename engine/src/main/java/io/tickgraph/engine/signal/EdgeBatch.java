@@ -10,7 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 /** Signals on their way to an inbox, as rows: consecutive edges of one source that carry the same words. */
 final class EdgeBatch extends RowBatch {
     /** Rows per batch, a compromise between overlapping many cache misses and fitting the first-level cache. */
-    static final int TARGET_ROW_COUNT = Integer.getInteger("rows", 256);
+    static final int TARGET_ROW_COUNT = 256;
 
     /** Rows per batch of incoming groups, which have few edges each. */
     static final int TARGET_GROUP_COUNT = 2048;

@@ -54,7 +54,7 @@ final class GroupTargets implements CheckedState {
 
     /** Builds the table once it would have saved more than that costs, so never in the first tick after a restore. */
     void buildIfProfitable() {
-        if (Boolean.getBoolean("nogt") || elements.isAllocated() || missedLookupCount <= graph.getGroupCount()) {
+        if (elements.isAllocated() || missedLookupCount <= graph.getGroupCount()) {
             return;
         }
         elements.ensureAllocated();

@@ -39,14 +39,6 @@ final class RowChunks {
      * additions. {@code mask} extracts a 24-bit target from a word, and bounds it by the number of bytes.
      */
     long addRows(RowBatch batch, int[] addends, long address, long mask, CarryHandler handler) {
-        if (V > 0) {
-            for (int row = 0; row < batch.rowCount; row++) {
-                long s = batch.rowAddresses[row], e = s + 3L * batch.getRowLength(row);
-                int a = addends[row];
-                if (((V == 1 ? row1(address, (int) mask & 0xFFFFFF, s, e, a) : row2(address, (int) mask & 0xFFFFFF, s, e, a)) & ~255) != 0) repairRow(address, (int) mask, s, e, a, handler);
-            }
-            return sumAddends(batch.rowStarts, addends, batch.rowCount);
-        }
         long targetBytes = (long) batch.rowCount * CHUNK_TARGET_BYTES;
         long addendBytes = (long) batch.rowCount * LENGTH * Short.BYTES;
         long chunkBytes = ((long) batch.targetCount / LENGTH + UNROLL_COUNT) * Long.BYTES;
@@ -67,29 +59,6 @@ final class RowChunks {
                 (int) count,
                 handler);
         return sumAddends(batch.rowStarts, addends, batch.rowCount);
-    }
-
-    static final int V = Integer.getInteger("v", 0);
-    static void repairRow(long address, int m, long s, long e, int a, CarryHandler h) {
-        for (long x = s; x != e; x += 3) addToByte(address + (UnsafeApi.getInt(x) & m), -a);
-        for (long x = s; x != e; x += 3) addWithCarry(address, UnsafeApi.getInt(x) & m, a, h);
-    }
-    static int row1(long address, int m, long s, long e, int a) {
-        int used = 0; long x = s;
-        for (; x - (e - 9) < 0; x += 12) used |= quad(address, m, x, a);
-        for (; x - e < 0; x += 3) used |= addToByte(address + (UnsafeApi.getInt(x) & m), a);
-        return used;
-    }
-    static int row2(long address, int m, long s, long e, int a) {
-        int used = 0; long x = s;
-        for (; x - (e - 9) < 0; x += 12) used |= quad(address, m, x, a);
-        int r = (int) (x - e), k0 = r >> 31, k1 = (r + 3) >> 31, k2 = (r + 6) >> 31;
-        int p = UnsafeApi.getInt(x) & m, q = UnsafeApi.getInt(x + 3) & m, t = UnsafeApi.getInt(x + 6) & m;
-        return used | addToByte(address + (p & (k0 | 63)), a & k0) | addToByte(address + (q & (k1 | 63)), a & k1) | addToByte(address + (t & (k2 | 63)), a & k2);
-    }
-    static int quad(long address, int m, long x, int addend) {
-        int a = UnsafeApi.getInt(x) & m, b = UnsafeApi.getInt(x + 3) & m, c = UnsafeApi.getInt(x + 6) & m, d = UnsafeApi.getInt(x + 9) & m;
-        return addToByte(address + a, addend) | addToByte(address + b, addend) | addToByte(address + c, addend) | addToByte(address + d, addend);
     }
 
     /** Adds to a byte, and returns the sum before it wraps. */
@@ -197,7 +166,7 @@ final class RowChunks {
     }
 
     private static long readTarget(long targets, long index, long mask) {
-        return V < 0 ? UnsafeApi.getInt(targets + index * 3) & ((int) mask & 0xFFFFFF) : UnsafeApi.getLong(targets + index * GraphShard.TARGET_BYTES) & mask;
+        return UnsafeApi.getLong(targets + index * GraphShard.TARGET_BYTES) & mask;
     }
 
     private static long sumAddends(int[] rowStarts, int[] addends, int rowCount) {

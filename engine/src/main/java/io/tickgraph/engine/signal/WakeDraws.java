@@ -19,7 +19,6 @@ import java.util.stream.LongStream;
  * operations to arrays at one index, so the JIT compiler vectorizes it. An element has one byte for each of 8 vertices.
  */
 final class WakeDraws {
-    static final boolean NC = Boolean.getBoolean("nc");
     static final int MAX_VERTEX_COUNT = 2 * IndexSet.REGION_SIZE;
 
     /** Above this, a count times its probability would overflow a 16-bit lane. */
@@ -53,7 +52,7 @@ final class WakeDraws {
     /** Draws for {@code groupCount} groups from {@code firstVertex}, a multiple of {@link #MAX_VERTEX_COUNT}. */
     void drawForAnyIds(
             GraphShard graph, RandomStream stream, int tick, int firstVertex, int groupCount, WakeDrawCache cache) {
-        if (!NC && cache.loadDraws(firstVertex, tick, draws, groupCount)) {
+        if (cache.loadDraws(firstVertex, tick, draws, groupCount)) {
             return;
         }
         int endVertex = Math.min(graph.getVertexCount(), firstVertex + MAX_VERTEX_COUNT);
@@ -61,7 +60,7 @@ final class WakeDraws {
             graph.copyEveryEighthIdOffset(firstVertex + lane, endVertex, stateOffsets[lane]);
             convertToStateOffsets(stateOffsets[lane], groupCount);
         }
-        for (int ahead = NC ? 0 : WakeDrawCache.countTicksAhead(firstVertex, tick); ahead >= 0; ahead--) {
+        for (int ahead = WakeDrawCache.countTicksAhead(firstVertex, tick); ahead >= 0; ahead--) {
             long tickKey = stream.computeTickKey(tick + ahead, 0);
             for (int lane = 0; lane < Long.BYTES; lane++) {
                 drawLane(draws, groupCount, tickKey + ((long) firstVertex + lane) * Hashing.GAMMA, stateOffsets[lane]);
