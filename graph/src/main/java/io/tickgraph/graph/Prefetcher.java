@@ -87,14 +87,17 @@ public final class Prefetcher {
      */
     void touchRows(long[] addresses, int[] rowStarts, int count, int surplusBytes) {
         long[] output = reserveLines(2 * count);
+        int wordCount = 0;
         for (int row = 0; row < count; row++) {
-            long address = addresses[row];
-            int lastOffset = (rowStarts[row + 1] - rowStarts[row]) * GraphShard.TARGET_BYTES + surplusBytes - Long.BYTES;
-            int spanningOffset = ~(int) address & (LINE_BYTES - 1);
-            output[2 * row] = address + Math.min(spanningOffset, lastOffset);
-            output[2 * row + 1] = address + Math.min(spanningOffset + 2 * LINE_BYTES, lastOffset);
+            long sizeBytes = (long) (rowStarts[row + 1] - rowStarts[row]) * GraphShard.TARGET_BYTES + surplusBytes;
+            long lastWord = addresses[row] + sizeBytes - Long.BYTES;
+            long spanningWord = addresses[row] | (LINE_BYTES - 1);
+            output[wordCount] = Math.min(spanningWord, lastWord);
+            output[wordCount + 1] = Math.min(spanningWord + 2 * LINE_BYTES, lastWord);
+            long reachesThirdLine = (spanningWord + LINE_BYTES - (lastWord + Long.BYTES - 1)) >>> (Long.SIZE - 1);
+            wordCount += 1 + (int) reachesThirdLine;
         }
-        touchWords(output, 2 * count);
+        touchWords(output, wordCount);
     }
 
     /** Returns a scratch array of at least {@code count} elements, which is valid until the next call. */

@@ -27,7 +27,6 @@ public final class BroadcastSender implements Sender {
     /** Above this share of edges with a signal, gathering is faster than a push (journal/push-or-pull.md). */
     private static final int MIN_GATHER_PERCENT = 80;
 
-    static final boolean LATE = Boolean.getBoolean("late");
     // Selectors of calls.
     private static final int ONCE_SENDERS = createSelector(flags -> hasFlag(flags, ONCE));
     private static final int EFFECTIVE_CALLS =
@@ -181,7 +180,7 @@ public final class BroadcastSender implements Sender {
     public void suspendTick(Workspace workspace) {
         resolveCalls(workspace);
         calls.copyTo(suspendedCalls);
-        if (LATE || expectsLateChanges) {
+        if (expectsLateChanges) {
             repeatSections.discardChanges();
         } else {
             repeatSections.encodeChanges(calls, workspace);

@@ -157,24 +157,8 @@ final class RemoteRepeats {
     }
 
     private void toggleBlock(IndexList list, int start, int end) {
-        if (start == 0) {
-            int count = splitGroups(list.getValues(), end, groups.getWords(), buffers.removed.resize(end), buffers.added.resize(end));
-            buffers.removed.resize(count);
-            buffers.added.resize(end - count);
-            groups.toggleAscending(list.getValues(), end);
-        } else groups.toggleAndSplit(list.getValues(), start, end, buffers.removed, buffers.added);
+        groups.toggleAndSplit(list.getValues(), start, end, buffers.removed, buffers.added);
         groupCount.add(buffers.added.getSize() - buffers.removed.getSize());
-    }
-
-    private static int splitGroups(int[] values, int count, long[] words, int[] members, int[] others) {
-        long memberCount = 0;
-        for (int index = 0; index < count; index++) {
-            long group = values[index];
-            io.tickgraph.engine.memory.NativeMemory.setElement(members, memberCount, (int) group);
-            io.tickgraph.engine.memory.NativeMemory.setElement(others, index - memberCount, (int) group);
-            memberCount += (io.tickgraph.engine.memory.NativeMemory.getElement(words, group >>> 6) >>> group) & 1;
-        }
-        return (int) memberCount;
     }
 
     /** Starts the listed broadcasts. One that already repeats is stopped first, with its previous payload. */

@@ -82,21 +82,16 @@ final class RowChunks {
         for (int row = 0; row < rowCount; row++) {
             long chunk = addresses[row] + ((long) addends[row] << ADDEND_SHIFT);
             long end = output + ((rowStarts[row + 1] - rowStarts[row]) & -LENGTH);
-            writeChunks(output, chunk);
-            while (RowBatch.isBefore(output + UNROLL_COUNT * Long.BYTES, end)) {
+            do {
+                for (int lane = 0; lane < UNROLL_COUNT; lane++) {
+                    UnsafeApi.putLong(output + (long) lane * Long.BYTES, chunk + (long) lane * CHUNK_TARGET_BYTES);
+                }
                 chunk += UNROLL_COUNT * CHUNK_TARGET_BYTES;
                 output += UNROLL_COUNT * Long.BYTES;
-                writeChunks(output, chunk);
-            }
+            } while (RowBatch.isBefore(output, end));
             output = end;
         }
         return output;
-    }
-
-    private static void writeChunks(long output, long firstChunk) {
-        for (int lane = 0; lane < UNROLL_COUNT; lane++) {
-            UnsafeApi.putLong(output + (long) lane * Long.BYTES, firstChunk + (long) lane * CHUNK_TARGET_BYTES);
-        }
     }
 
     /**
