@@ -49,6 +49,8 @@ public final class BroadcastSender implements Sender {
     private final BoundaryOutbox onceSections;
     private final RepeatSections repeatSections;
     private final BroadcastChanges changes;
+    private final CountDeltas deltas;
+    private final boolean onlyCounts;
     private final boolean allowsGathering;
 
     /** {@link CallList#HAS_PAYLOAD} if the type has a payload; otherwise 0. */
@@ -76,8 +78,10 @@ public final class BroadcastSender implements Sender {
 
     /** {@code changes} gets the difference between the broadcasts of each tick and those of the previous one. */
     BroadcastSender(
-            SignalType type, ShardTopology topology, ShardState state, BroadcastChanges changes, CheckedParts parts) {
+            SignalType type, ShardTopology topology, ShardState state, BroadcastChanges changes, CountDeltas deltas, CheckedParts parts) {
         this.changes = changes;
+        this.deltas = deltas;
+        onlyCounts = GroupTargets.supportsType(type);
         this.parts = parts;
         graph = topology.getGraph();
         format = new PayloadFormat(type);
@@ -183,7 +187,8 @@ public final class BroadcastSender implements Sender {
         if (expectsLateChanges) {
             repeatSections.discardChanges();
         } else {
-            repeatSections.encodeChanges(calls, workspace);
+            boolean usesDeltas = onlyCounts && onceSenderCount.get() == 0 && !calls.mayMatch(ONCE_SENDERS) && deltas.isProfitable(calls.getSize());
+            repeatSections.encodeChanges(calls, usesDeltas ? deltas : null, workspace);
         }
     }
 
@@ -209,9 +214,11 @@ public final class BroadcastSender implements Sender {
             expectsLateChanges = hasLateChanges;
             calls.mergeCalls(suspendedCalls);
         }
-        if (!resumed || hasLateChanges || !repeatSections.hasChanges()) {
-            repeatSections.encodeChanges(calls, workspace);
+        boolean isPrepared = resumed && !hasLateChanges && repeatSections.hasChanges();
+        if (!isPrepared) {
+            repeatSections.encodeChanges(calls, null, workspace);
         }
+        deltas.finishTick(isPrepared);
         repeatSections.commitChanges();
         if (calls.getSize() > 0) {
             applyCalls(workspace);
