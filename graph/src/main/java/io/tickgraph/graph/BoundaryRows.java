@@ -11,9 +11,7 @@ import org.agrona.UnsafeApi;
 public final class BoundaryRows {
     private static final int BATCH_LENGTH = 2048;
     private static final int BLOCK_LENGTH = 4;
-
-    /** The bytes that are read of a row with few entries. */
-    public static final int BLOCK_BYTES = BLOCK_LENGTH * GraphShard.BOUNDARY_ENTRY_BYTES;
+    private static final int BLOCK_BYTES = BLOCK_LENGTH * GraphShard.BOUNDARY_ENTRY_BYTES;
     private static final long INT_ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(int[].class);
 
     /** Values for {@link GraphShard#getDestinationShard} and {@link GraphShard#getBoundaryIndex}. */
@@ -23,9 +21,6 @@ public final class BoundaryRows {
     public int[] entryTags = new int[BLOCK_LENGTH];
 
     public int entryCount;
-
-    /** The sum of the out-degrees of the loaded vertices times their weights. */
-    public int degreeSum;
 
     private final long[] addresses = new long[BATCH_LENGTH];
     private final int[] sizesBytes = new int[BATCH_LENGTH];
@@ -46,28 +41,15 @@ public final class BoundaryRows {
 
     /**
      * Replaces the entries with those of the first {@code count} of the ascending {@code vertices}, each of which has an
-     * element of {@code tags}.
+     * element of {@code tags}. Returns the sum of their out-degrees times their weights.
      */
-    public void loadEntries(GraphShard shard, int[] vertices, int[] tags, int count) {
-        clearEntries();
-        appendEntries(shard, vertices, tags, 0, count, false);
-    }
-
-    public void clearEntries() {
-        entryCount = 0;
-        degreeSum = 0;
-    }
-
-    /** Appends the entries of {@code vertices[start..end)}, whose rows are in the processor's cache. */
-    public void appendCachedEntries(GraphShard shard, int[] vertices, int[] tags, int start, int end) {
-        appendEntries(shard, vertices, tags, start, end, true);
-    }
-
-    private void appendEntries(GraphShard shard, int[] vertices, int[] tags, int start, int end, boolean isCached) {
+    public int loadEntries(GraphShard shard, int[] vertices, int[] tags, int count) {
         Prefetcher prefetcher = Prefetcher.getCurrent();
-        for (int first = start; first < end; first += BATCH_LENGTH) {
-            int rowCount = Math.min(BATCH_LENGTH, end - first);
-            boolean isScattered = !isCached && vertices[first + rowCount - 1] - vertices[first] >= 2 * rowCount;
+        entryCount = 0;
+        int degreeSum = 0;
+        for (int first = 0; first < count; first += BATCH_LENGTH) {
+            int rowCount = Math.min(BATCH_LENGTH, count - first);
+            boolean isScattered = vertices[first + rowCount - 1] - vertices[first] >= 2 * rowCount;
             shard.locateRecords(vertices, first, rowCount, addresses);
             prefetcher.touchShortRanges(addresses, isScattered ? rowCount : 0, GraphShard.RECORD_PAIR_BYTES);
             reserveEntries(locateEntries(shard.rows, rowCount));
@@ -75,6 +57,7 @@ public final class BoundaryRows {
             degreeSum += sumDegrees(tags, first, rowCount);
             entryCount = copyEntries(tags, first, rowCount);
         }
+        return degreeSum;
     }
 
     /** Replaces the addresses of vertex records with those of their entries, and returns the number of entries. */

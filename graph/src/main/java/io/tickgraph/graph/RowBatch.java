@@ -74,7 +74,7 @@ public class RowBatch {
     /** Like {@link #loadLocalEdges}, but only prefetches the 24-bit targets at {@link #rowAddresses}, with {@code surplusBytes} after each row. */
     public final void locateLocalEdges(GraphShard shard, int surplusBytes) {
         shard.locateRecords(sources, 0, rowCount, rowAddresses);
-        Prefetcher.getCurrent().touchShortRanges(rowAddresses, countScatteredRows(), GraphShard.RECORD_PAIR_BYTES);
+        Prefetcher.getCurrent().touchShortRanges(rowAddresses, countScatteredRows(), LOCAL_RECORD_BYTES);
         long position = 0;
         for (int row = 0; row < rowCount; row++) {
             long record = rowAddresses[row];

@@ -28,9 +28,9 @@ final class BoundaryEntries {
 
     private int signalCount;
 
-    /** Replaces the entries with those that {@code rows} has loaded. */
-    void setEntries(GraphShard graph, BoundaryRows rows, boolean listsKeys) {
-        signalCount = rows.degreeSum;
+    /** Replaces the entries with those of {@code senders}, each of which has a tag of {@link BoundaryRows#createTag}. */
+    void loadEntries(GraphShard graph, IndexList senders, int[] tags, boolean listsKeys, BoundaryRows rows) {
+        signalCount = rows.loadEntries(graph, senders.getValues(), tags, senders.getSize());
         countEntries(graph, rows);
         int[] positions = ends.resize(graph.getShardCount());
         for (int shard = 0, start = 0; shard < graph.getShardCount(); shard++) {

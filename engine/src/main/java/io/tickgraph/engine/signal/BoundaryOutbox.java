@@ -105,9 +105,12 @@ final class BoundaryOutbox {
         for (int index = 0; index < senders.getSize(); index++) {
             tags[index] = BoundaryRows.createTag(vertices[index], 1);
         }
-        BoundaryRows rows = workspace.getTypeBuffers(type).sender().boundaryRows();
-        rows.loadEntries(graph, vertices, tags, senders.getSize());
-        entries.setEntries(graph, rows, payloads.length > 0);
+        entries.loadEntries(
+                graph,
+                senders,
+                tags,
+                payloads.length > 0,
+                workspace.getTypeBuffers(type).sender().boundaryRows());
     }
 
     /**

@@ -73,7 +73,7 @@ final class BroadcastChanges {
         applyList(added, 1, inbox, workspace);
     }
 
-    long getChangeCount() {
+    private long getChangeCount() {
         return (long) removed.getSize() + added.getSize();
     }
 

@@ -49,8 +49,6 @@ public final class BroadcastSender implements Sender {
     private final BoundaryOutbox onceSections;
     private final RepeatSections repeatSections;
     private final BroadcastChanges changes;
-    private final CountDeltas deltas;
-    private final boolean onlyCounts;
     private final boolean allowsGathering;
 
     /** {@link CallList#HAS_PAYLOAD} if the type has a payload; otherwise 0. */
@@ -78,10 +76,8 @@ public final class BroadcastSender implements Sender {
 
     /** {@code changes} gets the difference between the broadcasts of each tick and those of the previous one. */
     BroadcastSender(
-            SignalType type, ShardTopology topology, ShardState state, BroadcastChanges changes, CountDeltas deltas, CheckedParts parts) {
+            SignalType type, ShardTopology topology, ShardState state, BroadcastChanges changes, CheckedParts parts) {
         this.changes = changes;
-        this.deltas = deltas;
-        onlyCounts = GroupTargets.supportsType(type);
         this.parts = parts;
         graph = topology.getGraph();
         format = new PayloadFormat(type);
@@ -187,8 +183,7 @@ public final class BroadcastSender implements Sender {
         if (expectsLateChanges) {
             repeatSections.discardChanges();
         } else {
-            boolean usesDeltas = onlyCounts && onceSenderCount.get() == 0 && !calls.mayMatch(ONCE_SENDERS) && deltas.isProfitable(calls.getSize());
-            repeatSections.encodeChanges(calls, usesDeltas ? deltas : null, workspace);
+            repeatSections.encodeChanges(calls, workspace);
         }
     }
 
@@ -214,11 +209,9 @@ public final class BroadcastSender implements Sender {
             expectsLateChanges = hasLateChanges;
             calls.mergeCalls(suspendedCalls);
         }
-        boolean isPrepared = resumed && !hasLateChanges && repeatSections.hasChanges();
-        if (!isPrepared) {
-            repeatSections.encodeChanges(calls, null, workspace);
+        if (!resumed || hasLateChanges || !repeatSections.hasChanges()) {
+            repeatSections.encodeChanges(calls, workspace);
         }
-        deltas.finishTick(isPrepared);
         repeatSections.commitChanges();
         if (calls.getSize() > 0) {
             applyCalls(workspace);

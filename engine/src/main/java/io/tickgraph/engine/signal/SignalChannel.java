@@ -29,7 +29,6 @@ final class SignalChannel {
     private final SectionDelivery sections;
 
     private final BroadcastChanges localChanges;
-    private final CountDeltas localDeltas;
 
     /** The removals of the groups that broadcast in the last tick only. */
     private final BroadcastChanges expiredGroups;
@@ -53,11 +52,10 @@ final class SignalChannel {
         vertexCount = graph.getVertexCount();
         repeats = new RemoteRepeats(type, graph, arena, parts);
         localChanges = new BroadcastChanges(type, false, parts);
-        localDeltas = parts.addPart(new CountDeltas(graph, arena, parts));
         expiredGroups = new BroadcastChanges(type, true, parts);
         sender = type.perEdge()
                 ? new EdgeSender(type, graph, outEdges, parts)
-                : new BroadcastSender(type, topology, state, localChanges, localDeltas, parts);
+                : new BroadcastSender(type, topology, state, localChanges, parts);
         inbox = strategy == DeliveryStrategy.PULL && sender instanceof BroadcastSender local
                 ? new PullInbox(plan, incomingEdges, local.getBroadcasts(), repeats.getBroadcasts(), arena, parts)
                 : new PushInbox(plan, topology, arena, parts);
@@ -203,9 +201,7 @@ final class SignalChannel {
         if (localChanges.isComplete() && expiredGroups.isComplete() && !inbox.counts.isStale(inbox.signalCount.get())) {
             phase.set(APPLYING_CHANGES);
             expiredGroups.applyTo(inbox, workspace);
-            if (!localDeltas.tryApplyTo(inbox, localChanges.getChangeCount(), workspace)) {
- localChanges.applyTo(inbox, workspace);
-}
+            localChanges.applyTo(inbox, workspace);
         } else {
             phase.set(REBUILDING);
             inbox.clearSignals(workspace);

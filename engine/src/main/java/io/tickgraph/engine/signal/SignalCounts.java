@@ -9,7 +9,6 @@ import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.GraphShard;
 import io.tickgraph.graph.Prefetcher;
 import io.tickgraph.graph.RowBatch;
-import java.lang.foreign.MemorySegment;
 import java.util.Objects;
 import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
@@ -25,11 +24,6 @@ final class SignalCounts implements CheckedState, RowChunks.CarryHandler {
 
     /** Recording the targets anew pays once fewer than one in this many of the recorded signals remain. */
     private static final int STALE_RATIO = 4;
-
-    /** The value of a byte of {@link #addDeltas} that adds nothing. */
-    static final int DELTA_BIAS = 0x80;
-
-    private static final int DELTA_BLOCK_BYTES = 4096;
 
     private static final long LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
     static final long EVEN_BYTES = 0x00FF00FF00FF00FFL;
@@ -179,22 +173,6 @@ final class SignalCounts implements CheckedState, RowChunks.CarryHandler {
         checksum += sum;
     }
 
-    /** Adds a byte per vertex from {@code deltasAddress}, less {@link #DELTA_BIAS}, in all {@code sum}. Requires {@link #isDense}. */
-    void addDeltas(long deltasAddress, long sum, Workspace workspace) {
-        checksum += sum;
-        unverified = true;
-        Prefetcher.getCurrent().touchRange(deltasAddress, vertexCount);
-        long[] sums = workspace.reserveLongs(DELTA_BLOCK_BYTES / Long.BYTES);
-        for (int first = 0; first < vertexCount; first += DELTA_BLOCK_BYTES) {
-            int wordCount = Math.ceilDiv(Math.min(DELTA_BLOCK_BYTES, vertexCount - first), Long.BYTES);
-            if ((addWords(getAddress(first), deltasAddress + first, wordCount, sums) & ~LOW_BITS) != 0) {
-                addLanes(getAddress(first), deltasAddress + first, wordCount, sums);
-                addLaneCarries(first, deltasAddress, wordCount, sums);
-            }
-            UnsafeApi.copyMemory(sums, NativeMemory.LONG_ARRAY_OFFSET, null, getAddress(first), (long) wordCount * Long.BYTES);
-        }
-    }
-
     @Override
     public void addCarry(int vertex, int carry) {
         int sum = (carriers.contains(vertex) ? (int) carries.getAndMark(vertex) : 0) + carry;
@@ -281,47 +259,6 @@ final class SignalCounts implements CheckedState, RowChunks.CarryHandler {
         if (lowBytes.isAllocated() && vertexCount > 0) {
             int vertex = (int) (bitIndex / Byte.SIZE % vertexCount);
             lowBytes.put(vertex, lowBytes.get(vertex) ^ (1L << (bitIndex % Byte.SIZE)));
-        }
-    }
-
-    /** Stores the wrapping sum of each byte and its delta. */
-    private static void addLanes(long address, long deltasAddress, int wordCount, long[] sums) {
-        MemorySegment counts = NativeMemory.createView(address, wordCount);
-        MemorySegment deltas = NativeMemory.createView(deltasAddress, wordCount);
-        for (int index = 0; index < wordCount; index++) {
-            long count = NativeMemory.getWord(counts, index);
-            long delta = NativeMemory.getWord(deltas, index);
-            sums[index] = ((count & LOW_BITS) + (delta & LOW_BITS)) ^ (~(count ^ delta) & ~LOW_BITS);
-        }
-    }
-
-    /** Like {@link #addLanes} if no high bit is set in the returned union of the counts and the sums. */
-    private static long addWords(long address, long deltasAddress, int wordCount, long[] sums) {
-        UnsafeApi.copyMemory(null, deltasAddress, sums, NativeMemory.LONG_ARRAY_OFFSET, (long) wordCount * Long.BYTES);
-        MemorySegment counts = NativeMemory.createView(address, wordCount);
-        long lanes = 0;
-        for (int index = 0; index < wordCount; index++) {
-            long count = NativeMemory.getWord(counts, index);
-            long sum = count + sums[index] - ~LOW_BITS;
-            sums[index] = sum;
-            lanes |= (count ^ sum) + (count & sum);
-        }
-        return lanes;
-    }
-
-    /** Returns the high bit of each byte in which that bit changed against the direction of the delta. */
-    private static long findWrappedLanes(long counts, long deltas, long sums) {
-        return (counts ^ sums) & (deltas ^ sums) & ~LOW_BITS;
-    }
-
-    private void addLaneCarries(int firstVertex, long deltasAddress, int wordCount, long[] sums) {
-        for (int index = 0; index < wordCount; index++) {
-            int vertex = firstVertex + index * Long.BYTES;
-            long deltas = UnsafeApi.getLong(deltasAddress + vertex);
-            long lanes = findWrappedLanes(UnsafeApi.getLong(getAddress(vertex)), deltas, sums[index]);
-            for (; lanes != 0; lanes &= lanes - 1) {
-                addCarry(vertex + Long.numberOfTrailingZeros(lanes) / Byte.SIZE, (deltas & Long.lowestOneBit(lanes)) != 0 ? 1 : -1);
-            }
         }
     }
 
