@@ -67,7 +67,8 @@ public final class Prefetcher {
     void touchShortRanges(long[] addresses, int[] sizesBytes, int count, int blockBytes) {
         long[] output = reserveLines(count);
         for (int index = 0; index < count; index++) {
-            output[index] = findSpanningWord(addresses[index], (Math.max(1, sizesBytes[index]) + blockBytes - 1) & -blockBytes);
+            output[index] =
+                    findSpanningWord(addresses[index], (Math.max(1, sizesBytes[index]) + blockBytes - 1) & -blockBytes);
         }
         touchWords(output, count);
     }
