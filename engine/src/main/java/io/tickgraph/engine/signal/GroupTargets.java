@@ -14,7 +14,7 @@ import org.agrona.UnsafeApi;
 
 /**
  * For each incoming group a 64-bit element with its targets, if it has at most three, as almost all have. This spares one of
- * the two cache misses in the graph, and a loop per group (journal/remote-edge-visits.md). Each element has a parity bit,
+ * the two cache misses in the graph, and a loop per group (journal/edge-visits.md). Each element has a parity bit,
  * which is checked when it is read.
  */
 final class GroupTargets implements CheckedState {

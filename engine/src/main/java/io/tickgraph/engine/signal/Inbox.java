@@ -183,9 +183,9 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
             batch.loadEdges(graph);
             deliverEdges(sign, workspace);
         } else {
-            batch.locateLocalEdges(graph, RowChunks.ROW_SURPLUS_BYTES);
+            batch.locateLocalEdges(graph, SignalCounts.ROW_SURPLUS_BYTES);
             signalCount.add((long) sign * batch.targetCount);
-            counts.addToRows(batch, addends, workspace.chunks); // Local signals precede the wake draws.
+            counts.addToRows(batch, addends); // Local signals precede the wake draws.
         }
     }
 

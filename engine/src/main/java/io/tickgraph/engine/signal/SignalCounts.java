@@ -18,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  * An exact sum of small integers per vertex. Its low byte is in an array that fits the second-level cache; the few
  * vertices that need more have the rest in a second array. The checksum of the bytes is their sum.
  */
-final class SignalCounts implements CheckedState, RowChunks.CarryHandler {
+final class SignalCounts implements CheckedState {
+    /** How far {@link #addToRows} reads past the end of a row. */
+    static final int ROW_SURPLUS_BYTES = 2 * GraphShard.TARGET_BYTES + Long.BYTES;
+
+    private static final int QUAD_BYTES = 4 * GraphShard.TARGET_BYTES;
+
     /** After more than one signal per this many vertices, scanning all counts is cheaper than recording the targets. */
     private static final int DENSE_RATIO = 32;
 
@@ -158,7 +163,7 @@ final class SignalCounts implements CheckedState, RowChunks.CarryHandler {
         for (int index = 0; index < count; index++) {
             index = addUntilCarry(address, vertexCount, vertices, index, count, addend);
             if (index < count) {
-                addWithCarry(vertices[index], addend);
+                addWithCarry(address, vertices[index], addend);
             }
         }
         finishAdditions(vertices, count, addend);
@@ -168,13 +173,25 @@ final class SignalCounts implements CheckedState, RowChunks.CarryHandler {
      * Adds one of {@code addends} per row to the targets that {@link RowBatch#locateLocalEdges} has found, without
      * copying them. Requires {@link #isDense}.
      */
-    void addToRows(RowBatch batch, int[] addends, RowChunks chunks) {
-        long sum = chunks.addRows(batch, addends, getAddress(0), targetMask, this); // May change the checksum.
+    void addToRows(RowBatch batch, int[] addends) {
+        long address = getAddress(0);
+        long sum = 0;
+        for (int row = 0; row < batch.rowCount; row++) {
+            sum += (long) batch.getRowLength(row) * addends[row];
+        }
         checksum += sum;
+        // The constant proves that a target is not negative, so the compiler uses it as an index register.
+        long mask = targetMask;
+        for (int row = 0; row < batch.rowCount; row++) {
+            long start = batch.rowAddresses[row];
+            long end = start + (long) batch.getRowLength(row) * GraphShard.TARGET_BYTES;
+            if ((addToRow(address, mask, start, end, addends[row]) & ~0xFF) != 0) {
+                repairRow(start, end, addends[row]);
+            }
+        }
     }
 
-    @Override
-    public void addCarry(int vertex, int carry) {
+    private void addCarry(int vertex, int carry) {
         int sum = (carriers.contains(vertex) ? (int) carries.getAndMark(vertex) : 0) + carry;
         checksum -= (long) carry << Byte.SIZE;
         if (sum == 0) {
@@ -197,7 +214,7 @@ final class SignalCounts implements CheckedState, RowChunks.CarryHandler {
         for (int index = 0; index < count; index++) {
             index = addEachUntilCarry(address, vertexCount, vertices, index, count, addends);
             if (index < count) {
-                addWithCarry(vertices[index], addends[index]);
+                addWithCarry(address, vertices[index], addends[index]);
             }
         }
         finishAdditions(vertices, count, addends[0]);
@@ -214,7 +231,7 @@ final class SignalCounts implements CheckedState, RowChunks.CarryHandler {
             int degree = senders == null ? nextEdge - edge : graph.countLocalTargets(vertex, senders.getWords());
             edge = nextEdge;
             sum += degree;
-            RowChunks.addWithCarry(address, vertex, degree, this);
+            addWithCarry(address, vertex, degree);
         }
         checksum += sum;
         return sum;
@@ -314,8 +331,63 @@ final class SignalCounts implements CheckedState, RowChunks.CarryHandler {
         return true;
     }
 
-    private void addWithCarry(int vertex, int addend) {
-        RowChunks.addWithCarry(getAddress(0), vertex, addend, this);
+    /** Adds to the bytes of the targets at the addresses {@code start..end-1}. Returns the bitwise or of the sums. */
+    private static int addToRow(long address, long mask, long start, long end, int addend) {
+        int usedBits = 0;
+        long targets = start;
+        for (; RowBatch.isBefore(targets, end - (QUAD_BYTES - 1)); targets += QUAD_BYTES) {
+            long first = readTarget(targets, 0, mask);
+            long second = readTarget(targets, 1, mask);
+            long third = readTarget(targets, 2, mask);
+            long fourth = readTarget(targets, 3, mask);
+            usedBits |= addToByte(address + first, addend)
+                    | addToByte(address + second, addend)
+                    | addToByte(address + third, addend)
+                    | addToByte(address + fourth, addend);
+        }
+        long first = readTarget(targets, 0, mask);
+        long second = readTarget(targets, 1, mask);
+        long third = readTarget(targets, 2, mask);
+        int offset = (int) (targets - end);
+        return usedBits
+                | addIfInRow(address, first, offset, addend)
+                | addIfInRow(address, second, offset + GraphShard.TARGET_BYTES, addend)
+                | addIfInRow(address, third, offset + 2 * GraphShard.TARGET_BYTES, addend);
+    }
+
+    /** Past the row's end it adds 0 to a cached byte, which is cheaper than a branch (journal/edge-visits.md). */
+    private static int addIfInRow(long address, long target, int offsetFromEnd, int addend) {
+        int mask = offsetFromEnd >> (Integer.SIZE - 1);
+        return addToByte(address + (target & (mask | (NativeMemory.CACHE_LINE_BYTES - 1))), addend & mask);
+    }
+
+    /** Undoes the wrapping additions of a row and repeats them with carries. */
+    private void repairRow(long start, long end, int addend) {
+        long address = getAddress(0);
+        for (long target = start; target != end; target += GraphShard.TARGET_BYTES) {
+            addToByte(address + readTarget(target, 0, targetMask), -addend);
+        }
+        for (long target = start; target != end; target += GraphShard.TARGET_BYTES) {
+            addWithCarry(address, (int) readTarget(target, 0, targetMask), addend);
+        }
+    }
+
+    private static long readTarget(long targets, long index, long mask) {
+        return UnsafeApi.getLong(targets + index * GraphShard.TARGET_BYTES) & mask;
+    }
+
+    /** Adds to a byte, and returns the sum before it wraps. */
+    private static int addToByte(long element, int addend) {
+        int sum = Byte.toUnsignedInt(UnsafeApi.getByte(element)) + addend;
+        UnsafeApi.putByte(element, (byte) sum);
+        return sum;
+    }
+
+    private void addWithCarry(long address, int vertex, int addend) {
+        int carry = addToByte(address + vertex, addend) >> Byte.SIZE;
+        if (carry != 0) {
+            addCarry(vertex, carry);
+        }
     }
 
     private long sumTargetBytes() {

@@ -37,7 +37,6 @@ final class Workspace {
     final SignalCursor.Buffers cursorBuffers = new SignalCursor.Buffers();
     final long[] gatheredWords = new long[CombinedWords.GATHER_BLOCK_LENGTH];
     final LevelTable.Buffers levelKeys = new LevelTable.Buffers();
-    final RowChunks chunks = new RowChunks(arena);
     final WakeDraws wakeDraws = new WakeDraws();
     final ByteWriter outbox = new ByteWriter();
 
