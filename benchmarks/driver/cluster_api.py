@@ -39,6 +39,8 @@ class Coordinator:
             return None
         if response.status == http.client.BAD_REQUEST:
             raise ValueError(f"{method} {path}: {content.decode()}")
+        if response.status == http.client.NO_CONTENT:
+            return b"null"
         return content if response.status == http.client.OK else None
 
     def get_json(self, path: str) -> Any:
@@ -104,10 +106,13 @@ def watch_run(cluster: dict[str, Any], run_id: str, interval_seconds: float) -> 
     for index, url in enumerate(cluster["api_urls"]):
         threading.Thread(target=poll_coordinator, args=(url, index * interval_seconds), daemon=True).start()
     committed_tick = -1
-    while not is_finished.is_set():
-        answer_time, status = answers.get()
-        if status["state"] in TERMINAL_STATES:
-            is_finished.set()
-        if status["committed_tick"] > committed_tick or is_finished.is_set():
-            committed_tick = status["committed_tick"]
-            yield answer_time, status
+    try:
+        while not is_finished.is_set():
+            answer_time, status = answers.get()
+            if status["state"] in TERMINAL_STATES:
+                is_finished.set()
+            if status["committed_tick"] > committed_tick or is_finished.is_set():
+                committed_tick = status["committed_tick"]
+                yield answer_time, status
+    finally:
+        is_finished.set()

@@ -37,7 +37,7 @@ class FaultLoad:
     """Pauses a random executing worker at regular ticks, unless an eighth of the run's workers are paused."""
 
     def __init__(self, cluster: dict[str, Any], seed: int, processes: Processes, kinds: set[str]) -> None:
-        """kinds is a subset of 'pause', 'crash' and 'coordinator'."""
+        """kinds is a subset of 'pause', 'crash', 'coordinator' and 'replicas', which destroys all replicas of shard 0."""
         self._reader = ClusterReader(cluster)
         # Only the run's coordinator has tick times. With one reader, every machine would then poll that coordinator.
         self._tick_time_reader = ClusterReader(cluster)
@@ -55,11 +55,11 @@ class FaultLoad:
         try:
             for tick, kinds in self._list_faults(status["committed_tick"], status["final_tick"]):
                 self._wait_for_tick(path, tick - SELECTION_LEAD_TICKS)
-                executing_names = {shard["worker"] for shard in self._reader.get_json(f"{path}/shards")}
+                shards = self._reader.get_json(f"{path}/shards")
                 status = self._wait_for_tick(path, tick)
                 if status["state"] in TERMINAL_STATES:
                     break
-                self._inject_faults(path, tick, kinds, executing_names, status["coordinator"])
+                self._inject_faults(path, tick, kinds, shards, status["coordinator"])
             self._wait_for_tick(path, status["final_tick"] + 1)
         finally:
             self._is_finished.set()
@@ -71,6 +71,7 @@ class FaultLoad:
             "pause": set(range(PAUSE_INTERVAL_TICKS, final_tick, PAUSE_INTERVAL_TICKS)),
             "crash": set(range(CRASH_INTERVAL_TICKS, final_tick, CRASH_INTERVAL_TICKS)),
             "coordinator": {final_tick * 3 // 8 // PAUSE_INTERVAL_TICKS * PAUSE_INTERVAL_TICKS or final_tick // 2},
+            "replicas": {final_tick * 19 // 20},
         }
         ticks = sorted({tick for kind in self._kinds for tick in ticks_by_kind[kind] if tick > committed_tick})
         return [(tick, {kind for kind in self._kinds if tick in ticks_by_kind[kind]}) for tick in ticks]
@@ -84,8 +85,9 @@ class FaultLoad:
             time.sleep(min(max((tick - status["committed_tick"]) * MIN_TICK_SECONDS, 0.2), 2))
 
     def _inject_faults(
-        self, path: str, tick: int, kinds: set[str], executing_names: set[str], coordinator: str
+        self, path: str, tick: int, kinds: set[str], shards: list[dict[str, Any]], coordinator: str
     ) -> None:
+        executing_names = {shard["worker"] for shard in shards}
         tick_time = self._read_tick_time(path, tick)
         paused_names = {name for name, resume_time in self._resume_times.items() if resume_time > tick_time}
         candidates = sorted(
@@ -98,6 +100,9 @@ class FaultLoad:
             self._crash_machine(candidates[-1], erases_disk=tick % (2 * CRASH_INTERVAL_TICKS) == 0)
         if "coordinator" in kinds:
             self._crash_machine(coordinator, erases_disk=False)
+        if "replicas" in kinds:
+            for name in {shards[0]["worker"], *shards[0]["replicas"]}:
+                self._crash_machine(name, erases_disk=True)
 
     def _read_tick_time(self, path: str, tick: int) -> float:
         """Returns the same time on all machines, unless the run's coordinator has just failed."""

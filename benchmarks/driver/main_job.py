@@ -22,6 +22,7 @@ from urllib.parse import urlsplit
 from cluster_api import ClusterReader, call_api, read_cluster
 from faults import FaultLoad
 from measure import check_digests, measure_run, write_commits
+from past_ticks import measure_past_ticks
 from processes import MachineProcesses
 
 RUN_ID = "1"
@@ -50,6 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--faults", nargs="*", default=["pause", "crash", "coordinator"], metavar="KIND")
     parser.add_argument("--fault-seed", type=int, default=1)
     parser.add_argument("--reference", type=Path, help="the ticks.csv of 'tickgraph reference'")
+    parser.add_argument("--past-ticks", nargs="*", type=int, metavar="TICK", help="to export and fork after the run")
     parser.add_argument("--rejoin", action="store_true", help="keep the data: this machine has lost power in a trial")
     return parser.parse_args()
 
@@ -126,6 +128,9 @@ def measure_trial(arguments: argparse.Namespace, launcher: Path, config: Path, o
     if arguments.reference:
         figures["verified_tick_count"] = check_digests(cluster_path, RUN_ID, arguments.reference)
     print(json.dumps({"trial": config.name, "launcher": str(launcher), **figures}), flush=True)
+    if arguments.past_ticks:
+        times = measure_past_ticks(launcher, cluster_path, RUN_ID, arguments.past_ticks, output_directory)
+        print(json.dumps({"trial": config.name, **times}), flush=True)
     time.sleep(FINAL_STATE_SECONDS)
     with contextlib.suppress(ConnectionError):  # The coordinators may stop before they answer.
         call_api(cluster, "DELETE", f"runs/{RUN_ID}")
