@@ -11,13 +11,19 @@ import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.Stall;
 import io.tickgraph.protocol.state.TickHistory;
 import io.tickgraph.protocol.state.TickSummary;
+import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
+import io.tickgraph.storage.CheckpointFile;
 import io.tickgraph.storage.LogPosition;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -74,6 +80,9 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
             }
             checkStoredSegments(previous, run);
             checkSnapshots(run);
+            run.archive().snapshots().stream()
+                    .filter(snapshot -> !previous.archive().snapshots().contains(snapshot))
+                    .forEach(snapshot -> checkNewSnapshot(run, snapshot));
             if (command instanceof Command.UpdateRun update && update.runId() == run.id()) {
                 checkUpdate(previous, update, run);
             }
@@ -90,6 +99,39 @@ final class PromiseChecker implements SimulatedCommitLog.Observer {
                         !wrongSnapshots.contains(snapshot.shards()),
                         () -> "P1: the snapshot of a wrong recomputation was accepted");
             }
+        }
+    }
+
+    /** Checks that {@code snapshot} is a consistent cut: all blobs have the reference's state after one committed tick. */
+    private void checkNewSnapshot(RunRecord run, Archive.Snapshot snapshot) {
+        int tick = snapshot.getTick();
+        world.checkInvariant(
+                tick <= run.getCommittedTick(),
+                () -> "Snapshots: tick " + tick + " was registered at committedTick=" + run.getCommittedTick());
+        long digest = 0;
+        for (int shard = 0; shard < snapshot.shards().size(); shard++) {
+            CheckpointFile.Header header = readHeader(snapshot.shards().get(shard), shard);
+            world.checkInvariant(
+                    header.position().equals(snapshot.frontier().getPosition(shard)),
+                    () -> "Snapshots: that of tick " + tick + " has shard " + header.shard() + " at "
+                            + header.position());
+            digest += header.digest();
+        }
+        world.checkInvariant(
+                digest == workload.expectedDigests.get(tick) || wrongRecomputationIds.contains(run.id()),
+                () -> "Snapshots: that of tick " + tick + " differs from the reference");
+        if (snapshot.isAutomatic(run.getSpec())) {
+            world.recordPath("observed: automatic snapshot", run.id() + " " + tick);
+        }
+    }
+
+    private CheckpointFile.Header readHeader(BlobRef blob, int shard) {
+        byte[] content = Objects.requireNonNull(world.blobContents.get(BlobFiles.getPath(blob)));
+        try {
+            return CheckpointFile.openReader(new ByteArrayInputStream(content), CheckpointFile.SNAPSHOT_RUN_KEY, shard)
+                    .header();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         }
     }
 

@@ -37,7 +37,7 @@ class BackupTest {
             assertTrue(recoveryNanos < 40 * SECOND_NANOS, "recoveryNanos=" + recoveryNanos);
             run.cluster.workers.forEach(worker -> worker.computeSlowness = 1);
             run.finishRuns();
-            assertEquals(List.of(), run.getRun(1).archive().listBackups());
+            assertEquals(2, run.getRun(1).archive().listBackups().size());
         }
     }
 
@@ -47,7 +47,7 @@ class BackupTest {
             run.runUntilTick(100);
             List<Archive.Snapshot> backups = run.getRun(1).archive().listBackups();
             assertEquals(2, backups.size());
-            assertEquals(backups, run.getRun(1).archive().snapshots());
+            assertEquals(backups.getLast(), run.getRun(1).archive().snapshots().getLast());
 
             int forkTick = backups.getLast().getTick();
             long forkId = run.forkRun(forkTick);
@@ -57,7 +57,7 @@ class BackupTest {
 
             assertEquals(
                     List.of(forkTick, run.cluster.workload.spec.finalTick()),
-                    run.getRun(forkId).archive().snapshots().stream()
+                    run.getRun(forkId).removeAutomaticSnapshots().archive().snapshots().stream()
                             .map(Archive.Snapshot::getTick)
                             .toList());
         }

@@ -24,6 +24,7 @@ class SimulationTest {
                 "event: REPLAY by a standby",
                 "event: REPLAY from a checkpoint",
                 "observed: task waits for a blocked thread",
+                "observed: automatic snapshot",
                 "recovery: stored history compared",
                 "recovery: new run epoch",
                 "recovery: stale coordinator fenced",

@@ -7,9 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** Exports, forks and output tables. */
@@ -44,6 +46,39 @@ class ArchiveTest extends SystemTestBase {
         cluster.startProcesses(names);
         assertExportMatches(run, 17);
         assertRunContinues(run);
+    }
+
+    @Test
+    void recoversExportsAndForksFromAutomaticSnapshots() throws Exception {
+        TestRun run = startAuditRun(1, 5);
+        Polling.waitUntil(
+                "three automatic snapshots", () -> listSnapshotTicks(run).size() >= 3);
+        // No worker has a replica of every shard, wherever migrations have put them.
+        cluster.destroyProcesses(List.of("worker-1", "worker-2", "worker-3", "worker-4"));
+        cluster.startProcesses(List.of("worker-1", "worker-2"));
+        run.waitForEvent("pause", "current replica");
+        run.waitForProgress();
+        int snapshotTick = listSnapshotTicks(run).get(1);
+        assertTrue(cluster.getClient().requestSnapshot(run.id(), snapshotTick).ready());
+        int baseTick =
+                cluster.getClient().requestSnapshot(run.id(), snapshotTick + 5).recomputedTick();
+        assertTrue(baseTick >= snapshotTick, "baseTick=" + baseTick + ", snapshotTick=" + snapshotTick);
+        cancelAndCheckRun(run);
+        assertExportMatches(run, snapshotTick);
+        assertExportMatches(run, snapshotTick + 5);
+        assertRunContinues(observeRun(cluster.runCommand("fork", run.id(), "--tick", snapshotTick), run.workload()));
+    }
+
+    @Test
+    void keepsAdjacentSnapshotTicks() throws Exception {
+        cluster.createCluster(1, 3);
+        List<Integer> ticks = List.of(0, 20, 21, 22, 23, 24, 25, 26, 39);
+        TestRun run = submitRun(createRealisticWorkload().withOverrides("ticks=40", "snapshot_ticks=" + ticks));
+        run.waitForState(RunState.COMPLETED);
+        for (int tick : ticks) {
+            assertTrue(cluster.getClient().requestSnapshot(run.id(), tick).ready(), "tick=" + tick);
+        }
+        assertExportMatches(run, 25);
     }
 
     /** The scenario has a threshold trigger, so the global values must survive the restart too. */
@@ -112,6 +147,14 @@ class ArchiveTest extends SystemTestBase {
                             .waitForExit(2)
                             .stderr());
         }
+    }
+
+    private List<Integer> listSnapshotTicks(TestRun run) throws IOException {
+        return Pattern.compile("runId=" + run.id() + " stored the snapshot of tick=(\\d+)")
+                .matcher(cluster.readLog("coordinator-1"))
+                .results()
+                .map(match -> Integer.parseInt(match.group(1)))
+                .toList();
     }
 
     private Workload createRealisticWorkload() throws Exception {

@@ -11,7 +11,6 @@ import io.tickgraph.protocol.state.RunEvent;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.Submission;
-import io.tickgraph.protocol.state.TickTimings;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -90,9 +89,7 @@ record Preemption(ClusterCapacity capacity, RunTimers timers, long epochMillis) 
 
     /** The committed state of any other run is never deleted to free disk space. */
     static boolean isCheapToRecompute(RunRecord run) {
-        TickTimings timings = run.activity().timings();
-        return timings.exchangeNanos() + timings.computeNanos() + timings.encodeNanos() + timings.barrierNanos()
-                        < MAX_DISCARDED_EXECUTION_NANOS
+        return run.activity().timings().sumExecutionNanos() < MAX_DISCARDED_EXECUTION_NANOS
                 && (run.getCommittedTick() < 0 || run.isInternal() || isReproducible(run));
     }
 

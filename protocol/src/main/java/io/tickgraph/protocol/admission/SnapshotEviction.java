@@ -4,21 +4,26 @@ import io.tickgraph.protocol.state.Archive;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
-import io.tickgraph.protocol.state.RunSpec;
-import io.tickgraph.storage.BlobRef;
-import java.util.ArrayList;
+import io.tickgraph.protocol.state.SnapshotThinning;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Under disk pressure, drops the final snapshots and backups of ended runs that are cheap to recompute, oldest first. */
+/**
+ * Keeps the automatic snapshots within their share of the disks. Under disk pressure, drops them and then the final snapshots
+ * of ended runs that are cheap to recompute, oldest first.
+ */
 record SnapshotEviction(ClusterState state, ClusterCapacity capacity, RunTimers timers) {
     /** Smaller snapshots are dropped only for a run that is already stalled. */
     private static final long MIN_SNAPSHOT_BYTES = 16L << 20;
 
     /** Snapshots that would add less than this fraction to the free space are not the cause of the pressure. */
     private static final double MIN_GAIN_FRACTION = 0.1;
+
+    /** Automatic snapshots have no reservation, and get this fraction of the space that nothing else uses. */
+    private static final double MAX_AUTOMATIC_FRACTION = 0.2;
 
     /** {@code freedBytes} counts all copies. */
     private record Candidate(Command drop, long freedBytes) {}
@@ -34,11 +39,13 @@ record SnapshotEviction(ClusterState state, ClusterCapacity capacity, RunTimers 
         }
         long freeBytes =
                 capacity.machines.stream().mapToLong(Machine::freeDiskBytes).sum();
-        List<Candidate> candidates = state.runs().stream()
-                .flatMap(run -> streamCandidates(run, stalledRuns.isEmpty() ? MIN_SNAPSHOT_BYTES : 0))
+        List<Candidate> finalCandidates = state.runs().stream()
+                .flatMap(run -> findFinalCandidate(run, stalledRuns.isEmpty() ? MIN_SNAPSHOT_BYTES : 0).stream())
                 .toList();
-        long evictableBytes =
-                candidates.stream().mapToLong(Candidate::freedBytes).sum();
+        long automaticBytes =
+                state.runs().stream().mapToLong(this::sumAutomaticBytes).sum();
+        long evictableBytes = automaticBytes
+                + finalCandidates.stream().mapToLong(Candidate::freedBytes).sum();
         long minGainBytes = (long) (MIN_GAIN_FRACTION * freeBytes);
         // The unfinished runs should be able to double their files, and the largest waiting one to start.
         long waitingBytes = state.runs().stream()
@@ -54,19 +61,31 @@ record SnapshotEviction(ClusterState state, ClusterCapacity capacity, RunTimers 
                 .mapToLong(run -> Math.max(minGainBytes + 1, computeReplicaBytes(run)))
                 .max()
                 .orElse(0);
-        var drops = new ArrayList<Command>();
-        long freedBytes = 0;
-        for (Candidate candidate : candidates) {
-            if (freedBytes < Math.max(excessBytes, stalledBytes)) {
-                drops.add(candidate.drop());
-                freedBytes += candidate.freedBytes();
-            }
+        long pressureBytes = Math.max(excessBytes, stalledBytes);
+        long overBudgetBytes = automaticBytes - (long) (MAX_AUTOMATIC_FRACTION * (freeBytes + automaticBytes));
+        if (pressureBytes <= 0 && overBudgetBytes <= 0) {
+            return Optional.empty();
         }
-        if (freedBytes <= minGainBytes) {
+        List<Candidate> candidates = Stream.concat(streamAutomaticCandidates(), finalCandidates.stream())
+                .toList();
+        List<Candidate> selected = selectPrefix(candidates, Math.max(pressureBytes, overBudgetBytes));
+        if (selected.stream().mapToLong(Candidate::freedBytes).sum() <= minGainBytes) {
+            selected = selectPrefix(candidates, overBudgetBytes);
+        }
+        if (selected.isEmpty()) {
             return Optional.empty();
         }
         timers.recordEviction();
-        return Optional.of(new Command.Batch(drops));
+        return Optional.of(
+                new Command.Batch(selected.stream().map(Candidate::drop).toList()));
+    }
+
+    private static List<Candidate> selectPrefix(List<Candidate> candidates, long requiredBytes) {
+        int count = 0;
+        for (long freedBytes = 0; freedBytes < requiredBytes && count < candidates.size(); count++) {
+            freedBytes += candidates.get(count).freedBytes();
+        }
+        return candidates.subList(0, count);
     }
 
     private long computeReplicaBytes(RunRecord run) {
@@ -76,24 +95,48 @@ record SnapshotEviction(ClusterState state, ClusterCapacity capacity, RunTimers 
                         .sum();
     }
 
-    private Stream<Candidate> streamCandidates(RunRecord run, long minSizeBytes) {
-        RunSpec spec = run.getSpec();
-        List<Candidate> candidates = run.archive().snapshots().stream()
-                .filter(snapshot -> snapshot.getTick() == spec.finalTick()
-                        || (snapshot.isBackup() && snapshot.getTick() != spec.getForkTick()))
-                .filter(snapshot -> sumSizeBytes(snapshot) >= minSizeBytes)
-                .map(snapshot -> new Candidate(
-                        new Command.DropSnapshot(run.id(), snapshot.getTick()),
-                        sumSizeBytes(snapshot) * capacity.getCopyCount(run)))
-                .toList();
-        boolean isEvictable = !candidates.isEmpty()
-                && !timers.retainsSnapshots(run)
-                && state.isSettled(run)
-                && Preemption.isCheapToRecompute(run);
-        return isEvictable ? candidates.stream() : Stream.empty();
+    private Optional<Candidate> findFinalCandidate(RunRecord run, long minSizeBytes) {
+        return run.archive()
+                .findSnapshot(run.getSpec().finalTick())
+                .filter(snapshot -> snapshot.sumSizeBytes() >= minSizeBytes
+                        && !timers.retainsSnapshots(run)
+                        && state.isSettled(run)
+                        && Preemption.isCheapToRecompute(run))
+                .map(snapshot -> createCandidate(run, snapshot, capacity.getCopyCount(run)));
     }
 
-    private static long sumSizeBytes(Archive.Snapshot snapshot) {
-        return snapshot.shards().stream().mapToLong(BlobRef::sizeBytes).sum();
+    /** Ended runs come first, and older runs before newer ones. */
+    private Stream<Candidate> streamAutomaticCandidates() {
+        return state.runs().stream()
+                .sorted(Comparator.comparing(run -> !run.lifecycle().isRetired()))
+                .flatMap(run -> SnapshotThinning.listRemovals(
+                                run.listAutomaticSnapshots(), listRetainedBackups(run), run.getSpec(), Long.MAX_VALUE)
+                        .stream()
+                        .map(snapshot -> createCandidate(run, snapshot, estimateReachableCopyCount(run))));
+    }
+
+    private long sumAutomaticBytes(RunRecord run) {
+        List<Archive.Snapshot> retained = listRetainedBackups(run);
+        return run.listAutomaticSnapshots().stream()
+                .filter(snapshot -> !retained.contains(snapshot))
+                .mapToLong(snapshot -> createCandidate(run, snapshot, estimateReachableCopyCount(run))
+                        .freedBytes())
+                .sum();
+    }
+
+    /** While most machines are absent, as after a restart, the free space of the others must not be set against all copies. */
+    private double estimateReachableCopyCount(RunRecord run) {
+        double poolSize =
+                Math.max(capacity.machines.size(), run.activity().workerNames().size());
+        return run.submission().replicaCount() * (capacity.machines.size() / poolSize);
+    }
+
+    private static List<Archive.Snapshot> listRetainedBackups(RunRecord run) {
+        return run.lifecycle().isRetired() ? List.of() : run.archive().listBackups();
+    }
+
+    private static Candidate createCandidate(RunRecord run, Archive.Snapshot snapshot, double copyCount) {
+        return new Candidate(
+                new Command.DropSnapshot(run.id(), snapshot.getTick()), (long) (snapshot.sumSizeBytes() * copyCount));
     }
 }

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The blob state machine of a coordinator. All of its state is rebuilt from the inventories of the processes. */
 public final class BlobCatalog implements BlobLocations {
@@ -77,6 +78,12 @@ public final class BlobCatalog implements BlobLocations {
                 .toList();
     }
 
+    @Override
+    public boolean isMissing(BlobRef blob) {
+        index.refreshLiveness();
+        return index.getCopies(blob).stream().noneMatch(held -> held.holder().isLive);
+    }
+
     /** Returns the blobs that were referenced in the last {@link #maintainBlobs} call and have no live holder. */
     public List<BlobRef> listMissingBlobs() {
         index.refreshLiveness();
@@ -93,8 +100,10 @@ public final class BlobCatalog implements BlobLocations {
     }
 
     @Override
-    public void replicateBlobs(List<BlobRef> blobs, boolean isPaced, Consumer<Boolean> callback) {
-        replicator.startJob(blobs, _ -> true, isPaced, callback);
+    public void replicateBlobs(List<BlobRef> blobs, boolean isSnapshot, Consumer<Boolean> callback) {
+        BlobPlacement.Group group =
+                isSnapshot ? BlobPlacement.Group.createForSnapshot(blobs) : BlobPlacement.Group.create(blobs);
+        replicator.startJob(group, _ -> true, /* isPaced= */ isSnapshot, callback);
     }
 
     /**
@@ -105,7 +114,7 @@ public final class BlobCatalog implements BlobLocations {
     public void startReplication(BlobRef blob, String listKey, int blobIndex, int blobCount) {
         Objects.checkIndex(blobIndex, blobCount);
         replicator.startJob(
-                new BlobPlacement.Group(listKey, blobCount, blob.sizeBytes() * blobCount, List.of()),
+                new BlobPlacement.Group(listKey, blobCount, blob.sizeBytes() * blobCount, List.of(), false),
                 new TreeMap<>(Map.of(blobIndex, blob)),
                 false,
                 _ -> {});
@@ -118,12 +127,14 @@ public final class BlobCatalog implements BlobLocations {
      * @param stateSequence the number of commands applied to that state
      * @param inputGroups the referenced lists of blobs that cannot be recomputed
      * @param derivedGroups the other referenced lists
+     * @param optionalGroups those of {@code derivedGroups} that are not repaired while their holders may return
      * @param busyCoordinatorNames the coordinators of live runs
      */
     public void maintainBlobs(
             long stateSequence,
             List<List<BlobRef>> inputGroups,
             List<List<BlobRef>> derivedGroups,
+            List<List<BlobRef>> optionalGroups,
             Set<String> busyCoordinatorNames) {
         if (stateSequence < highestStateSequence) {
             return;
@@ -134,14 +145,17 @@ public final class BlobCatalog implements BlobLocations {
             updateReferences(inputGroups, derivedGroups);
             scanAtNanos = nowNanos;
         }
+        repairer.setOptionalGroups(optionalGroups);
         lastReadNanos = lastMaintainNanos;
         lastMaintainNanos = nowNanos;
         index.refreshLiveness();
         if (nowNanos - startNanos >= STARTUP_NANOS
                 && (nowNanos - scanAtNanos >= 0 || scannedIndexVersion != index.getVersion())) {
             scannedIndexVersion = index.getVersion();
-            repairer.repairGroups(currentInputGroups);
-            repairer.repairGroups(currentDerivedGroups);
+            repairer.repairGroups(
+                    Stream.concat(currentInputGroups.stream(), currentDerivedGroups.stream())
+                            .toList(),
+                    inputs);
             scanAtNanos = repairer.requestBackups(inputs, busyCoordinatorNames)
                     ? nowNanos
                     : nowNanos + IDLE_SCAN_INTERVAL_NANOS;

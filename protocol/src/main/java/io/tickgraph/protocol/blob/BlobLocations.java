@@ -22,6 +22,9 @@ public interface BlobLocations {
         replicateBlobs(blobs, false, callback);
     }
 
-    /** With {@code isPaced}, each copy is written within its worker's checkpoint budget. */
-    void replicateBlobs(List<BlobRef> blobs, boolean isPaced, Consumer<Boolean> callback);
+    /**
+     * With {@code isSnapshot}, each copy is written within its worker's checkpoint budget, and the sets of machines are
+     * independent of those that hold the shards' replicas.
+     */
+    void replicateBlobs(List<BlobRef> blobs, boolean isSnapshot, Consumer<Boolean> callback);
 }

@@ -4,6 +4,7 @@ import io.tickgraph.api.Hashing;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.storage.BlobRef;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,6 +18,9 @@ import java.util.function.Predicate;
  *
  * <p>The list uses a pool of m machines, sorted by name. {@link ReplicaSets} ranks them for each blob, so
  * coordinators that place different blobs of a list agree without communicating.
+ *
+ * <p>Runs adopt those sets for their replicas, and a snapshot must survive the loss of one. Each snapshot therefore divides its
+ * pool into random sets of three, and a blob stays in the set of the machine that wrote it.
  */
 final class BlobPlacement {
     private static final int BASE_POOL_MACHINES = 32;
@@ -27,6 +31,8 @@ final class BlobPlacement {
     private final List<String> rankedMachines;
     private final List<String> pool;
     private final int maxCopiesPerMachine;
+    private final BlobIndex index;
+    private final Group group;
 
     /**
      * A list of blobs that are placed together.
@@ -35,13 +41,24 @@ final class BlobPlacement {
      * @param totalBytes the size of one copy of all blobs, which may be an estimate
      * @param knownBlobs those of the {@code blobCount} blobs that the caller knows
      */
-    record Group(String key, int blobCount, long totalBytes, List<BlobRef> knownBlobs) {
+    record Group(String key, int blobCount, long totalBytes, List<BlobRef> knownBlobs, boolean isSnapshot) {
         static Group create(List<BlobRef> blobs) {
+            return createWithKey(blobs.isEmpty() ? "" : blobs.getFirst().sha256(), blobs, false);
+        }
+
+        /** The key depends on every blob, because that of a sleeping shard recurs. */
+        static Group createForSnapshot(List<BlobRef> blobs) {
+            return createWithKey(
+                    String.valueOf(blobs.stream().map(BlobRef::sha256).toList().hashCode()), blobs, true);
+        }
+
+        private static Group createWithKey(String key, List<BlobRef> blobs, boolean isSnapshot) {
             return new Group(
-                    blobs.isEmpty() ? "" : blobs.getFirst().sha256(),
+                    key,
                     blobs.size(),
                     blobs.stream().mapToLong(BlobRef::sizeBytes).sum(),
-                    List.copyOf(blobs));
+                    List.copyOf(blobs),
+                    isSnapshot);
         }
 
         /** The pool grows by doubling, so that different estimates of {@code totalBytes} mostly agree on it. */
@@ -55,6 +72,8 @@ final class BlobPlacement {
     }
 
     BlobPlacement(BlobIndex index, Group group) {
+        this.index = index;
+        this.group = group;
         Map<NodeIdentity, Integer> copyCountsByWorker = new HashMap<>();
         for (BlobRef blob : group.knownBlobs()) {
             for (HeldCopy held : index.getCopies(blob)) {
@@ -73,7 +92,15 @@ final class BlobPlacement {
                     .add(worker);
         }
         rankedMachines = List.copyOf(workersByMachine.keySet());
-        pool = rankedMachines.stream().limit(group.computePoolSize()).sorted().toList();
+        pool = group.isSnapshot()
+                ? rankedMachines.stream()
+                        .limit(Math.max(group.computePoolSize(), copyCountsByMachine.size()))
+                        .sorted(Comparator.comparingLong(machine -> computeRank(group.key(), machine)))
+                        .toList()
+                : rankedMachines.stream()
+                        .limit(group.computePoolSize())
+                        .sorted()
+                        .toList();
         maxCopiesPerMachine = BlobIndex.REPLICA_COUNT * Math.ceilDiv(group.blobCount(), Math.max(1, pool.size()));
     }
 
@@ -84,17 +111,37 @@ final class BlobPlacement {
 
     /** Selects an {@code eligible} worker for one more copy of the blob at {@code blobIndex} of the list. */
     Optional<Holder> selectWorker(int blobIndex, Predicate<Holder> eligible) {
+        List<String> machines = rankPool(blobIndex);
+        machines.addAll(rankedMachines);
+        Optional<Holder> selected = findWorker(machines, eligible.and(worker -> !worker.isUnderDiskPressure()))
+                .or(() -> findWorker(machines, eligible));
+        selected.ifPresent(this::recordCopy);
+        return selected;
+    }
+
+    private List<String> rankPool(int blobIndex) {
+        int holderIndex =
+                group.isSnapshot() ? findHolderIndex(group.knownBlobs().get(blobIndex)) : -1;
+        if (holderIndex >= 0) {
+            List<String> machines = new ArrayList<>(pool);
+            Collections.rotate(machines, holderIndex % BlobIndex.REPLICA_COUNT - holderIndex);
+            return machines;
+        }
         List<String> preferred = ReplicaSets.rankMachines(blobIndex, pool.size())
                 .mapToObj(pool::get)
                 .toList();
         List<String> machines = new ArrayList<>(preferred);
         machines.removeIf(machine -> copyCountsByMachine.getOrDefault(machine, 0) >= maxCopiesPerMachine);
         machines.addAll(preferred);
-        machines.addAll(rankedMachines);
-        Optional<Holder> selected = findWorker(machines, eligible.and(worker -> !worker.isUnderDiskPressure()))
-                .or(() -> findWorker(machines, eligible));
-        selected.ifPresent(this::recordCopy);
-        return selected;
+        return machines;
+    }
+
+    /** Returns the index in the pool of a machine that has {@code blob}, or -1. */
+    private int findHolderIndex(BlobRef blob) {
+        return index.getCopies(blob).stream()
+                .mapToInt(held -> pool.indexOf(held.holder().getMachine()))
+                .max()
+                .orElse(-1);
     }
 
     private Optional<Holder> findWorker(List<String> machines, Predicate<Holder> eligible) {

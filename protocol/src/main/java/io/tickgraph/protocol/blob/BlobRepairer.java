@@ -31,6 +31,8 @@ final class BlobRepairer {
     private final BlobIndex index;
     private final Replicator replicator;
     private final Set<BlobRef> blobsInRepair = new HashSet<>();
+    private List<List<BlobRef>> optionalGroups = List.of();
+    private Set<BlobRef> optionalBlobs = Set.of();
 
     BlobRepairer(Environment environment, BlobIndex index, Replicator replicator) {
         this.environment = environment;
@@ -38,15 +40,24 @@ final class BlobRepairer {
         this.replicator = replicator;
     }
 
+    /** Sets the blobs that are too many to copy whenever a worker pauses, and that nothing depends on. */
+    void setOptionalGroups(List<List<BlobRef>> groups) {
+        if (!groups.equals(optionalGroups)) {
+            optionalGroups = groups;
+            optionalBlobs = groups.stream().flatMap(List::stream).collect(Collectors.toSet());
+        }
+    }
+
     /** The new copies are written within the workers' checkpoint budgets. */
-    void repairGroups(List<List<BlobRef>> groups) {
+    void repairGroups(List<List<BlobRef>> groups, Set<BlobRef> inputs) {
         // An earlier incarnation of one of these workers is not paused: it will not return.
         Set<String> reportingNames = index.getWorkers().stream()
                 .filter(worker -> worker.sequence > 0)
                 .map(worker -> worker.identity.name())
                 .collect(Collectors.toSet());
         Set<BlobRef> candidates = index.getUnsettledBlobs().stream()
-                .filter(blob -> index.isReferenced(blob) && needsRepair(blob, reportingNames))
+                .filter(blob -> index.isReferenced(blob)
+                        && needsRepair(blob, optionalBlobs.contains(blob) && !inputs.contains(blob), reportingNames))
                 .collect(Collectors.toCollection(HashSet::new));
         if (candidates.isEmpty()) {
             return;
@@ -80,7 +91,8 @@ final class BlobRepairer {
             }
             if (index.countMachines(
                                     blob,
-                                    holder -> !holder.isWorker && (holder.isLive || isInGracePeriod(holder, blob)))
+                                    holder ->
+                                            !holder.isWorker && (holder.isLive || isInGracePeriod(holder, blob, false)))
                             > 0
                     || index.countMachines(blob, Holder::isActiveWorker) == 0) {
                 continue;
@@ -100,7 +112,7 @@ final class BlobRepairer {
         return requestedBytes > 0;
     }
 
-    private boolean needsRepair(BlobRef blob, Set<String> reportingNames) {
+    private boolean needsRepair(BlobRef blob, boolean isOptional, Set<String> reportingNames) {
         int targetCount = index.getTargetMachineCount();
         int liveCount = index.countMachines(blob, Holder::isActiveWorker);
         if (liveCount >= targetCount
@@ -109,8 +121,8 @@ final class BlobRepairer {
             return false;
         }
         Predicate<Holder> mayReturn =
-                holder -> isInGracePeriod(holder, blob) && !reportingNames.contains(holder.identity.name());
-        return liveCount < 2
+                holder -> isInGracePeriod(holder, blob, isOptional) && !reportingNames.contains(holder.identity.name());
+        return (liveCount < 2 && !isOptional)
                 || index.countMachines(
                                 blob,
                                 holder -> holder.isWorker
@@ -119,8 +131,8 @@ final class BlobRepairer {
                         < targetCount;
     }
 
-    private boolean isInGracePeriod(Holder holder, BlobRef blob) {
+    private boolean isInGracePeriod(Holder holder, BlobRef blob, boolean isOptional) {
         return environment.getNanos() - holder.lastLiveNanos
-                < (blob.sizeBytes() < SMALL_BLOB_BYTES ? SMALL_BLOB_GRACE_NANOS : GRACE_NANOS);
+                < (blob.sizeBytes() < SMALL_BLOB_BYTES && !isOptional ? SMALL_BLOB_GRACE_NANOS : GRACE_NANOS);
     }
 }

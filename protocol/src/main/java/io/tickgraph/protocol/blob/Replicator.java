@@ -36,13 +36,19 @@ final class Replicator {
 
     /** Replicates the blobs of {@code blobs} that pass {@code filter}, placed as members of the whole list. */
     void startJob(List<BlobRef> blobs, Predicate<BlobRef> filter, boolean isPaced, Consumer<Boolean> callback) {
+        startJob(BlobPlacement.Group.create(blobs), filter, isPaced, callback);
+    }
+
+    /** The same for a {@code group} whose blobs are all known. */
+    void startJob(BlobPlacement.Group group, Predicate<BlobRef> filter, boolean isPaced, Consumer<Boolean> callback) {
+        List<BlobRef> blobs = group.knownBlobs();
         SortedMap<Integer, BlobRef> blobsByIndex = new TreeMap<>();
         for (int blobIndex = 0; blobIndex < blobs.size(); blobIndex++) {
             if (filter.test(blobs.get(blobIndex))) {
                 blobsByIndex.put(blobIndex, blobs.get(blobIndex));
             }
         }
-        startJob(BlobPlacement.Group.create(blobs), blobsByIndex, isPaced, callback);
+        startJob(group, blobsByIndex, isPaced, callback);
     }
 
     void startJob(

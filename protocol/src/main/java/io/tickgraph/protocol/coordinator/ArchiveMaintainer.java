@@ -67,7 +67,11 @@ final class ArchiveMaintainer {
                 .map(NodeIdentity::name)
                 .collect(Collectors.toSet());
         catalog.maintainBlobs(
-                state.sequence(), references.listInputGroups(state), references.listDerivedGroups(state), busyNames);
+                state.sequence(),
+                references.listInputGroups(state),
+                references.listDerivedGroups(state),
+                BlobReferences.listOptionalGroups(state),
+                busyNames);
         long nowNanos = services.environment().getNanos();
         Map<BlobRef, Long> previous = services.directory().getWorkers().isEmpty() ? Map.of() : missingSinceNanos;
         missingSinceNanos = catalog.listMissingBlobs().stream()

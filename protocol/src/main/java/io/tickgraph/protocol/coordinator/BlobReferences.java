@@ -84,6 +84,14 @@ final class BlobReferences {
         return groups;
     }
 
+    /** Returns those of the derived groups that only shorten recomputations: the automatic snapshots. */
+    static List<List<BlobRef>> listOptionalGroups(ClusterState state) {
+        return state.runs().stream()
+                .flatMap(run -> run.listAutomaticSnapshots().stream())
+                .map(Archive.Snapshot::shards)
+                .toList();
+    }
+
     Stream<RunBlobs> streamPageRuns(RunCatalog.Page page) {
         List<RunBlobs> runs = runsByPage.getOrDefault(page.blob(), List.of());
         return page.countRuns() == runs.size()

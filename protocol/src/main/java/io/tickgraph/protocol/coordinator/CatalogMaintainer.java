@@ -89,11 +89,14 @@ final class CatalogMaintainer {
         return candidates.subList(0, runCount);
     }
 
+    /** A page omits automatic snapshots, because eviction reaches only the runs in the commit log. */
     private void storeRuns(long readSequence, List<RunRecord> runs) {
         isBusy = true;
         Set<Long> runIds = runs.stream().map(RunRecord::id).collect(Collectors.toSet());
         blobs.writeBlob(
-                () -> RunCatalog.encodePage(readSequence, runs),
+                () -> RunCatalog.encodePage(
+                        readSequence,
+                        runs.stream().map(RunRecord::removeAutomaticSnapshots).toList()),
                 LogBlobs.DISK_RESERVE_BYTES,
                 result -> proposeCommand(result.map(blob -> new Command.StoreRuns(readSequence, blob, runIds))));
     }

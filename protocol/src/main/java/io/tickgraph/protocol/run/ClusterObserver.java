@@ -148,9 +148,17 @@ final class ClusterObserver {
         Predicate<BlobRef> isLost =
                 blob -> services.blobs().getHolderNames(blob).isEmpty();
         var snapshots = new HashMap<Integer, BlobRef>();
-        for (Archive.Snapshot snapshot : run.archive().snapshots()) {
+        int oldestTick = window.getCommitted().shards().stream()
+                .mapToInt(shard -> shard.position().tick())
+                .min()
+                .orElse(0);
+        for (Archive.Snapshot snapshot : run.archive().snapshots().reversed()) {
+            if (snapshot.getTick() < oldestTick) {
+                continue;
+            }
             for (int shard = 0; shard < sizes.size(); shard++) {
-                if (snapshot.frontier()
+                if (!snapshots.containsKey(shard)
+                        && snapshot.frontier()
                                 .getPosition(shard)
                                 .equals(window.getCommitted().getPosition(shard))
                         && !isLost.test(snapshot.shards().get(shard))) {

@@ -272,7 +272,7 @@ public final class RunCoordinator {
     }
 
     private boolean isBarrierAwaitingCommit() {
-        return gate.isWindowFull() || window.getCompleted().tick() == spec.finalTick() || archiver.blocksRelease();
+        return gate.isWindowFull() || window.getCompleted().tick() == spec.finalTick() || archiver.awaitsSeal();
     }
 
     private void checkStatus(Report.Status status) {
@@ -364,6 +364,7 @@ public final class RunCoordinator {
         public void handleCompletedTick(TickMeasurement measurement) {
             tickTimes.recordTick(measurement.tick());
             trace.recordTick(measurement);
+            archiver.handleCompletedTick();
             if (placements.recordTick(measurement)) {
                 requestPlan(true);
             }

@@ -24,14 +24,27 @@ public record Archive(List<Snapshot> snapshots, List<OutputPart> outputParts, in
     /** The older backup serves while coordinators are fetching the newer one. */
     private static final int BACKUP_COUNT = 2;
 
+    /** Thinning leaves gaps of at most this part of the execution time, and so at most twice as many automatic snapshots. */
+    private static final int GAP_DIVISOR = 24;
+
     /**
      * The state of every shard after {@code frontier.tick()}; {@code CheckpointFile} reads the blobs.
      *
-     * @param isBackup whether the run took it only to shorten a recovery; coordinators then keep a copy
+     * @param isBackup whether coordinators keep a copy of this automatic snapshot while it is among the latest such
+     * @param executionNanos the execution time of the run that took it automatically; 0 if it was requested
      */
-    public record Snapshot(Frontier frontier, List<BlobRef> shards, boolean isBackup) {
+    public record Snapshot(Frontier frontier, List<BlobRef> shards, boolean isBackup, long executionNanos) {
         public Snapshot(Frontier frontier, List<BlobRef> shards) {
-            this(frontier, shards, false);
+            this(frontier, shards, false, 0);
+        }
+
+        public long sumSizeBytes() {
+            return shards.stream().mapToLong(BlobRef::sizeBytes).sum();
+        }
+
+        /** Returns whether the run of {@code spec} keeps it only to shorten recomputations. */
+        public boolean isAutomatic(RunSpec spec) {
+            return executionNanos > 0 && getTick() != spec.getForkTick();
         }
 
         public int getTick() {
@@ -68,33 +81,59 @@ public record Archive(List<Snapshot> snapshots, List<OutputPart> outputParts, in
                 .max(Comparator.comparingInt(Snapshot::getTick));
     }
 
-    /** Returns the backups, the oldest first. */
+    /** Returns the snapshots of which coordinators keep a copy while the run is live, the oldest first. */
     public List<Snapshot> listBackups() {
-        return snapshots.stream().filter(Snapshot::isBackup).toList();
+        List<Snapshot> backups = snapshots.stream().filter(Snapshot::isBackup).toList();
+        return backups.subList(Math.max(0, backups.size() - BACKUP_COUNT), backups.size());
+    }
+
+    /** Returns the automatic snapshots in the order of their ticks. */
+    public List<Snapshot> listAutomaticSnapshots(RunSpec spec) {
+        return snapshots.stream()
+                .filter(snapshot -> snapshot.isAutomatic(spec))
+                .sorted(Comparator.comparingInt(Snapshot::getTick))
+                .toList();
     }
 
     Archive addSnapshot(Snapshot added, RunSpec spec) {
-        if (added.isBackup() && findSnapshot(added.getTick()).isPresent()) {
+        if (added.isAutomatic(spec) && findSnapshot(added.getTick()).isPresent()) {
             return this;
         }
         var kept = new ArrayList<>(removeSnapshot(added.getTick()).snapshots());
         kept.add(added);
-        return new Archive(kept, outputParts, sealedTick)
-                .removeOldestUnpinned(spec, false, UNPINNED_SNAPSHOT_COUNT)
-                .removeOldestUnpinned(spec, true, added.getTick() == spec.finalTick() ? 0 : BACKUP_COUNT);
+        var extended = new Archive(kept, outputParts, sealedTick);
+        return added.isAutomatic(spec)
+                ? extended.removeAll(SnapshotThinning.listRemovals(
+                        extended.listAutomaticSnapshots(spec),
+                        extended.listBackups(),
+                        spec,
+                        added.executionNanos() / GAP_DIVISOR)
+                        .stream())
+                : extended.removeOldestUnpinned(spec);
     }
 
-    private Archive removeOldestUnpinned(RunSpec spec, boolean isBackup, int retainedCount) {
+    private Archive removeOldestUnpinned(RunSpec spec) {
         List<Integer> ticks = snapshots.stream()
-                .filter(snapshot -> snapshot.isBackup() == isBackup)
+                .filter(snapshot -> !snapshot.isAutomatic(spec))
                 .map(Snapshot::getTick)
                 .filter(tick -> tick != spec.finalTick()
                         && tick != spec.getForkTick()
                         && !spec.snapshotTicks().contains(tick))
                 .toList();
-        // An entry must keep its effect, and other snapshots have always been removed one at a time.
-        int removedCount = Math.clamp(ticks.size() - retainedCount, 0, isBackup ? ticks.size() : 1);
-        return removeSnapshots(ticks.subList(0, removedCount));
+        return ticks.size() > UNPINNED_SNAPSHOT_COUNT ? removeSnapshot(ticks.getFirst()) : this;
+    }
+
+    /** Returns what the fork of {@code spec} inherits. Its record stays small, because a sweep queues thousands. */
+    Archive createForFork(RunSpec spec) {
+        Archive shared = truncateAfter(spec.getForkTick());
+        List<Snapshot> backups = shared.listBackups();
+        return shared.removeAll(shared.listAutomaticSnapshots(spec).reversed().stream()
+                .skip(1)
+                .filter(snapshot -> !backups.contains(snapshot)));
+    }
+
+    Archive removeAll(Stream<Snapshot> removed) {
+        return removeSnapshots(removed.map(Snapshot::getTick).toList());
     }
 
     Archive removeSnapshot(int tick) {

@@ -165,7 +165,7 @@ public final class ClusterStateMachine implements StateMachine<ClusterState, Com
                     state.isVersionOne()
                             ? new RunSpec.Origin(originSpec, tick, RunSpec.UNKNOWN_RUN_ID, RunSpec.UNKNOWN_RUN_ID)
                             : new RunSpec.Origin(originSpec, tick, parent.getExecutingRunId(tick), parent.id()));
-            archive = parent.archive().truncateAfter(tick);
+            archive = parent.archive().createForFork(spec);
             progress = new Progress(
                     parent.progress().history().truncateAfter(tick),
                     archive.findSnapshot(tick).map(Archive.Snapshot::frontier),

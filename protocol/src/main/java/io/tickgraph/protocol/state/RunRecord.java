@@ -1,5 +1,7 @@
 package io.tickgraph.protocol.state;
 
+import java.util.List;
+
 /**
  * Everything that the commit log holds about one run.
  *
@@ -137,6 +139,14 @@ public record RunRecord(
     RunRecord raiseReplicaCount(int machineCount) {
         int replicaCount = Math.clamp(machineCount, submission.replicaCount(), Submission.FULL_REPLICA_COUNT);
         return withSubmission(submission.withReplicaCount(replicaCount));
+    }
+
+    public List<Archive.Snapshot> listAutomaticSnapshots() {
+        return archive.listAutomaticSnapshots(getSpec());
+    }
+
+    public RunRecord removeAutomaticSnapshots() {
+        return withArchive(archive.removeAll(listAutomaticSnapshots().stream()));
     }
 
     RunRecord withSubmission(Submission value) {

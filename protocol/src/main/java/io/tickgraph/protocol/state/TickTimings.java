@@ -23,6 +23,11 @@ public record TickTimings(
         long executorNanos) {
     public static final TickTimings ZERO = new TickTimings(0, 0, 0, 0, 0, 0, 0, 0);
 
+    /** Returns the sum of the times from release to barrier. */
+    public long sumExecutionNanos() {
+        return exchangeNanos + computeNanos + encodeNanos + barrierNanos;
+    }
+
     public TickTimings addTimings(TickTimings other) {
         return new TickTimings(
                 tickCount + other.tickCount,

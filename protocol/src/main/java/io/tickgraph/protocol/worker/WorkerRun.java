@@ -20,6 +20,7 @@ import io.tickgraph.protocol.worker.execution.MemoryBudget;
 import io.tickgraph.protocol.worker.execution.ProcessAssignment;
 import io.tickgraph.protocol.worker.execution.ShardLoader;
 import io.tickgraph.protocol.worker.execution.ShardRunner;
+import io.tickgraph.protocol.worker.execution.SnapshotWriter;
 import io.tickgraph.protocol.worker.execution.TickTasks;
 import io.tickgraph.protocol.worker.execution.Topologies;
 import io.tickgraph.protocol.worker.execution.VerificationQueue;
@@ -119,7 +120,17 @@ final class WorkerRun implements ReplicaStore.Listener {
         checkpointDownloader = new CheckpointDownloader(scope, run, session, store, transfers, this::getExecutorTick);
         checkpointWriter = new CheckpointWriter(
                 scope, run, session, store, transfers, this::getRunner, checkpointServer::isBeingDownloaded);
-        jobs = new JobRunner(scope, run, session, services.blobs(), store.getDirectory(), transfers, this::getRunner);
+        var snapshots = new SnapshotWriter(
+                scope,
+                run,
+                session,
+                services.memory(),
+                services.blobs(),
+                store.getDirectory(),
+                transfers,
+                checkpointWriter,
+                this::getRunner);
+        jobs = new JobRunner(scope, run, session, services.blobs(), store.getDirectory(), snapshots, this::getRunner);
         localReplays = new LocalReplays(
                 scope,
                 session,

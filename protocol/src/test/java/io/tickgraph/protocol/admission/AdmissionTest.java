@@ -317,7 +317,7 @@ class AdmissionTest {
         for (int firstTick : new int[] {0, 4}) {
             var commit = (RunChange.Commit) StateFixture.createCommit(firstTick, firstTick + 3);
             var blobs = List.of(new BlobRef(String.valueOf(firstTick).repeat(64), 450 * MIB));
-            var backup = new Archive.Snapshot(commit.frontier(), blobs, true);
+            var backup = new Archive.Snapshot(commit.frontier(), blobs, true, (1 + firstTick) * SECOND_NANOS);
             fixture.updateRun(cancelledId, commit, new RunChange.AddSnapshot(backup));
         }
         otherDiskBytes += 900 * MIB;
@@ -330,9 +330,38 @@ class AdmissionTest {
         fixture.applyCommand(new Command.CancelRun(cancelledId));
         fixture.updateRun(cancelledId, new RunChange.Retire());
         resolveOvercommitAfter(20);
-        assertEquals(1, countSnapshots(), "The older backup frees enough");
+        assertEquals(0, countSnapshots());
+    }
+
+    @Test
+    void thinsAutomaticSnapshotsAsFreeSpaceShrinksAndEndedRunsFirst() {
+        long liveId = submitRun(1);
+        long endedId = submitRun(1);
+        scheduleRuns();
+        int[] executionMinutes = {10, 20, 21, 40};
+        for (long runId : new long[] {liveId, endedId}) {
+            for (int tick = 0; tick < executionMinutes.length; tick++) {
+                var commit = (RunChange.Commit) StateFixture.createCommit(tick, tick);
+                var blobs = List.of(new BlobRef((runId + "" + tick).repeat(32), 20 * MIB));
+                var snapshot = new Archive.Snapshot(
+                        commit.frontier(), blobs, false, 60 * SECOND_NANOS * executionMinutes[tick]);
+                fixture.updateRun(runId, commit, new RunChange.AddSnapshot(snapshot));
+            }
+        }
+        fixture.applyCommand(new Command.CancelRun(endedId));
+        fixture.updateRun(endedId, new RunChange.Retire());
+        otherDiskBytes = 160 * MIB;
+        resolveOvercommitAfter(20);
+        assertEquals(8, countSnapshots(), "160 MiB are less than a fifth of the disk");
+
+        otherDiskBytes += 650 * MIB;
+        resolveOvercommitAfter(20);
+        assertEquals(List.of(), fixture.getRun(endedId).listAutomaticSnapshots());
         assertEquals(
-                7, fixture.getRun(cancelledId).archive().snapshots().getFirst().getTick());
+                List.of(0, 2, 3),
+                fixture.getRun(liveId).listAutomaticSnapshots().stream()
+                        .map(Archive.Snapshot::getTick)
+                        .toList());
     }
 
     @Test

@@ -46,6 +46,7 @@ final class BlobCluster implements LiveNodes {
     final List<Member> coordinators = new ArrayList<>();
     final List<List<BlobRef>> inputGroups = new ArrayList<>();
     final List<List<BlobRef>> derivedGroups = new ArrayList<>();
+    final List<List<BlobRef>> optionalGroups = new ArrayList<>();
     final Set<String> busyCoordinatorNames = new HashSet<>();
     final Set<String> drainedNames = new HashSet<>();
     /** The deliveries of the messages that match {@link #withheld}. */
@@ -168,12 +169,13 @@ final class BlobCluster implements LiveNodes {
         long stateSequence = eventCount;
         var inputs = List.copyOf(inputGroups);
         var derived = List.copyOf(derivedGroups);
+        var optional = List.copyOf(optionalGroups);
         for (Member leader : coordinators.subList(0, leaderCount)) {
             if (!leader.isReadingState) {
                 leader.isReadingState = true;
                 leader.schedule(0, () -> {
                     leader.isReadingState = false;
-                    leader.catalog.maintainBlobs(stateSequence, inputs, derived, busyCoordinatorNames);
+                    leader.catalog.maintainBlobs(stateSequence, inputs, derived, optional, busyCoordinatorNames);
                 });
             }
         }

@@ -9,8 +9,10 @@ import io.tickgraph.storage.BlobFiles;
 import io.tickgraph.storage.BlobRef;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,6 +79,37 @@ class BlobMaintenanceTest {
         referenceBlob(cluster.derivedGroups);
         cluster.findHoldingWorkers(blob).subList(0, 2).forEach(worker -> worker.isCrashed = true);
         cluster.runUntil(() -> cluster.countHoldingMachines(blob) == 5, Duration.ofSeconds(2));
+    }
+
+    @Test
+    void repairsOptionalBlobOnlyAfterThePausesOfItsHoldersCouldHaveEnded() {
+        BlobRef small = cluster.workers.getFirst().storeBlob(BlobCluster.generateContent(2, 1000));
+        assertTrue(cluster.replicateBlobs(List.of(small)));
+        cluster.derivedGroups.add(List.of(small));
+        cluster.optionalGroups.add(List.of(small));
+        cluster.findHoldingWorkers(small).subList(0, 2).forEach(worker -> worker.isCrashed = true);
+        cluster.runFor(Duration.ofSeconds(35));
+        assertEquals(3, cluster.countHoldingMachines(small));
+        cluster.runUntil(() -> cluster.countHoldingMachines(small) == 5, Duration.ofSeconds(10));
+    }
+
+    @Test
+    void storesEachSnapshotOnFewSetsOfMachinesThatDifferBetweenSnapshots() {
+        var large = new BlobCluster(1, 1, 30, 1);
+        var allSets = new HashSet<List<BlobCluster.Member>>();
+        for (int firstSeed = 0; firstSeed < 360; firstSeed += 120) {
+            List<BlobRef> blobs = IntStream.range(firstSeed, firstSeed + 120)
+                    .mapToObj(seed -> large.workers.get(seed % 30).storeBlob(BlobCluster.generateContent(seed, 100)))
+                    .toList();
+            large.runFor(Duration.ofSeconds(1));
+            assertTrue(large.<Boolean>awaitResult(
+                    callback -> large.coordinators.getFirst().catalog.replicateBlobs(blobs, true, callback)));
+            List<List<BlobCluster.Member>> sets =
+                    blobs.stream().map(large::findHoldingWorkers).distinct().toList();
+            assertEquals(10, sets.size());
+            allSets.addAll(sets);
+        }
+        assertTrue(allSets.size() >= 28, "setCount=" + allSets.size());
     }
 
     @Test

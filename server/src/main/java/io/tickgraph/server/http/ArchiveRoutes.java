@@ -39,11 +39,8 @@ final class ArchiveRoutes {
         ClusterState state = cluster.readState();
         RunRecord run = runs.requireRun(state, Requests.parseRunId(context));
         int tick = Requests.requireCommittedTick(run, Requests.parseLong("tick", context.pathParam("tick")));
-        Set<BlobRef> missingBlobs = Set.copyOf(blobs.findMissing(run.archive().snapshots().stream()
-                .flatMap(snapshot -> snapshot.shards().stream())
-                .toList()));
         Archive.Snapshot snapshot = run.archive().findSnapshot(tick).orElse(null);
-        if (snapshot != null && !snapshot.hasMissingBlob(missingBlobs::contains)) {
+        if (snapshot != null && blobs.findMissing(snapshot.shards()).isEmpty()) {
             return new SnapshotStatus(tick, true, tick, "", snapshot.shards());
         }
         Lifecycle lifecycle = run.lifecycle();
@@ -52,11 +49,7 @@ final class ArchiveRoutes {
         }
         ClusterState started = findRecomputation(state, run, tick).isPresent()
                 ? state
-                : cluster.proposeCommand(runs.prependRestoration(
-                        state,
-                        run.id(),
-                        Command.Recompute.createForSnapshot(run.id(), tick)
-                                .skipMissingSnapshots(run, missingBlobs::contains)));
+                : cluster.proposeCommand(runs.prependRestoration(state, run.id(), createRecomputation(run, tick)));
         // A recomputation that this request has created is queued only for a moment.
         boolean isNew = started.sequence() > state.sequence();
         String missingReason = snapshot == null ? "" : describeMissing(snapshot.shards());
@@ -68,6 +61,13 @@ final class ArchiveRoutes {
                         internal.committedTick(),
                         isNew || !missingReason.isEmpty() ? missingReason : internal.reason()))
                 .orElseGet(() -> createPending(tick, -1, missingReason));
+    }
+
+    private Command createRecomputation(RunRecord run, int tick) {
+        Set<BlobRef> missingBlobs = Set.copyOf(blobs.findMissing(run.archive().truncateAfter(tick).snapshots().stream()
+                .flatMap(snapshot -> snapshot.shards().stream())
+                .toList()));
+        return Command.Recompute.createForSnapshot(run.id(), tick).skipMissingSnapshots(run, missingBlobs::contains);
     }
 
     private OutputStatus listOutputs(Context context) {

@@ -9,25 +9,28 @@ import io.tickgraph.protocol.state.Frontier;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Collects one {@link Job} result for every shard, from whichever workers are the primaries at the time. */
 public final class Jobs {
     private final Environment environment;
     private final RunEpoch epoch;
     private final Map<Long, Pending> pendingById = new TreeMap<>();
+    private final Map<Long, Long> sendNanosById = new HashMap<>();
     private Routing routing = Routing.EMPTY;
     private long jobCount;
-    private long lastSendNanos;
 
     private record Pending(
             Job job,
             Frontier frontier,
             BitSet remainingShards,
             List<Report.JobResult> results,
+            Predicate<Report.JobResult> isFinalResult,
             Consumer<List<Report.JobResult>> onDone) {}
 
     public Jobs(Environment environment, RunEpoch epoch) {
@@ -41,15 +44,34 @@ public final class Jobs {
 
     /** Runs {@code job} on executors that have reached {@code frontier}. The results are sorted by shard. */
     public void startJob(Job job, Frontier frontier, Consumer<List<Report.JobResult>> onDone) {
+        startJob(job, frontier, _ -> true, onDone);
+    }
+
+    /** The same, but repeats the request for a shard until {@code isFinalResult} accepts a result. Returns the job's id. */
+    public long startJob(
+            Job job,
+            Frontier frontier,
+            Predicate<Report.JobResult> isFinalResult,
+            Consumer<List<Report.JobResult>> onDone) {
         var shards = new BitSet();
         shards.set(0, frontier.shards().size());
-        startJob(job, frontier, shards, onDone);
+        return addJob(new Pending(job, frontier, shards, new ArrayList<>(), isFinalResult, onDone));
     }
 
     /** Runs {@code job} on {@code shards} only, and takes ownership of that set. */
     public void startJob(Job job, Frontier frontier, BitSet shards, Consumer<List<Report.JobResult>> onDone) {
-        pendingById.put(++jobCount, new Pending(job, frontier, shards, new ArrayList<>(), onDone));
-        sendRequests(false);
+        addJob(new Pending(job, frontier, shards, new ArrayList<>(), _ -> true, onDone));
+    }
+
+    public void cancelJob(long jobId) {
+        pendingById.remove(jobId);
+        sendNanosById.remove(jobId);
+    }
+
+    private long addJob(Pending pending) {
+        pendingById.put(++jobCount, pending);
+        sendRequests(jobCount, pending);
+        return jobCount;
     }
 
     /** Returns the shards whose result of a setup round is missing. */
@@ -62,49 +84,50 @@ public final class Jobs {
     }
 
     public void resendOverdueRequests() {
-        if (!pendingById.isEmpty()
-                && environment.getNanos() - lastSendNanos
-                        >= environment.getSettings().run().jobResendIntervalNanos()) {
-            sendRequests(true);
-        }
+        long dueNanos = environment.getNanos() - environment.getSettings().run().jobResendIntervalNanos();
+        pendingById.forEach((jobId, pending) -> {
+            if (sendNanosById.getOrDefault(jobId, dueNanos) - dueNanos <= 0) {
+                sendRequests(jobId, pending);
+            }
+        });
     }
 
     public void handleResult(Report.JobResult result) {
         Pending pending = pendingById.get(result.jobId());
         // A result that overlaps an accepted one would repeat output rows.
-        if (pending == null || !result.shards().stream().allMatch(pending.remainingShards()::get)) {
+        if (pending == null
+                || !result.shards().stream().allMatch(pending.remainingShards()::get)
+                || !pending.isFinalResult().test(result)) {
             return;
         }
         result.shards().forEach(pending.remainingShards()::clear);
         pending.results().add(result);
         if (pending.remainingShards().isEmpty()) {
-            pendingById.remove(result.jobId());
+            cancelJob(result.jobId());
             pending.results().sort(Comparator.comparing(other -> other.shards().getFirst()));
             pending.onDone().accept(pending.results());
         }
     }
 
     /** A worker first answers a setup round in one message. A repetition is per shard, so that no shard waits for another. */
-    private void sendRequests(boolean isRepetition) {
-        lastSendNanos = environment.getNanos();
-        pendingById.forEach((jobId, pending) -> {
-            for (Routing.Target target : routing.targets()) {
-                List<Integer> shards = target.selectShards(pending.remainingShards()::get);
-                if (shards.isEmpty()) {
-                    continue;
-                }
-                List<List<Integer>> groups = pending.job() instanceof Job.StoreOutputs
-                                || (pending.job() instanceof Job.Setup && !isRepetition && jobId == jobCount)
-                        ? List.of(shards)
-                        : shards.stream().map(List::of).toList();
-                for (List<Integer> group : groups) {
-                    List<Integer> ticks = group.stream()
-                            .map(shard -> pending.frontier().getPosition(shard).tick())
-                            .toList();
-                    environment.send(
-                            target.worker().address(), new Order.JobRequest(epoch, jobId, pending.job(), group, ticks));
-                }
+    private void sendRequests(long jobId, Pending pending) {
+        boolean isRepetition = sendNanosById.put(jobId, environment.getNanos()) != null;
+        for (Routing.Target target : routing.targets()) {
+            List<Integer> shards = target.selectShards(pending.remainingShards()::get);
+            if (shards.isEmpty()) {
+                continue;
             }
-        });
+            List<List<Integer>> groups =
+                    pending.job() instanceof Job.StoreOutputs || (pending.job() instanceof Job.Setup && !isRepetition)
+                            ? List.of(shards)
+                            : shards.stream().map(List::of).toList();
+            for (List<Integer> group : groups) {
+                List<Integer> ticks = group.stream()
+                        .map(shard -> pending.frontier().getPosition(shard).tick())
+                        .toList();
+                environment.send(
+                        target.worker().address(), new Order.JobRequest(epoch, jobId, pending.job(), group, ticks));
+            }
+        }
     }
 }

@@ -91,6 +91,13 @@ public final class CheckpointWriter {
         }
     }
 
+    /** Ends the write of a checkpoint of {@code shard}, if there is one, so that its capture is released soon. */
+    void cancelCheckpoint(int shard) {
+        if (pendingByShard.get(shard) instanceof Writing(CheckpointOutput output)) {
+            output.cancelWrite();
+        }
+    }
+
     private Map<Integer, LoadedShard> findCandidates() {
         LocalPlacement placement = coordinator.getPlacement();
         var candidates = new LinkedHashMap<Integer, LoadedShard>();

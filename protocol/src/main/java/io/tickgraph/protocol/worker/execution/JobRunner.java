@@ -7,12 +7,10 @@ import io.tickgraph.protocol.blob.LocalBlobs;
 import io.tickgraph.protocol.message.Job;
 import io.tickgraph.protocol.message.Order;
 import io.tickgraph.protocol.message.Report;
-import io.tickgraph.protocol.transfer.TransferScheduler;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.protocol.worker.common.RunDescription;
 import io.tickgraph.protocol.worker.replica.RunDirectory;
 import io.tickgraph.storage.BlobRef;
-import io.tickgraph.storage.CheckpointFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,9 +29,6 @@ public final class JobRunner {
     /** A coordinator runs at most two jobs at a time, one of which may outlast several of the other kind. */
     private static final int REMEMBERED_JOB_COUNT = 8;
 
-    /** A paced snapshot occupies a disk thread while it waits, so large ones are written one at a time. */
-    private static final long MAX_CONCURRENT_SNAPSHOT_BYTES = 32L << 20;
-
     private static final long[] NO_VALUES = {};
 
     private final TaskScope scope;
@@ -41,7 +36,7 @@ public final class JobRunner {
     private final CoordinatorView coordinator;
     private final LocalBlobs blobs;
     private final RunDirectory directory;
-    private final TransferScheduler transfers;
+    private final SnapshotWriter snapshots;
     private final IntFunction<ShardRunner> runners;
 
     /** The value is empty while the request is being served. */
@@ -50,7 +45,6 @@ public final class JobRunner {
     /** The latest term of each shard, so that a request that is repeated for single shards computes none again. */
     private final Map<Integer, ShardTerm> lastTerms = new HashMap<>();
 
-    private long snapshotBytesInProgress;
     /** The replay for which an executor was last discarded. */
     private @Nullable Key replayKey;
 
@@ -68,18 +62,22 @@ public final class JobRunner {
             CoordinatorView coordinator,
             LocalBlobs blobs,
             RunDirectory directory,
-            TransferScheduler transfers,
+            SnapshotWriter snapshots,
             IntFunction<ShardRunner> runners) {
         this.scope = scope;
         this.run = run;
         this.coordinator = coordinator;
         this.blobs = blobs;
         this.directory = directory;
-        this.transfers = transfers;
+        this.snapshots = snapshots;
         this.runners = runners;
     }
 
     public void handleRequest(Order.JobRequest request) {
+        if (request.job() instanceof Job.StoreSnapshot) {
+            snapshots.handleRequest(request);
+            return;
+        }
         var key = new Key(coordinator.getSender(), request.jobId(), request.shards());
         Optional<Report.JobResult> known = results.get(key);
         if (known != null) {
@@ -116,8 +114,7 @@ public final class JobRunner {
                         sendValues,
                         forget);
             case Job.Replay _ -> replayShard(key, runner);
-            case Job.StoreSnapshot _ ->
-                storeSnapshot(key, runner, request.positionTicks().getFirst());
+            case Job.StoreSnapshot _ -> throw new AssertionError("SnapshotWriter handles " + request);
             case Job.StoreOutputs range -> storeOutputs(key, executors, range);
         }
     }
@@ -178,42 +175,6 @@ public final class JobRunner {
                     results.remove(key);
                 },
                 () -> results.remove(key));
-    }
-
-    private void storeSnapshot(Key key, ShardRunner runner, int positionTick) {
-        if (!runner.canCapture() || snapshotBytesInProgress >= MAX_CONCURRENT_SNAPSHOT_BYTES) {
-            results.remove(key);
-            return;
-        }
-        long stateBytes = run.spec().stateBytes()[key.shards().getFirst()];
-        snapshotBytesInProgress += stateBytes;
-        runner.captureState(
-                CheckpointFile.SNAPSHOT_RUN_KEY,
-                capture -> {
-                    Consumer<Optional<Throwable>> release =
-                            capture.release().andThen(_ -> snapshotBytesInProgress -= stateBytes);
-                    if (capture.header().position().tick() == positionTick) {
-                        storeBlob(
-                                target -> capture.writeTo(new CheckpointOutput(scope, transfers, target)),
-                                blob -> {
-                                    release.accept(Optional.empty());
-                                    sendResult(key, NO_VALUES, List.of(new Report.StoredBlob(blob, "")));
-                                },
-                                failure -> {
-                                    release.accept(Optional.of(failure));
-                                    handleStoreFailure(key, failure);
-                                });
-                    } else {
-                        // An earlier coordinator has released later ticks, so only a recomputation can produce this
-                        // snapshot.
-                        release.accept(Optional.empty());
-                        sendResult(key, NO_VALUES, List.of());
-                    }
-                },
-                () -> {
-                    snapshotBytesInProgress -= stateBytes;
-                    results.remove(key);
-                });
     }
 
     private void storeOutputs(Key key, List<LoadedShard> executors, Job.StoreOutputs range) {

@@ -48,6 +48,8 @@ public final class ShardRunner {
     /** From the request of a capture until its release. */
     private boolean isCapturing;
 
+    private boolean isCaptureExpedited;
+
     private record Operation(Consumer<LoadedShard> start, Runnable onAbort, boolean isCapture, long requestNanos) {}
 
     public ShardRunner(
@@ -168,6 +170,7 @@ public final class ShardRunner {
     /** Captures the state for a file with {@code runKey}. Requires {@link #canCapture}. */
     void captureState(long runKey, Consumer<Capture> onSuccess, Runnable onAbort) {
         isCapturing = true;
+        isCaptureExpedited = false;
         addOperation(
                 true,
                 loaded -> loaded.createCaptureTask(shard, runKey, failure -> {
@@ -184,6 +187,12 @@ public final class ShardRunner {
                     isCapturing = false;
                     onAbort.run();
                 });
+    }
+
+    /** Stops a requested capture from waiting for the next tick, because the barrier waits for the capture. */
+    void expediteCapture() {
+        isCaptureExpedited = true;
+        startNextTask();
     }
 
     /** Discards the executor if its state or rows could not be written because they are corrupt or lost. */
@@ -256,6 +265,7 @@ public final class ShardRunner {
         return !operations.isEmpty()
                 && (operations.size() > 1
                         || !operations.getFirst().isCapture()
+                        || isCaptureExpedited
                         || loaded.needsPreparation()
                         || environment.getNanos() - operations.getFirst().requestNanos()
                                 > environment.getSettings().worker().maxDeferralNanos());
