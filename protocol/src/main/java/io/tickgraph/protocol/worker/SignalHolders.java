@@ -11,17 +11,17 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Where a {@link WorkerRun} keeps signals. {@code exchangeBuffers} passes those of its exchange to a visitor. */
+/** Where a {@link WorkerRun} keeps signals. {@code otherBuffers} passes those of its exchange and tasks to a visitor. */
 record SignalHolders(
         Environment environment,
         CoordinatorView coordinator,
         ReplicaStore store,
         IntFunction<@Nullable LoadedShard> executors,
-        Consumer<Consumer<SpillableBytes>> exchangeBuffers)
+        Consumer<Consumer<SpillableBytes>> otherBuffers)
         implements SignalHeap.Holders {
     @Override
     public void visitBuffers(Consumer<SpillableBytes> visitor) {
-        exchangeBuffers.accept(visitor);
+        otherBuffers.accept(visitor);
         streamExecutors().forEach(loaded -> loaded.visitOutboxes(visitor));
     }
 

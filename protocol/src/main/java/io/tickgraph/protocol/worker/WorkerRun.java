@@ -91,7 +91,7 @@ final class WorkerRun implements ReplicaStore.Listener {
                 services.heap(),
                 run.getId(),
                 store.getDirectory(),
-                new SignalHolders(scope, session, store, this::findLoaded, this::visitExchangeBuffers));
+                new SignalHolders(scope, session, store, this::findLoaded, this::visitOtherBuffers));
         var processes = new ProcessAssignment(session, inputs::getPrograms);
         Function<MemoryBudget.Use, ShardLoader> createLoader = use -> new ShardLoader(
                 run, topologies, store.getDirectory(), services.memory(), heap, generation.resources(), processes, use);
@@ -290,8 +290,9 @@ final class WorkerRun implements ReplicaStore.Listener {
         }
     }
 
-    private void visitExchangeBuffers(Consumer<SpillableBytes> visitor) {
+    private void visitOtherBuffers(Consumer<SpillableBytes> visitor) {
         exchange.visitBuffers(visitor);
+        Arrays.stream(runners).filter(Objects::nonNull).forEach(runner -> runner.visitTaskBuffers(visitor));
     }
 
     private @Nullable LoadedShard findLoaded(int shard) {

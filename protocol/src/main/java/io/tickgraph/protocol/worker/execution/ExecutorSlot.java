@@ -2,6 +2,7 @@ package io.tickgraph.protocol.worker.execution;
 
 import io.tickgraph.engine.ExecutorLostException;
 import io.tickgraph.protocol.Environment;
+import io.tickgraph.protocol.worker.heap.SpillableBytes;
 import io.tickgraph.protocol.worker.heap.TaskAdmission;
 import java.util.Objects;
 import java.util.Optional;
@@ -65,6 +66,13 @@ final class ExecutorSlot {
     @Nullable
     LoadedShard findLoaded() {
         return state == State.IDLE || state == State.BUSY ? loaded : null;
+    }
+
+    /** A task may read the outboxes of its executor even after that was discarded. */
+    void visitTaskBuffers(Consumer<SpillableBytes> visitor) {
+        if (loaded != null && pendingTask != null) {
+            loaded.visitOutboxes(visitor);
+        }
     }
 
     boolean isIdle() {

@@ -7,6 +7,7 @@ import io.tickgraph.protocol.message.Report;
 import io.tickgraph.protocol.message.Role;
 import io.tickgraph.protocol.worker.common.CoordinatorView;
 import io.tickgraph.protocol.worker.common.RunDescription;
+import io.tickgraph.protocol.worker.heap.SpillableBytes;
 import io.tickgraph.protocol.worker.replica.PinnedRecords;
 import io.tickgraph.protocol.worker.replica.Replica;
 import io.tickgraph.protocol.worker.replica.ReplicaStore;
@@ -78,6 +79,10 @@ public final class ShardRunner {
 
     public @Nullable LoadedShard findLoaded() {
         return slot.findLoaded();
+    }
+
+    public void visitTaskBuffers(Consumer<SpillableBytes> visitor) {
+        slot.visitTaskBuffers(visitor);
     }
 
     public boolean lacksMemory() {
