@@ -37,7 +37,7 @@ class FaultLoad:
     """Pauses a random executing worker at regular ticks, unless an eighth of the run's workers are paused."""
 
     def __init__(self, cluster: dict[str, Any], seed: int, processes: Processes, kinds: set[str]) -> None:
-        """kinds is a subset of 'pause', 'crash', 'coordinator' and 'replicas', which destroys all replicas of shard 0."""
+        """kinds is a subset of 'pause', 'crash', 'coordinator' and 'replicas' (the loss of all those of shard 0)."""
         self._reader = ClusterReader(cluster)
         # Only the run's coordinator has tick times. With one reader, every machine would then poll that coordinator.
         self._tick_time_reader = ClusterReader(cluster)

@@ -38,7 +38,7 @@ def measure_fork(launcher: Path, cluster_path: Path, run_id: str, tick: int) -> 
 def measure_past_ticks(
     launcher: Path, cluster_path: Path, run_id: str, ticks: list[int], output_directory: Path
 ) -> dict[str, Any]:
-    """Exports and forks the ticks in turn, latest first, so that none starts from the snapshot of an earlier command."""
+    """Exports and forks the ticks in turn, latest first, so that none starts from another's snapshot."""
     ordered_ticks = sorted(ticks, reverse=True)
     export_seconds, fork_seconds = {}, {}
     for index, tick in enumerate(ordered_ticks):
