@@ -16,6 +16,9 @@ public class CheckedArray extends NativeArray implements CheckedState {
     /** A scattered cache line costs about as much as one and a half consecutive ones. */
     private static final int MAX_STREAMED_BYTES_PER_ELEMENT = 3 * NativeMemory.CACHE_LINE_BYTES / 2;
 
+    /** Fewer elements cover too little of a page. */
+    private static final int MIN_DENSE_COUNT = 32;
+
     private final int length;
     private final long[] checksums;
 
@@ -81,9 +84,8 @@ public class CheckedArray extends NativeArray implements CheckedState {
             markAccessed(indexes[0], indexes[0] + count);
             return;
         }
-        long spanBytes = (long) (indexes[count - 1] - indexes[0]) << sizeShift;
-        if (spanBytes < (long) count * MAX_STREAMED_BYTES_PER_ELEMENT) {
-            Prefetcher.getCurrent().touchRange(getAddress(indexes[0]) & -Long.BYTES, (int) spanBytes);
+        if (isDense(indexes, count)) {
+            Prefetcher.getCurrent().touchRange(getAddress(indexes[0]) & -Long.BYTES, (int) getSpanBytes(indexes, count));
         } else {
             Prefetcher.getCurrent().touchElements(address, 1L << sizeShift, indexes, 0, count);
         }
@@ -177,6 +179,26 @@ public class CheckedArray extends NativeArray implements CheckedState {
             checksums[(firstIndex + start) >>> PAGE_SHIFT] +=
                     CheckedState.sumRange(newValues, start, end) - CheckedState.sumRange(oldValues, start, end);
         }
+    }
+
+    /**
+     * Verifies the pages of {@code count} ascending {@code indexes} if those are dense, so that the pages are still in
+     * the cache and {@link #isIntact} need not load them again. The caller must mark what it reads afterwards.
+     */
+    public final void verifyCachedPages(int[] indexes, int count) {
+        if (isDense(indexes, count)) {
+            for (int page = indexes[0] >>> PAGE_SHIFT; page <= indexes[count - 1] >>> PAGE_SHIFT; page++) {
+                accessFlags[page] = (byte) (sumPage(page) == checksums[page] ? 0 : 1);
+            }
+        }
+    }
+
+    private boolean isDense(int[] indexes, int count) {
+        return count >= MIN_DENSE_COUNT && getSpanBytes(indexes, count) < (long) count * MAX_STREAMED_BYTES_PER_ELEMENT;
+    }
+
+    private long getSpanBytes(int[] indexes, int count) {
+        return (long) (indexes[count - 1] - indexes[0]) << getSizeShift();
     }
 
     private void markElements(int[] indexes, int count) {

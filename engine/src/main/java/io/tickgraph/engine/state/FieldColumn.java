@@ -128,6 +128,9 @@ public final class FieldColumn extends StateColumn {
         if (!isAllocated()) {
             return;
         }
+        if (getValueMask() >>> Character.SIZE != 0) {
+            verifyCachedPages(vertices, count); // Narrow columns cost little to load again.
+        }
         undoLog.recordWrites(this, vertices, oldBits, scratch.salts, count);
         if (digest != null) {
             digest.add(StateDigest.sumChanges(vertexIds, field.index(), oldBits, newBits, scratch.salts, count));

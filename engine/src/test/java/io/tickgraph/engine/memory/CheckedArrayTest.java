@@ -55,6 +55,7 @@ final class CheckedArrayTest {
             int[] indexes =
                     IntStream.range(100, 701).map(index -> index * stride).toArray();
             array.exchangeElements(indexes, new long[indexes.length], new long[indexes.length], indexes.length);
+            array.verifyCachedPages(indexes, indexes.length);
             assertFalse(array.isIntact());
         }
     }
