@@ -7,6 +7,7 @@ import io.tickgraph.api.VertexState;
 import io.tickgraph.engine.memory.ByteWriter;
 import io.tickgraph.engine.memory.CheckedState;
 import io.tickgraph.graph.GraphShard;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class OutputCollector implements CheckedState {
     private static final byte[] NO_OUTPUT = new byte[0];
     private static final int RETAINED_BYTES = 1 << 20;
-    private static final int PACKED_HISTOGRAM_ROWS = 128;
+
+    /** Up to this number, one vectorized pass per counter costs less than one scalar pass. */
+    private static final int MAX_COMPARED_COUNTERS = 10;
+
     private static final ThreadLocal<ByteWriter> ENCODED_OUTPUT = ThreadLocal.withInitial(ByteWriter::new);
 
     private final RowBuffer[] rowBuffers;
@@ -93,12 +97,15 @@ public final class OutputCollector implements CheckedState {
     /** See {@link io.tickgraph.api.VertexBlock#addToCounters}. */
     public void addToCounters(OutputRows rows, @Nullable Counter[] counters, long[] indexes, long delta) {
         int rowCount = rows.getRowCount();
-        if (counters.length <= Long.BYTES && areIndexes(indexes, rowCount, counters.length)) {
-            for (int start = 0; start < rowCount; start += PACKED_HISTOGRAM_ROWS) {
-                long histogram = packHistogram(indexes, start, Math.min(rowCount, start + PACKED_HISTOGRAM_ROWS));
-                for (int index = 0; index < counters.length; index++) {
-                    addContribution(counters[index], delta * ((histogram >>> (Byte.SIZE * index)) & 0xFF));
-                }
+        if (counters.length <= MAX_COMPARED_COUNTERS) {
+            long remainingCount = rowCount;
+            for (int index = 0; remainingCount > 0 && index < counters.length; index++) {
+                long count = countEqual(indexes, rowCount, index);
+                addContribution(counters[index], delta * count);
+                remainingCount -= count;
+            }
+            for (int row = 0; remainingCount > 0 && row < rowCount; row++) {
+                Objects.checkIndex(indexes[row], counters.length);
             }
         } else {
             for (int row = 0; row < rowCount; row++) {
@@ -119,13 +126,13 @@ public final class OutputCollector implements CheckedState {
         return signs >= 0;
     }
 
-    /** Counts each index in one byte of the result. Unlike increments in memory, this loop is vectorized. */
-    private static long packHistogram(long[] indexes, int start, int end) {
-        long histogram = 0;
-        for (int row = start; row < end; row++) {
-            histogram += 1L << (indexes[row] << 3);
+    private static long countEqual(long[] values, int count, long expected) {
+        long sum = 0;
+        for (int row = 0; row < count; row++) {
+            long difference = values[row] ^ expected;
+            sum += ((difference - 1) & ~difference) >>> (Long.SIZE - 1);
         }
-        return histogram;
+        return sum;
     }
 
     private void addContribution(@Nullable Counter counter, long delta) {
