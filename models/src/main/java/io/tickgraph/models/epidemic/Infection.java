@@ -97,12 +97,18 @@ record Infection(
         }
         long[] draws = exposed.drawLongs(infectionStream);
         TransmissionTable.Outcomes[][] outcomesByState = contagion.table().outcomes();
-        for (int row = 0, rowCount = exposed.getRowCount(); row < rowCount; row++) {
-            TransmissionTable.Outcomes outcomes = outcomesByState[(int) states[row]][signals.contactClass()];
-            long unitHazard = Hazard.quantizeRate(outcomes.totalRate() * signals.strength() * multipliers[row]);
-            if (Hazard.causesEvent(Hazard.multiplySaturating(unitHazard, signalCounts[row]), draws[row])) {
-                changes[row] = StateChange.encodeInfection(outcomes.selectState(exposed, row, outcomeStream));
-            }
+        int rowCount = exposed.getRowCount();
+        for (int row = 0; row < rowCount; ) {
+            long state = states[row];
+            double multiplier = multipliers[row];
+            TransmissionTable.Outcomes outcomes = outcomesByState[(int) state][signals.contactClass()];
+            long unitHazard = Hazard.quantizeRate(outcomes.totalRate() * signals.strength() * multiplier);
+            // Consecutive rows usually have the same unitHazard.
+            do {
+                if (Hazard.causesEvent(Hazard.multiplySaturating(unitHazard, signalCounts[row]), draws[row])) {
+                    changes[row] = StateChange.encodeInfection(outcomes.selectState(exposed, row, outcomeStream));
+                }
+            } while (++row < rowCount && states[row] == state && multipliers[row] == multiplier);
         }
         exposed.scatterColumn(changes, blockChanges);
     }
