@@ -14,8 +14,8 @@ public class CheckedArray extends NativeArray implements CheckedState {
 
     private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
 
-    /** A scattered cache line costs about as much as four consecutive ones (journal/update-passes.md). */
-    private static final int MAX_STREAMED_BYTES_PER_ELEMENT = 4 * NativeMemory.CACHE_LINE_BYTES;
+    /** A scattered cache line costs about as much as two consecutive ones (journal/update-passes.md). */
+    private static final int MAX_STREAMED_BYTES_PER_ELEMENT = 2 * NativeMemory.CACHE_LINE_BYTES;
 
     /** Fewer elements cover too little of a page. */
     private static final int MIN_DENSE_COUNT = 32;
