@@ -5,17 +5,16 @@ import java.util.Arrays;
 import org.agrona.UnsafeApi;
 
 /**
- * An off-heap array with a checksum for each page of 512 elements: the sum of the page's 64-bit words at its last
- * verification. Since then, the sums of the accessed pages must have changed by as much in total as the writes have added.
- * It must be written through {@link #set}, {@link #exchangeElements} or {@link #initializeRange}.
+ * An off-heap array with a checksum for each page of 512 elements: the sum of the page's 64-bit words. It must be
+ * written through {@link #set} or {@link #initializeRange}.
  */
 public class CheckedArray extends NativeArray implements CheckedState {
     public static final int PAGE_SHIFT = 9;
 
     private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
 
-    /** A scattered cache line costs about as much as two consecutive ones (journal/update-passes.md). */
-    private static final int MAX_STREAMED_BYTES_PER_ELEMENT = 2 * NativeMemory.CACHE_LINE_BYTES;
+    /** A scattered cache line costs about as much as one and a half consecutive ones. */
+    private static final int MAX_STREAMED_BYTES_PER_ELEMENT = 3 * NativeMemory.CACHE_LINE_BYTES / 2;
 
     /** Fewer elements cover too little of a page. */
     private static final int MIN_DENSE_COUNT = 32;
@@ -25,9 +24,6 @@ public class CheckedArray extends NativeArray implements CheckedState {
 
     /** Non-zero for each page that was accessed since its last verification. Padded to whole 64-bit words. */
     private final byte[] accessFlags;
-
-    /** What the writes have added to the words and {@link #checksums} does not include yet. An error stays in it. */
-    private long pendingDifference;
 
     private boolean tracksAccesses;
 
@@ -69,7 +65,7 @@ public class CheckedArray extends NativeArray implements CheckedState {
         long oldValue = (word >>> shift) & getValueMask();
         long difference = (value - oldValue) << shift;
         UnsafeApi.putLong(address & -Long.BYTES, word + difference);
-        pendingDifference += difference;
+        checksums[index >>> PAGE_SHIFT] += difference;
         markAccessed(index);
         return oldValue;
     }
@@ -89,7 +85,8 @@ public class CheckedArray extends NativeArray implements CheckedState {
             return;
         }
         if (isDense(indexes, count)) {
-            Prefetcher.getCurrent().touchRange(getAddress(indexes[0]) & -Long.BYTES, (int) getSpanBytes(indexes, count));
+            Prefetcher.getCurrent()
+                    .touchRange(getAddress(indexes[0]) & -Long.BYTES, (int) getSpanBytes(indexes, count));
         } else {
             Prefetcher.getCurrent().touchElements(address, 1L << sizeShift, indexes, 0, count);
         }
@@ -106,73 +103,83 @@ public class CheckedArray extends NativeArray implements CheckedState {
     public final void exchangeElements(int[] indexes, long[] oldValues, long[] newValues, int count) {
         long address = getAddress(0);
         // A constant size shift gives each loop a single load and store of that size.
-        pendingDifference += switch (getSizeShift()) {
-            case 0 -> exchangeBytes(address, indexes, oldValues, newValues, count);
-            case 1 -> exchangeChars(address, indexes, oldValues, newValues, count);
-            case 2 -> exchangeInts(address, indexes, oldValues, newValues, count);
-            default -> indexes[count - 1] - indexes[0] == count - 1
-                    ? exchangeLongRange(indexes[0], oldValues, newValues, count)
-                    : exchangeLongs(address, indexes, oldValues, newValues, count);
-        };
+        switch (getSizeShift()) {
+            case 0 -> exchangeBytes(address, checksums, indexes, oldValues, newValues, count);
+            case 1 -> exchangeChars(address, checksums, indexes, oldValues, newValues, count);
+            case 2 -> exchangeInts(address, checksums, indexes, oldValues, newValues, count);
+            default -> exchangeLongs(indexes, oldValues, newValues, count);
+        }
         markElements(indexes, count);
     }
 
-    private static long exchangeBytes(long address, int[] indexes, long[] oldValues, long[] newValues, int count) {
-        long difference = 0;
+    private static void exchangeBytes(
+            long address, long[] pageChecksums, int[] indexes, long[] oldValues, long[] newValues, int count) {
         for (int position = 0; position < count; position++) {
-            long index = indexes[position];
-            long newValue = newValues[position];
+            int index = indexes[position];
             long oldValue = Byte.toUnsignedLong(UnsafeApi.getByte(address + index));
-            UnsafeApi.putByte(address + index, (byte) newValue);
+            pageChecksums[index >>> PAGE_SHIFT] += (newValues[position] - oldValue) << (index * Byte.SIZE);
+            UnsafeApi.putByte(address + index, (byte) newValues[position]);
             oldValues[position] = oldValue;
-            difference += (newValue - oldValue) << (index * Byte.SIZE);
         }
-        return difference;
     }
 
-    private static long exchangeChars(long address, int[] indexes, long[] oldValues, long[] newValues, int count) {
+    private static void exchangeChars(
+            long address, long[] pageChecksums, int[] indexes, long[] oldValues, long[] newValues, int count) {
+        for (int position = 0; position < count; position++) {
+            int index = indexes[position];
+            long element = address + (long) index * Character.BYTES;
+            long oldValue = UnsafeApi.getChar(element);
+            pageChecksums[index >>> PAGE_SHIFT] += (newValues[position] - oldValue) << (index * Character.SIZE);
+            UnsafeApi.putChar(element, (char) newValues[position]);
+            oldValues[position] = oldValue;
+        }
+    }
+
+    private static void exchangeInts(
+            long address, long[] pageChecksums, int[] indexes, long[] oldValues, long[] newValues, int count) {
+        for (int position = 0; position < count; position++) {
+            int index = indexes[position];
+            long element = address + (long) index * Integer.BYTES;
+            long oldValue = Integer.toUnsignedLong(UnsafeApi.getInt(element));
+            pageChecksums[index >>> PAGE_SHIFT] += (newValues[position] - oldValue) << (index * Integer.SIZE);
+            UnsafeApi.putInt(element, (int) newValues[position]);
+            oldValues[position] = oldValue;
+        }
+    }
+
+    /** Keeps a page's difference in a register, since additions to one checksum in memory wait for each other. */
+    private void exchangeLongs(int[] indexes, long[] oldValues, long[] newValues, int count) {
+        if (indexes[count - 1] - indexes[0] == count - 1) {
+            exchangeLongRange(indexes[0], oldValues, newValues, count);
+            return;
+        }
+        long address = getAddress(0);
+        int page = indexes[0] >>> PAGE_SHIFT;
         long difference = 0;
         for (int position = 0; position < count; position++) {
-            long index = indexes[position];
-            long newValue = newValues[position];
-            long oldValue = UnsafeApi.getChar(address + index * Character.BYTES);
-            UnsafeApi.putChar(address + index * Character.BYTES, (char) newValue);
+            int index = indexes[position];
+            if (index >>> PAGE_SHIFT != page) {
+                checksums[page] += difference;
+                page = index >>> PAGE_SHIFT;
+                difference = 0;
+            }
+            long element = address + (long) index * Long.BYTES;
+            long oldValue = UnsafeApi.getLong(element);
+            difference += newValues[position] - oldValue;
+            UnsafeApi.putLong(element, newValues[position]);
             oldValues[position] = oldValue;
-            difference += (newValue - oldValue) << (index * Character.SIZE);
         }
-        return difference;
+        checksums[page] += difference;
     }
 
-    private static long exchangeInts(long address, int[] indexes, long[] oldValues, long[] newValues, int count) {
-        long difference = 0;
-        for (int position = 0; position < count; position++) {
-            long index = indexes[position];
-            long newValue = newValues[position];
-            long oldValue = Integer.toUnsignedLong(UnsafeApi.getInt(address + index * Integer.BYTES));
-            UnsafeApi.putInt(address + index * Integer.BYTES, (int) newValue);
-            oldValues[position] = oldValue;
-            difference += (newValue - oldValue) << (index * Integer.SIZE);
-        }
-        return difference;
-    }
-
-    private static long exchangeLongs(long address, int[] indexes, long[] oldValues, long[] newValues, int count) {
-        long difference = 0;
-        for (int position = 0; position < count; position++) {
-            long index = indexes[position];
-            long newValue = newValues[position];
-            long oldValue = UnsafeApi.getLong(address + index * Long.BYTES);
-            UnsafeApi.putLong(address + index * Long.BYTES, newValue);
-            oldValues[position] = oldValue;
-            difference += newValue - oldValue;
-        }
-        return difference;
-    }
-
-    private long exchangeLongRange(int firstIndex, long[] oldValues, long[] newValues, int count) {
+    private void exchangeLongRange(int firstIndex, long[] oldValues, long[] newValues, int count) {
         getAll(firstIndex, count, oldValues);
         NativeMemory.putAllTruncated(getAddress(firstIndex), NativeMemory.LONG_SHIFT, count, newValues);
-        return CheckedState.sumRange(newValues, 0, count) - CheckedState.sumRange(oldValues, 0, count);
+        for (int start = 0, end; start < count; start = end) {
+            end = Math.min(count, start + PAGE_SIZE - (firstIndex + start) % PAGE_SIZE);
+            checksums[(firstIndex + start) >>> PAGE_SHIFT] +=
+                    CheckedState.sumRange(newValues, start, end) - CheckedState.sumRange(oldValues, start, end);
+        }
     }
 
     /**
@@ -182,7 +189,7 @@ public class CheckedArray extends NativeArray implements CheckedState {
     public final void verifyCachedPages(int[] indexes, int count) {
         if (isDense(indexes, count)) {
             for (int page = indexes[0] >>> PAGE_SHIFT; page <= indexes[count - 1] >>> PAGE_SHIFT; page++) {
-                updateChecksum(page);
+                accessFlags[page] = (byte) (sumPage(page) == checksums[page] ? 0 : 1);
             }
         }
     }
@@ -234,7 +241,7 @@ public class CheckedArray extends NativeArray implements CheckedState {
 
     /** Returns what {@link #sumTerms} gives for all elements if none is corrupt. */
     public final long sumChecksums() {
-        return Arrays.stream(checksums).sum() + pendingDifference;
+        return Arrays.stream(checksums).sum();
     }
 
     /** Returns the checksum of {@code values[start..end)} as elements of {@code 1 << sizeShift} bytes. */
@@ -254,13 +261,13 @@ public class CheckedArray extends NativeArray implements CheckedState {
         for (int firstPage = 0; firstPage < accessFlags.length; firstPage += Long.BYTES) {
             for (long flags = (long) ByteWriter.LONG_VIEW.get(accessFlags, firstPage); flags != 0; flags &= flags - 1) {
                 int page = firstPage + Long.numberOfTrailingZeros(flags) / Byte.SIZE;
-                if (page >= checksums.length) {
+                if (page >= checksums.length || sumPage(page) != checksums[page]) {
                     return false;
                 }
-                updateChecksum(page);
+                accessFlags[page] = 0;
             }
         }
-        return pendingDifference == 0;
+        return true;
     }
 
     @Override
@@ -271,14 +278,6 @@ public class CheckedArray extends NativeArray implements CheckedState {
             ensureAllocated();
             put(index, get(index) ^ (1L << (bitIndex % elementBits)));
         }
-    }
-
-    /** Moves the change of a page's sum from {@link #pendingDifference} to its checksum. */
-    private void updateChecksum(int page) {
-        long sum = sumPage(page);
-        pendingDifference -= sum - checksums[page];
-        checksums[page] = sum;
-        accessFlags[page] = 0;
     }
 
     private long sumPage(int page) {

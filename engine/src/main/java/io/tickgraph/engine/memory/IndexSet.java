@@ -13,9 +13,6 @@ public final class IndexSet implements CheckedState {
     public static final int REGION_SHIFT = 2 * WORD_SHIFT;
     public static final int REGION_SIZE = 1 << REGION_SHIFT;
 
-    /** A region with more non-empty words is cleared as one range. */
-    private static final int MAX_SCATTERED_WORDS = 8;
-
     private final long[] words;
 
     /** Bit {@code i} is set if {@code words[i] != 0}. */
@@ -291,16 +288,11 @@ public final class IndexSet implements CheckedState {
     public void clear() {
         for (int region = 0; region < summary.length; region++) {
             long bits = summary[region];
-            checksum -= bits;
-            summary[region] = 0;
-            if (Long.bitCount(bits) > MAX_SCATTERED_WORDS) {
+            if (bits != 0) {
                 int end = getEndWord(region, bits);
-                checksum -= CheckedState.sumRange(words, getWordIndex(region, bits), end);
+                checksum -= bits + CheckedState.sumRange(words, getWordIndex(region, bits), end);
                 Arrays.fill(words, getWordIndex(region, bits), end, 0);
-            } else {
-                for (; bits != 0; bits &= bits - 1) {
-                    checksum += replaceWord(words, getWordIndex(region, bits), 0);
-                }
+                summary[region] = 0;
             }
         }
     }

@@ -1,8 +1,5 @@
 package io.tickgraph.engine.memory;
 
-import java.util.Objects;
-import org.agrona.UnsafeApi;
-
 /**
  * Converts the results of comparisons in the lanes of 64-bit words to a bitmap. A lane has {@code 1 << sizeShift} bytes.
  * A vectorized loop stores one byte of {@link #gatherHighBits} per word, and {@link #joinBytes} concatenates them.
@@ -29,34 +26,24 @@ public final class LaneBits {
 
     /** Fills {@code bitmap[0..count)} with the bits of the lanes in {@code bytes}. */
     public static void joinBytes(byte[] bytes, int sizeShift, int count, long[] bitmap) {
-        Objects.checkFromIndexSize(0, ((long) count * Long.BYTES) << sizeShift, bytes.length);
-        // One loop per size: C2 does not move a switch out of a loop.
-        switch (sizeShift) {
-            case 0 -> {
-                for (int index = 0; index < count; index++) {
-                    bitmap[index] = getWord(bytes, index);
-                }
-            }
-            case 1 -> {
-                for (int index = 0; index < count; index++) {
-                    bitmap[index] = joinPair(bytes, 2L * index, 0xF0F0F0F0_F0F0F0F0L);
-                }
-            }
-            default -> {
-                for (int index = 0; index < count; index++) {
-                    bitmap[index] = joinPair(bytes, 4L * index, 0xC0C0C0C0_C0C0C0C0L)
-                            | (joinPair(bytes, 4L * index + 2, 0xC0C0C0C0_C0C0C0C0L) << Integer.SIZE);
-                }
-            }
+        // A constant size shift lets the JIT compiler unroll the inner loop.
+        for (int index = 0; index < count; index++) {
+            bitmap[index] = switch (sizeShift) {
+                case 0 -> getWord(bytes, index);
+                case 1 -> joinPair(bytes, 2 * index, 0xF0F0F0F0_F0F0F0F0L);
+                default ->
+                    joinPair(bytes, 4 * index, 0xC0C0C0C0_C0C0C0C0L)
+                            | (joinPair(bytes, 4 * index + 2, 0xC0C0C0C0_C0C0C0C0L) << Integer.SIZE);
+            };
         }
     }
 
-    private static long joinPair(byte[] bytes, long wordIndex, long mask) {
+    private static long joinPair(byte[] bytes, int wordIndex, long mask) {
         return Long.compress(getWord(bytes, wordIndex), mask)
                 | (Long.compress(getWord(bytes, wordIndex + 1), mask) << Long.bitCount(mask));
     }
 
-    private static long getWord(byte[] bytes, long wordIndex) {
-        return UnsafeApi.getLong(bytes, NativeMemory.BYTE_ARRAY_OFFSET + wordIndex * Long.BYTES);
+    private static long getWord(byte[] bytes, int wordIndex) {
+        return (long) ByteWriter.LONG_VIEW.get(bytes, wordIndex * Long.BYTES);
     }
 }

@@ -43,7 +43,11 @@ final class Hazard {
         if (quantile >= hazard) {
             return false;
         }
-        if (hazard < 1L << FRACTION_BITS && quantile < hazard - (Math.multiplyHigh(hazard, hazard) << (Long.SIZE - FRACTION_BITS - 1)) - ROUNDING_UNITS) {
+        if (hazard < 1L << FRACTION_BITS
+                && quantile
+                        < hazard
+                                - (Math.multiplyHigh(hazard, hazard) << (Long.SIZE - FRACTION_BITS - 1))
+                                - ROUNDING_UNITS) {
             return true;
         }
         double rate = (double) hazard / ONE;
