@@ -7,8 +7,8 @@ import java.util.Arrays;
 final class BlockLayout {
     static final int MAX_BLOCK_NODE_COUNT = 1 << 16;
 
-    private static final int MIN_BLOCK_DEGREE_SUM = 1 << 16;
-    private static final int MAX_BLOCK_DEGREE_SUM = 1 << 21;
+    private static final int MIN_BLOCK_ENTRY_COUNT = 1 << 18;
+    private static final int MAX_BLOCK_ENTRY_COUNT = 1 << 21;
     private static final int MIN_BLOCK_COUNT = 256;
     private static final int LOOKUP_TABLE_BITS = 16;
 
@@ -18,23 +18,24 @@ final class BlockLayout {
     private final int[] lookupTable;
     private final int[] firstNodes;
 
-    BlockLayout(long[] degreeSums) {
-        long targetDegreeSum = Math.clamp(
-                Arrays.stream(degreeSums).sum() / MIN_BLOCK_COUNT, MIN_BLOCK_DEGREE_SUM, MAX_BLOCK_DEGREE_SUM);
-        shift = Math.max(0, Integer.SIZE - Integer.numberOfLeadingZeros(degreeSums.length) - LOOKUP_TABLE_BITS);
-        lookupTable = new int[(degreeSums.length >> shift) + 1];
+    /** Creates the layout for nodes that receive at most {@code entryCounts} adjacency entries. */
+    BlockLayout(long[] entryCounts) {
+        long targetEntryCount = Math.clamp(
+                Arrays.stream(entryCounts).sum() / MIN_BLOCK_COUNT, MIN_BLOCK_ENTRY_COUNT, MAX_BLOCK_ENTRY_COUNT);
+        shift = Math.max(0, Integer.SIZE - Integer.numberOfLeadingZeros(entryCounts.length) - LOOKUP_TABLE_BITS);
+        lookupTable = new int[(entryCounts.length >> shift) + 1];
         IntArrayList boundaries = IntArrayList.of(0);
-        long blockDegreeSum = 0;
-        for (int node = 0; node < degreeSums.length; node++) {
-            boolean isFull = blockDegreeSum >= targetDegreeSum || node - boundaries.topInt() == MAX_BLOCK_NODE_COUNT;
+        long blockEntryCount = 0;
+        for (int node = 0; node < entryCounts.length; node++) {
+            boolean isFull = blockEntryCount >= targetEntryCount || node - boundaries.topInt() == MAX_BLOCK_NODE_COUNT;
             if (isFull && Integer.numberOfTrailingZeros(node) >= shift) {
                 boundaries.add(node);
-                blockDegreeSum = 0;
+                blockEntryCount = 0;
             }
             lookupTable[node >> shift] = boundaries.size() - 1;
-            blockDegreeSum += degreeSums[node];
+            blockEntryCount += entryCounts[node];
         }
-        boundaries.add(degreeSums.length);
+        boundaries.add(entryCounts.length);
         firstNodes = boundaries.toIntArray();
     }
 

@@ -1,6 +1,5 @@
 package io.tickgraph.graph.partition;
 
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -45,36 +44,26 @@ final class InitialPartitioner {
 
     /** Adds nodes while that brings the shard closer to {@code targetLoad}, and returns its load. */
     private double growShard(int shard, double targetLoad) {
-        var frontier = new NodeQueue();
-        var connections = new Int2LongOpenHashMap();
-        var neighbors = new NeighborList();
+        var frontier = new Frontier(graph, node -> shards[node] == UNASSIGNED);
         double load = 0;
         for (int node = selectNode(frontier, Double.POSITIVE_INFINITY);
                 node >= 0;
                 node = selectNode(frontier, 2 * (targetLoad - load))) {
             shards[node] = shard;
             load += getLoad(node);
-            graph.readNeighbors(node, neighbors);
-            for (int index = 0; index < neighbors.getSize(); index++) {
-                int neighbor = neighbors.getKey(index);
-                if (shards[neighbor] == UNASSIGNED) {
-                    long connection =
-                            connections.addTo(neighbor, neighbors.getWeight(index)) + neighbors.getWeight(index);
-                    frontier.addNode(
-                            neighbor, -connection / (double) graph.getLoads().degreeSums()[neighbor]);
-                }
-            }
+            frontier.addNeighbors(node);
         }
         return load;
     }
 
     /** Returns a node below {@code maxLoad}: the best connected, else the largest, else the smallest, else -1. */
-    private int selectNode(NodeQueue frontier, double maxLoad) {
-        while (maxLoad > 0 && !frontier.isEmpty()) {
-            int node = frontier.removeNode();
-            if (shards[node] == UNASSIGNED && getLoad(node) < maxLoad) {
-                return node;
-            }
+    private int selectNode(Frontier frontier, double maxLoad) {
+        if (maxLoad <= 0) {
+            return -1;
+        }
+        int adjacentNode = frontier.removeBestNode(node -> getLoad(node) < maxLoad);
+        if (adjacentNode >= 0) {
+            return adjacentNode;
         }
         while (largestIndex <= smallestIndex && shards[sortedNodes[largestIndex]] != UNASSIGNED) {
             largestIndex++;

@@ -25,10 +25,10 @@ final class LevelGraphBuilder {
     private final BlockLayout layout;
     private final BucketFiles buckets;
 
-    LevelGraphBuilder(Loads loads, SpillDirectory spillDirectory) {
+    LevelGraphBuilder(Loads loads, BlockLayout layout, SpillDirectory spillDirectory) {
         this.loads = loads;
         this.spillDirectory = spillDirectory;
-        layout = new BlockLayout(loads.degreeSums());
+        this.layout = layout;
         buckets = new BucketFiles(spillDirectory, layout.getBlockCount());
     }
 

@@ -23,11 +23,4 @@ record Loads(int[] vertexCounts, long[] degreeSums) {
         vertexCounts[index] += vertexCount;
         degreeSums[index] += degreeSum;
     }
-
-    /** Gives {@code node} the label {@code target} and moves its load accordingly. */
-    void moveNode(Loads nodes, int[] labels, int node, int target) {
-        addLoad(labels[node], -nodes.vertexCounts[node], -nodes.degreeSums[node]);
-        addLoad(target, nodes.vertexCounts[node], nodes.degreeSums[node]);
-        labels[node] = target;
-    }
 }

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /** A reusable list of weighted entries: the neighbors of a node, or after {@link #groupByLabel} their labels. */
 final class NeighborList {
@@ -33,6 +34,27 @@ final class NeighborList {
             }
         }
         return 0;
+    }
+
+    /** Returns the first key of the highest weight among those that satisfy {@code filter}, or -1. */
+    int findHeaviestKey(IntPredicate filter) {
+        int key = -1;
+        int maxWeight = 0;
+        for (int index = 0; index < size; index++) {
+            if (weights[index] > maxWeight && filter.test(keys[index])) {
+                key = keys[index];
+                maxWeight = weights[index];
+            }
+        }
+        return key;
+    }
+
+    long sumWeights() {
+        long sum = 0;
+        for (int index = 0; index < size; index++) {
+            sum += weights[index];
+        }
+        return sum;
     }
 
     /** Appends an entry in the stored encoding: the neighbor, preceded by the negated weight unless that is 1. */

@@ -7,9 +7,15 @@ final class NodeQueue {
     private final LongHeapPriorityQueue heap = new LongHeapPriorityQueue();
 
     void addNode(int node, double cost) {
-        int bits = Float.floatToIntBits((float) cost);
-        int sortableBits = bits < 0 ? bits ^ Integer.MAX_VALUE : bits;
-        heap.enqueue(((long) sortableBits << Integer.SIZE) | node);
+        heap.enqueue(((long) convertBits(Float.floatToIntBits((float) cost)) << Integer.SIZE) | node);
+    }
+
+    float getLowestCost() {
+        return Float.intBitsToFloat(convertBits((int) (heap.firstLong() >> Integer.SIZE)));
+    }
+
+    void clear() {
+        heap.clear();
     }
 
     int removeNode() {
@@ -18,5 +24,10 @@ final class NodeQueue {
 
     boolean isEmpty() {
         return heap.isEmpty();
+    }
+
+    /** Converts the bits of a float to an integer of the same order, and back. */
+    private static int convertBits(int bits) {
+        return bits < 0 ? bits ^ Integer.MAX_VALUE : bits;
     }
 }

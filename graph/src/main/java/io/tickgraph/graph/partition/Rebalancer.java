@@ -3,12 +3,11 @@ package io.tickgraph.graph.partition;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.IntToDoubleFunction;
 
 /** Moves nodes out of shards that exceed their capacity, starting with those that add the fewest cut edges per load. */
 final class Rebalancer {
-    private static final int MAX_PASS_COUNT = 8;
+    private static final int MAX_PASS_COUNT = T.i("pass", 64);
 
     /** Bounds the search in a shard whose excess no other shard can take. */
     private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 10_000;
@@ -16,20 +15,12 @@ final class Rebalancer {
     /** Exceeds the rounding error of {@link Capacity#computeExcess}. */
     private static final double MIN_EXCESS_REDUCTION = 1e-12;
 
-    private final LevelGraph graph;
-    private final Loads nodeLoads;
-    private final int[] shards;
-    private final Loads shardLoads;
-    private final Capacity capacity;
+    private final Partition partition;
     private final NeighborList neighbors = new NeighborList();
 
-    /** Prepares to modify {@code shards} in place. */
-    Rebalancer(LevelGraph graph, int[] shards, int shardCount, Capacity capacity) {
-        this.graph = graph;
-        this.shards = shards;
-        this.capacity = capacity;
-        nodeLoads = graph.getLoads();
-        shardLoads = nodeLoads.sumByLabel(shards, shardCount);
+    /** Prepares to modify {@code partition}. */
+    Rebalancer(Partition partition) {
+        this.partition = partition;
     }
 
     /** Every move reduces the total excess. It may exchange an excess of edges for a smaller one of vertices. */
@@ -37,26 +28,12 @@ final class Rebalancer {
         boolean hasMoved = true;
         for (int pass = 0; pass < MAX_PASS_COUNT && hasMoved; pass++) {
             hasMoved = false;
-            IntArrayList[] members = collectOverloadedMembers();
+            IntArrayList[] members = partition.collectMembers(shard -> partition.computeExcess(shard) > 0);
             for (int shard = 0; shard < members.length; shard++) {
-                hasMoved |= reduceLoad(shard, members[shard]);
+                hasMoved |= !members[shard].isEmpty() && reduceLoad(shard, members[shard]);
             }
         }
-    }
-
-    private IntArrayList[] collectOverloadedMembers() {
-        var members = new IntArrayList[shardLoads.getSize()];
-        var overloadedShards = new BitSet();
-        for (int shard = 0; shard < members.length; shard++) {
-            members[shard] = new IntArrayList();
-            overloadedShards.set(shard, computeExcess(shard) > 0);
-        }
-        for (int node = 0; node < shards.length; node++) {
-            if (overloadedShards.get(shards[node])) {
-                members[shards[node]].add(node);
-            }
-        }
-        return members;
+        new ShardFiller(partition).fillShards();
     }
 
     private boolean reduceLoad(int shard, IntArrayList members) {
@@ -75,7 +52,7 @@ final class Rebalancer {
         }
         boolean hasMoved = false;
         int failureCount = 0;
-        while (computeExcess(shard) > 0 && !queue.isEmpty() && failureCount < MAX_CONSECUTIVE_FAILURE_COUNT) {
+        while (partition.computeExcess(shard) > 0 && !queue.isEmpty() && failureCount < MAX_CONSECUTIVE_FAILURE_COUNT) {
             int node = queue.removeNode();
             if (!cutIncreases.containsKey(node)) {
                 continue;
@@ -86,10 +63,10 @@ final class Rebalancer {
                 failureCount++;
                 continue;
             }
-            shardLoads.moveNode(nodeLoads, shards, node, target);
+            partition.moveNode(node, target);
             hasMoved = true;
             failureCount = 0;
-            graph.readNeighbors(node, neighbors);
+            partition.getGraph().readNeighbors(node, neighbors);
             for (int index = 0; index < neighbors.getSize(); index++) {
                 int neighbor = neighbors.getKey(index);
                 if (cutIncreases.containsKey(neighbor)) { // Assumes that the neighbor would move to the same target.
@@ -103,6 +80,9 @@ final class Rebalancer {
 
     /** Returns the benefit of moving a node out of {@code shard}. Only the loads that exceed their limit count. */
     private IntToDoubleFunction createBenefitFunction(int shard) {
+        Capacity capacity = partition.getCapacity();
+        Loads shardLoads = partition.getPartLoads();
+        Loads nodeLoads = partition.getGraph().getLoads();
         double vertexBenefit =
                 capacity.admitsLoad(shardLoads.vertexCounts()[shard], 0) ? 0 : 1 / capacity.meanVertexCount();
         double degreeBenefit =
@@ -114,22 +94,13 @@ final class Rebalancer {
     private long estimateCutIncrease(int node) {
         var connections = new NeighborList();
         int target = findAdjacentTarget(node, connections);
-        return (long) connections.findWeight(shards[node]) - connections.findWeight(target);
+        return (long) connections.findWeight(partition.getPart(node)) - connections.findWeight(target);
     }
 
     /** Returns the best connected shard that can take {@code node}, or -1. Leaves its edges per shard in the list. */
     private int findAdjacentTarget(int node, NeighborList connections) {
-        graph.readNeighbors(node, connections);
-        connections.groupByLabel(shards);
-        int target = -1;
-        int targetWeight = 0;
-        for (int index = 0; index < connections.getSize(); index++) {
-            if (connections.getWeight(index) > targetWeight && reducesExcess(node, connections.getKey(index))) {
-                target = connections.getKey(index);
-                targetWeight = connections.getWeight(index);
-            }
-        }
-        return target;
+        partition.readConnections(node, connections);
+        return connections.findHeaviestKey(shard -> reducesExcess(node, shard));
     }
 
     /** Returns an adjacent shard, else the least loaded shard, that can take {@code node}; or -1. */
@@ -139,8 +110,8 @@ final class Rebalancer {
             return target;
         }
         double targetLoad = Double.POSITIVE_INFINITY;
-        for (int shard = 0; shard < shardLoads.getSize(); shard++) {
-            double load = capacity.computeRelativeLoad(shardLoads, shard);
+        for (int shard = 0; shard < partition.getPartCount(); shard++) {
+            double load = partition.computeSurplus(shard);
             if (load < targetLoad && reducesExcess(node, shard)) {
                 target = shard;
                 targetLoad = load;
@@ -150,21 +121,6 @@ final class Rebalancer {
     }
 
     private boolean reducesExcess(int node, int target) {
-        return target != shards[node]
-                && computeExcessChange(shards[node], node, -1) + computeExcessChange(target, node, 1)
-                        < -MIN_EXCESS_REDUCTION;
-    }
-
-    /** Returns the effect of adding ({@code sign} 1) or removing ({@code sign} -1) the load of {@code node}. */
-    private double computeExcessChange(int shard, int node, long sign) {
-        return capacity.computeExcess(
-                        shardLoads.vertexCounts()[shard] + sign * nodeLoads.vertexCounts()[node],
-                        shardLoads.degreeSums()[shard] + sign * nodeLoads.degreeSums()[node])
-                - computeExcess(shard);
-    }
-
-    private double computeExcess(int shard) {
-        return capacity.computeExcess(
-                shardLoads.vertexCounts()[shard], shardLoads.degreeSums()[shard]);
+        return target != partition.getPart(node) && partition.computeExcessChange(node, target) < -MIN_EXCESS_REDUCTION;
     }
 }
