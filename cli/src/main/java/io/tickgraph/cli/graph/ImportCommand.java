@@ -162,7 +162,8 @@ public final class ImportCommand implements Callable<Integer> {
     @Option(
             names = "--partition-by",
             paramLabel = "COLUMN",
-            description = "Keep people with equal values in one shard. Default: partition by the edges.")
+            description =
+                    "Keep people with equal values in one shard, where balance permits. Default: partition by the edges.")
     private @Nullable String partitionColumn;
 
     @Option(

@@ -9,8 +9,8 @@ import java.util.Arrays;
  */
 record Capacity(
         double meanVertexCount, double meanDegreeSum, long maxVertexCount, long maxDegreeSum, double minRelativeLoad) {
-    private static final double MAX_SHARD_FACTOR = T.d("max", 1.15);
-    private static final double MIN_SHARD_FACTOR = T.d("min", 0.5);
+    private static final double MAX_SHARD_FACTOR = 1.15;
+    private static final double MIN_SHARD_FACTOR = 0.5;
 
     /** Returns the limits for each of {@code shardCount} shards of a graph with the vertex degrees {@code degrees}. */
     static Capacity createShardCapacity(int[] degrees, int shardCount) {

@@ -69,7 +69,8 @@ final class LabelPropagation {
         partition.readConnections(node, connections);
         long[] partDegreeSums = partition.getPartLoads().degreeSums();
         long degreeSum = partition.getGraph().getLoads().degreeSums()[node];
-        double penaltyPerDegree = sizePenalty * degreeSum / partition.getCapacity().meanDegreeSum();
+        double penaltyPerDegree =
+                sizePenalty * degreeSum / partition.getCapacity().meanDegreeSum();
         int currentPart = partition.getPart(node);
         int bestPart = currentPart;
         double bestScore = connections.findWeight(currentPart)

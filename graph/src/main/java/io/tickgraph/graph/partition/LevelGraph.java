@@ -39,7 +39,9 @@ final class LevelGraph implements Closeable {
         this.layout = layout;
         this.blocks = blocks;
         this.arena = arena;
-        wordCount = Arrays.stream(blocks).mapToLong(block -> block.data().byteSize() / Integer.BYTES).sum();
+        wordCount = Arrays.stream(blocks)
+                .mapToLong(block -> block.data().byteSize() / Integer.BYTES)
+                .sum();
     }
 
     /** Returns the size of the adjacency lists, in which an entry has one or two words. */

@@ -11,21 +11,23 @@ import java.util.concurrent.atomic.LongAdder;
  * <p>Searches are sequential. Their budget counts adjacency entries instead of time, so the result is deterministic.
  */
 final class LocalSearch {
-    private static final int MAX_ROUND_COUNT = T.i("fmr", 6);
+    private static final int MAX_ROUND_COUNT = 6;
 
     /** A node starts a search if its move adds at most this fraction of its edges to the cut. */
-    private static final double MAX_START_LOSS = T.d("loss", 0.35);
+    private static final double MAX_START_LOSS = 0.35;
 
     /** The range of the number of moves without a new lowest cut after which a search ends. */
-    private static final int MIN_STEP_COUNT = T.i("mins", 8);
+    private static final int MIN_STEP_COUNT = 8;
 
-    private static final int MAX_STEP_COUNT = T.i("maxs", 300);
-    private static final double ALPHA = T.d("alpha", 4);
+    private static final int MAX_STEP_COUNT = 300;
+
+    /** Within that range, a search ends at a loss of this many standard deviations of a random walk with its steps. */
+    private static final double MAX_LOSS_DEVIATIONS = 2;
 
     /** Refinement ends when a round, or one of this many slices of the budget, gains too little. */
-    private static final int SLICE_COUNT = T.i("slices", 16);
+    private static final int SLICE_COUNT = 16;
 
-    private static final double MIN_CUT_REDUCTION = T.d("red", 0.001);
+    private static final double MIN_CUT_REDUCTION = 0.001;
 
     private final Partition partition;
     private final LevelGraph graph;
@@ -204,10 +206,9 @@ final class LocalSearch {
             }
         }
 
-        /** Returns false once the loss is too large for a random walk with these steps and no drift. */
         boolean canImprove() {
             return stepCount < MIN_STEP_COUNT
-                    || (stepCount < MAX_STEP_COUNT && (double) stepSum * stepSum <= ALPHA * stepSquareSum);
+                    || (stepCount < MAX_STEP_COUNT && -stepSum <= MAX_LOSS_DEVIATIONS * Math.sqrt(stepSquareSum));
         }
     }
 }

@@ -37,7 +37,8 @@ public final class Partitioner {
         this.shardCount = shardCount;
         this.spillDirectory = spillDirectory;
         capacity = Capacity.createShardCapacity(degrees, shardCount);
-        multilevelPartitioner = new MultilevelPartitioner(shardCount, capacity, 2 * edges.countRecords(), spillDirectory);
+        multilevelPartitioner =
+                new MultilevelPartitioner(shardCount, capacity, 2 * edges.countRecords(), spillDirectory);
     }
 
     /** Returns the shard of each vertex. */
@@ -103,7 +104,8 @@ public final class Partitioner {
      * as those below the lower limit need.
      */
     private BitSet selectGroupsToSplit(Partition partition) {
-        IntToDoubleFunction groupLoad = group -> capacity.computeRelativeLoad(partition.getGraph().getLoads(), group);
+        IntToDoubleFunction groupLoad =
+                group -> capacity.computeRelativeLoad(partition.getGraph().getLoads(), group);
         int[] largestGroups = new int[shardCount];
         Arrays.fill(largestGroups, -1);
         for (int group = 0; group < partition.getGraph().getNodeCount(); group++) {
@@ -114,7 +116,8 @@ public final class Partitioner {
         }
         int[] sortedShards = IntStream.range(0, shardCount).toArray();
         IntArrays.stableSort(
-                sortedShards, (left, right) -> Double.compare(partition.computeSurplus(right), partition.computeSurplus(left)));
+                sortedShards,
+                (left, right) -> Double.compare(partition.computeSurplus(right), partition.computeSurplus(left)));
         double deficit = Arrays.stream(sortedShards)
                 .mapToDouble(shard -> Math.max(0, -partition.computeSurplus(shard)))
                 .sum();

@@ -7,7 +7,7 @@ import java.util.function.IntToDoubleFunction;
 
 /** Moves nodes out of shards that exceed their capacity, starting with those that add the fewest cut edges per load. */
 final class Rebalancer {
-    private static final int MAX_PASS_COUNT = T.i("pass", 64);
+    private static final int MAX_PASS_COUNT = 64;
 
     /** Bounds the search in a shard whose excess no other shard can take. */
     private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 10_000;
@@ -23,7 +23,10 @@ final class Rebalancer {
         this.partition = partition;
     }
 
-    /** Every move reduces the total excess. It may exchange an excess of edges for a smaller one of vertices. */
+    /**
+     * Reduces the total excess with every move, which may exchange an excess of edges for a smaller one of vertices. Then
+     * fills the shards below the lower limit.
+     */
     void rebalanceShards() {
         boolean hasMoved = true;
         for (int pass = 0; pass < MAX_PASS_COUNT && hasMoved; pass++) {

@@ -21,6 +21,21 @@ final class ShardFiller {
                 fillShard(shard, members[shard]);
             }
         }
+        fillEmptyShards();
+    }
+
+    /** Ignores the limits, which a graph with few vertices per shard may be unable to meet. */
+    private void fillEmptyShards() {
+        int[] nodeSizes = partition.getGraph().getLoads().vertexCounts();
+        int[] shardSizes = partition.getPartLoads().vertexCounts();
+        int node = 0;
+        for (int shard = 0; shard < shardSizes.length; shard++) {
+            for (; shardSizes[shard] == 0 && node < nodeSizes.length; node++) {
+                if (nodeSizes[node] == 1 && shardSizes[partition.getPart(node)] > 1) {
+                    partition.moveNode(node, shard);
+                }
+            }
+        }
     }
 
     private void fillShard(int shard, IntArrayList members) {
@@ -44,7 +59,8 @@ final class ShardFiller {
         int nodeCount = partition.getGraph().getNodeCount();
         for (; scanIndex < 2L * nodeCount; scanIndex++) {
             int node = (int) (scanIndex % nodeCount);
-            double load = partition.getCapacity().computeRelativeLoad(partition.getPartLoads(), partition.getPart(node));
+            double load =
+                    partition.getCapacity().computeRelativeLoad(partition.getPartLoads(), partition.getPart(node));
             if ((load >= 1 || scanIndex >= nodeCount) && canMoveNode(node, shard)) {
                 return node;
             }

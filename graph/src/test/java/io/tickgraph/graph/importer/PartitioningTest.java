@@ -42,7 +42,7 @@ final class PartitioningTest extends ImportFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"REGIONAL,16,16,1.3", "REGIONAL,4,4,1.3", "REGIONAL,32,7,1.3", "UNIFORM,16,16,1.1"})
+    @CsvSource({"REGIONAL,16,16,1.15", "REGIONAL,4,4,1.15", "REGIONAL,32,7,1.15", "UNIFORM,16,16,1.1"})
     void findsRegionsFromEdges(Profile profile, int regionCount, int shardCount, double maxImbalance)
             throws IOException {
         ImportOptions options = createOptions(writeShuffledGraph(profile, 40_000, regionCount, 1));
@@ -76,7 +76,7 @@ final class PartitioningTest extends ImportFixture {
                 "edges.csv", formatRows(5000, id -> id + "," + (id + 1) + (id % 5 == 0 ? "\n0," + id : "")));
         options.peoplePaths = List.of(writeFile("people.csv", formatRows(20_000, Integer::toString)));
         options.shardCount = 8;
-        assertBalanced(runImport(options), 1.3);
+        assertBalanced(runImport(options), 1.15);
     }
 
     @Test
@@ -90,7 +90,7 @@ final class PartitioningTest extends ImportFixture {
     @Test
     void dividesOversizedColumnValueByEdges() throws IOException {
         ImportReport report = runImport(createCycleGraph(id -> id / 2000, 16));
-        assertBalanced(report, 1.3);
+        assertBalanced(report, 1.15);
         assertTrue(report.manifest().cutFraction() < 0.02, report.formatText());
     }
 
