@@ -8,8 +8,10 @@ import java.util.stream.IntStream;
 final class InitialPartitioner {
     private static final int UNASSIGNED = -1;
 
+    /** In edge endpoints. Growing balances the edges, because the rebalancer moves vertices of low degree cheaply. */
+    private static final double VERTEX_LOAD = 0.01;
+
     private final LevelGraph graph;
-    private final Capacity capacity;
     private final int[] shards;
 
     /** The nodes by descending load. Those outside {@code largestIndex..smallestIndex} are assigned. */
@@ -18,9 +20,8 @@ final class InitialPartitioner {
     private int largestIndex;
     private int smallestIndex;
 
-    private InitialPartitioner(LevelGraph graph, Capacity capacity) {
+    private InitialPartitioner(LevelGraph graph) {
         this.graph = graph;
-        this.capacity = capacity;
         shards = new int[graph.getNodeCount()];
         Arrays.fill(shards, UNASSIGNED);
         sortedNodes = IntStream.range(0, shards.length).toArray();
@@ -29,8 +30,8 @@ final class InitialPartitioner {
     }
 
     /** Returns the shard of each node. */
-    static int[] assignShards(LevelGraph graph, int shardCount, Capacity capacity) {
-        var partitioner = new InitialPartitioner(graph, capacity);
+    static int[] assignShards(LevelGraph graph, int shardCount) {
+        var partitioner = new InitialPartitioner(graph);
         double remainingLoad = IntStream.range(0, graph.getNodeCount())
                 .mapToDouble(partitioner::getLoad)
                 .sum();
@@ -78,6 +79,7 @@ final class InitialPartitioner {
     }
 
     private double getLoad(int node) {
-        return capacity.computeRelativeLoad(graph.getLoads(), node);
+        return graph.getLoads().degreeSums()[node]
+                + VERTEX_LOAD * graph.getLoads().vertexCounts()[node];
     }
 }

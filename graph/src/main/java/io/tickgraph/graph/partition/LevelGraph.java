@@ -57,6 +57,13 @@ final class LevelGraph implements Closeable {
         return loads;
     }
 
+    boolean hasNeighbors(int node) {
+        int blockIndex = layout.findBlock(node);
+        int[] starts = blocks[blockIndex].starts();
+        int offset = node - layout.getFirstNode(blockIndex);
+        return starts[offset] < starts[offset + 1];
+    }
+
     void readNeighbors(int node, NeighborList neighbors) {
         int blockIndex = layout.findBlock(node);
         Block block = blocks[blockIndex];

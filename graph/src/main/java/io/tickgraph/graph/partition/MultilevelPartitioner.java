@@ -28,7 +28,7 @@ final class MultilevelPartitioner {
     private static final int CLUSTERING_ROUND_COUNT = 5;
     private static final double CLUSTERING_MIN_MOVED_FRACTION = 0.01;
     private static final int REFINEMENT_ROUND_COUNT = 8;
-    private static final double REFINEMENT_MIN_MOVED_FRACTION = 0.0005;
+    private static final double REFINEMENT_MIN_MOVED_FRACTION = 0.01;
 
     /** Coarsening ends when clustering leaves more than this fraction of the nodes. */
     private static final double MAX_COARSENING_RATIO = 0.95;
@@ -38,6 +38,9 @@ final class MultilevelPartitioner {
 
     /** The cluster limit of every second attempt. Small clusters suit graphs without communities, such as meshes. */
     private static final double SMALL_CLUSTER_FACTOR = 0.125;
+
+    /** Clusters of nodes without neighbors stay small, because they even out the shards at no cost. */
+    private static final double ISOLATED_CLUSTER_FACTOR = 0.02;
 
     /** The expected number of edges that a finer level cuts when it rebalances, per edge endpoint that it moves. */
     private static final double REBALANCING_COST = 0.5;
@@ -76,7 +79,7 @@ final class MultilevelPartitioner {
         }
         int[] shards = partitionClusters(
                         graph, findClusters(graph, MAX_CLUSTER_FACTOR, ALL_MOVES, 0), this::partitionGraph)
-                .orElseGet(() -> InitialPartitioner.assignShards(graph, shardCount, capacity));
+                .orElseGet(() -> InitialPartitioner.assignShards(graph, shardCount));
         return refineShards(graph, shards, searchBudget);
     }
 
@@ -109,7 +112,7 @@ final class MultilevelPartitioner {
                         graph,
                         findClusters(graph, maxClusterFactor, ALL_MOVES, seed),
                         coarseGraph -> runAttempt(coarseGraph, maxClusterFactor, seed))
-                .orElseGet(() -> InitialPartitioner.assignShards(graph, shardCount, capacity));
+                .orElseGet(() -> InitialPartitioner.assignShards(graph, shardCount));
         return refineShards(graph, shards, attemptSearchBudget);
     }
 
@@ -127,13 +130,30 @@ final class MultilevelPartitioner {
 
     private Clustering findClusters(LevelGraph graph, double maxClusterFactor, MoveFilter filter, long seed) {
         int[] clusters = IntStream.range(0, graph.getNodeCount()).toArray();
-        new LabelPropagation(
-                        new Partition(graph, clusters, clusters.length, capacity.withFactors(0, maxClusterFactor)),
-                        CLUSTER_SIZE_PENALTY + MODULARITY_RESOLUTION / shardCount,
-                        filter,
-                        seed)
+        var partition = new Partition(graph, clusters, clusters.length, capacity.withFactors(0, maxClusterFactor));
+        new LabelPropagation(partition, CLUSTER_SIZE_PENALTY + MODULARITY_RESOLUTION / shardCount, filter, seed)
                 .runRounds(CLUSTERING_ROUND_COUNT, CLUSTERING_MIN_MOVED_FRACTION);
+        clusterIsolatedNodes(partition, filter);
         return Clustering.compactLabels(clusters);
+    }
+
+    /** Label propagation never moves a node without neighbors, so many of them would end the coarsening. */
+    private void clusterIsolatedNodes(Partition partition, MoveFilter filter) {
+        Loads loads = partition.getPartLoads();
+        int cluster = -1;
+        for (int node = 0; node < loads.getSize(); node++) {
+            if (partition.getGraph().hasNeighbors(node)) {
+                continue;
+            }
+            if (cluster >= 0
+                    && capacity.computeRelativeLoad(loads, cluster) + capacity.computeRelativeLoad(loads, node)
+                            <= ISOLATED_CLUSTER_FACTOR
+                    && filter.allowsMove(node, cluster)) {
+                partition.moveNode(node, cluster);
+            } else {
+                cluster = node;
+            }
+        }
     }
 
     private Partition refineShards(LevelGraph graph, int[] shards, long maxSearchEntryCount) {
