@@ -98,6 +98,18 @@ final class ParquetColumnEncoder {
         }
         usedEntryCount = dictionary.getSize();
         buffers.page().writeDictionaryIndexes(indexes, presentCount, usedEntryCount);
+        if (sqlType == SqlType.DOUBLE) {
+            // The statistics count every NaN.
+            for (int row = 0; row < rowCount; row++) {
+                updateStatistics(statistics, buffers.values()[row]);
+            }
+        } else {
+            addUsedEntries(statistics, isUsed);
+        }
+        return presentCount;
+    }
+
+    private void addUsedEntries(Statistics<?> statistics, boolean[] isUsed) {
         for (int index = 0; index < usedEntryCount; index++) {
             if (!isUsed[index - ParquetDictionary.MISSING]) {
                 continue;
@@ -108,7 +120,6 @@ final class ParquetColumnEncoder {
                 updateStatistics(statistics, dictionary.getEntries()[index]);
             }
         }
-        return presentCount;
     }
 
     private static int removeMissingIndexes(int[] indexes, int[] levels, int rowCount) {

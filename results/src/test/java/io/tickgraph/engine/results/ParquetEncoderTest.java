@@ -5,7 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.tickgraph.api.Column;
 import io.tickgraph.engine.results.TableColumn.SqlType;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -13,6 +17,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -67,6 +76,26 @@ class ParquetEncoderTest {
                         "SELECT stats_min_value::" + type + ", stats_max_value::" + type
                                 + ", stats_null_count FROM parquet_metadata(%s) ORDER BY path_in_schema",
                         parquetFile));
+    }
+
+    @Test
+    void statisticsCountEveryNan() throws IOException {
+        var output = new ByteArrayOutputStream();
+        var encoder = new ParquetEncoder(List.of(ColumnFormat.ofNumbers(new TableColumn("x", SqlType.DOUBLE))), output);
+        long[] values = DoubleStream.of(Double.NaN, 1, Double.NaN, Double.NaN)
+                .mapToLong(Double::doubleToLongBits)
+                .toArray();
+        encoder.encodeBlock(values, values.length).run();
+        encoder.writeFooter();
+
+        // The file ends with the footer, its length and a magic number.
+        byte[] bytes = output.toByteArray();
+        int footerEnd = bytes.length - 2 * Integer.BYTES;
+        int footerLength = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(footerEnd);
+        FileMetaData footer =
+                Util.readFileMetaData(new ByteArrayInputStream(bytes, footerEnd - footerLength, footerLength));
+        ColumnChunk chunk = footer.getRow_groups().getFirst().getColumns().getFirst();
+        assertEquals(3, chunk.getMeta_data().getStatistics().getNan_count());
     }
 
     private static List<IntToLongFunction> createColumns(Random random) {
