@@ -71,7 +71,6 @@ public final class ClusterClient implements AutoCloseable {
     private final HttpClient httpClient;
     private final FailoverSession session;
     private final BlobTransfers blobs;
-    private final boolean isLocal;
     private volatile @Nullable GraphManifest cachedManifest;
 
     @FunctionalInterface
@@ -92,12 +91,6 @@ public final class ClusterClient implements AutoCloseable {
                 PROBE_TIMEOUT,
                 ThreadLocalRandom.current().nextInt(cluster.apiUrls().size()));
         blobs = new BlobTransfers(session);
-        isLocal = HttpClients.isLoopback(cluster);
-    }
-
-    /** Returns whether the cluster runs on this machine, judging by its addresses. */
-    public boolean isLocal() {
-        return isLocal;
     }
 
     public ClusterStatus getClusterStatus() throws IOException {

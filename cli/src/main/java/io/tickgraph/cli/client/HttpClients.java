@@ -22,12 +22,6 @@ public final class HttpClients {
         return builder.build();
     }
 
-    /** Returns whether all coordinators of a valid {@code cluster} have loopback addresses. */
-    static boolean isLoopback(ClusterFile cluster) {
-        return cluster.apiUrls().stream()
-                .noneMatch(url -> Tls.isRequiredFor(URI.create(url).getHost()));
-    }
-
     private static void checkClusterFile(ClusterFile cluster) {
         if (cluster.apiUrls().isEmpty()) {
             throw new InvalidInputException("The cluster file has no entry in api_urls");

@@ -6,7 +6,6 @@ import io.tickgraph.cli.client.RunResults;
 import io.tickgraph.cli.console.ProgressBar;
 import io.tickgraph.engine.results.ResultTasks;
 import io.tickgraph.server.api.RunStatus;
-import io.tickgraph.server.transport.ThreadScheduling;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
@@ -21,10 +20,7 @@ import java.util.concurrent.TimeUnit;
  * are written anew once the run has ended.
  */
 final class ResultsFollower implements RunWatcher.Observer, AutoCloseable {
-    private static final long POLL_INTERVAL_MILLIS = 500;
-
-    /** Below the workers' threads, so that the files use the cores that wait at a barrier (journal/result-streaming.md). */
-    private static final int NICE_INCREMENT = 10;
+    private static final long POLL_INTERVAL_MILLIS = 1000;
 
     private final ClusterClient client;
     private final Path outputDirectory;
@@ -39,14 +35,8 @@ final class ResultsFollower implements RunWatcher.Observer, AutoCloseable {
     ResultsFollower(ClusterClient client, RunStatus submitted, Path outputDirectory) {
         this.client = client;
         this.outputDirectory = outputDirectory;
-        task = executor.submit(() -> {
-            if (client.isLocal()) {
-                // The threads that this one starts inherit its priority.
-                ThreadScheduling.lowerPriority(ThreadScheduling.getKernelThreadId(), NICE_INCREMENT);
-            }
-            return new RunResults(client, submitted.runId())
-                    .followRun(outputDirectory, this::awaitTarget, this::reportProgress, this::reportDelay);
-        });
+        task = executor.submit(() -> new RunResults(client, submitted.runId())
+                .followRun(outputDirectory, this::awaitTarget, this::reportProgress, this::reportDelay));
     }
 
     @Override
