@@ -18,11 +18,21 @@ from pathlib import Path
 SCENARIO = Path(__file__).resolve().parents[2] / "examples/realistic.toml"
 TEXT_ID_COUNT = 4_000_000
 SMALL_RUN_COUNT = 20
+# The default graph options and tick count of each group.
+DEFAULTS_BY_GROUP = {
+    "tables": ("--people=5000000 --shards=32", 365),
+    "exports": ("--people=1000000 --shards=16", 100),
+    "text_exports": ("", 100),
+    "sweep": ("--people=1000000 --shards=16", 100),
+    "small_reads": ("--people=3000 --shards=8", 30),
+}
 
 
 class Benchmark:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, graph_options: str, tick_count: int) -> None:
         self.directory = directory
+        self.graph_options = graph_options
+        self.tick_count = tick_count
         self.output_directory = directory / "output"
         self.figures: dict[str, list[float]] = {}
 
@@ -43,10 +53,10 @@ class Benchmark:
         shutil.rmtree(self.output_directory, ignore_errors=True)
         return output
 
-    def generate_graph(self, people_count: int, shard_count: int) -> Path:
-        graph = self.directory / f"graph-{people_count}"
+    def generate_graph(self) -> Path:
+        graph = self.directory / f"graph{self.graph_options.replace(' ', '')}"
         if not graph.exists():
-            options = [f"--people={people_count}", f"--shards={shard_count}", "--profile=regional", "--weighted"]
+            options = [*self.graph_options.split(), "--profile=regional", "--weighted"]
             self.run_command("graph", "generate", *options, f"--output={graph}")
         return graph
 
@@ -61,9 +71,12 @@ class Benchmark:
             self.run_command("graph", "import", file.name, "--shards=16", f"--output={graph}")
         return graph
 
+    def create_run_command(self, scenario: Path, graph: Path, seed: int) -> list[object]:
+        return ["run", scenario, f"--graph={graph}", f"--set=seed={seed}", f"--set=ticks={self.tick_count}"]
+
     def time_tables(self, seed: int) -> None:
         """An odd seed times the run with --output first. An untimed run warms up the cluster."""
-        run = ["run", SCENARIO, f"--graph={self.generate_graph(5_000_000, 32)}", f"--set=seed={seed}"]
+        run = self.create_run_command(SCENARIO, self.generate_graph(), seed)
         output = f"--output={self.output_directory}"
         self.run_command(*run, "--set=ticks=100")
         for options in [[], [output]][:: -1 if seed % 2 else 1]:
@@ -71,52 +84,69 @@ class Benchmark:
         self.time_command("results", "results", run_id, output)
 
     def time_exports(self, seed: int) -> None:
-        endemic = SCENARIO.with_name("endemic.toml")
-        for name, scenario, graph in [
-            ("integer", SCENARIO, self.generate_graph(1_000_000, 16)),
-            ("text", endemic, self.import_text_graph()),
-        ]:
-            run_id = self.run_command("run", scenario, f"--graph={graph}", f"--set=seed={seed}", "--set=ticks=100")
-            for file_format in ("csv", "parquet"):
-                file = self.output_directory / f"state.{file_format}"
-                self.time_command(f"export {name} {file_format}", "export", run_id, "--tick=100", f"--output={file}")
-                options = [f"--format={file_format}", f"--output={self.output_directory}"]
-                self.time_command(f"graph export {name} {file_format}", "graph", "export", graph, *options)
-            if scenario == SCENARIO:
-                self.time_reads("read_table large", [int(run_id)])
+        self.time_reads([self.time_export_commands(SCENARIO, self.generate_graph(), seed)])
+
+    def time_text_exports(self, seed: int) -> None:
+        self.time_export_commands(SCENARIO.with_name("endemic.toml"), self.import_text_graph(), seed)
+
+    def time_export_commands(self, scenario: Path, graph: Path, seed: int) -> int:
+        """Returns the id of the exported run."""
+        run_id = self.run_command(*self.create_run_command(scenario, graph, seed))
+        for file_format in ("csv", "parquet"):
+            options = [f"--tick={self.tick_count}", f"--output={self.output_directory}/state.{file_format}"]
+            self.time_command(f"export {file_format}", "export", run_id, *options)
+            options = [f"--format={file_format}", f"--output={self.output_directory}"]
+            self.time_command(f"graph export {file_format}", "graph", "export", graph, *options)
+        return int(run_id)
+
+    def time_sweep(self, seed: int) -> None:
+        """The repetition of a finished sweep only verifies and merges the files of its runs."""
+        sweep_file = self.directory / "sweep.toml"
+        overrides = f"seed = {seed}, ticks = {self.tick_count}"
+        sweep_file.write_text(f"scenario = {json.dumps(str(SCENARIO))}\nreplicates = 4\nset = {{ {overrides} }}\n")
+        sweep = ["sweep", sweep_file, f"--graph={self.generate_graph()}", f"--output={self.output_directory}"]
+        self.run_command(*sweep)
+        self.figures["merged bytes"] = [sum(file.stat().st_size for file in self.output_directory.glob("*.csv"))]
+        self.time_command("sweep merge", *sweep)
 
     def time_small_reads(self, seed: int) -> None:
-        import tickgraph  # The group 'tables' does not need pandas.
+        import tickgraph  # The other groups do not need pandas.
 
         cluster = tickgraph.Cluster()
-        graph_id = cluster.upload_graph(self.generate_graph(3000, 8))
+        graph_id = cluster.upload_graph(self.generate_graph())
         runs = [
-            cluster.submit_toml(SCENARIO.read_text(), graph_id, {"ticks": 30, "seed": seed + index})
+            cluster.submit_toml(SCENARIO.read_text(), graph_id, {"ticks": self.tick_count, "seed": seed + index})
             for index in range(SMALL_RUN_COUNT)
         ]
-        self.time_reads("read_table small", [run.wait_for_completion(shows_progress=False).run_id for run in runs])
+        self.time_reads([run.wait_for_completion(shows_progress=False).run_id for run in runs])
 
-    def time_reads(self, name: str, run_ids: list[int]) -> None:
+    def time_reads(self, run_ids: list[int]) -> None:
         """Records the wall seconds, with the start of the child process, and the number of rows."""
         import tickgraph
 
         start_time = time.monotonic()
         cluster = tickgraph.Cluster()
         row_count = sum(len(cluster.get_run(run_id).read_table("transitions")) for run_id in run_ids)
-        self.figures[name] = [round(time.monotonic() - start_time, 2), row_count]
+        self.figures["read_table"] = [round(time.monotonic() - start_time, 2), row_count]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("group", choices=["tables", "exports", "small_reads"])
+    parser.add_argument("group", choices=DEFAULTS_BY_GROUP)
     parser.add_argument("--launcher", type=Path, required=True)
     parser.add_argument("--directory", type=Path, required=True)
+    parser.add_argument("--worker-memory", default="8G")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--graph-options", help="for 'graph generate'; the default depends on the group")
+    parser.add_argument("--ticks", type=int, help="the default depends on the group")
     arguments = parser.parse_args()
-    benchmark = Benchmark(arguments.directory.resolve())
+    graph_options, tick_count = DEFAULTS_BY_GROUP[arguments.group]
+    benchmark = Benchmark(
+        arguments.directory.resolve(), arguments.graph_options or graph_options, arguments.ticks or tick_count
+    )
     cluster_directory = benchmark.directory / "cluster"
     os.environ["TICKGRAPH_LAUNCHER"] = str(arguments.launcher.resolve())
-    options = ["--coordinators=1", "--machines=1", "--worker-memory=8G"]
+    options = ["--coordinators=1", "--machines=1", f"--worker-memory={arguments.worker_memory}"]
     benchmark.run_command("cluster", "start", f"--directory={cluster_directory}", *options)
     os.environ["TICKGRAPH_CLUSTER"] = str(cluster_directory / "cluster.json")
     try:
