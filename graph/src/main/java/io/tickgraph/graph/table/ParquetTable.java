@@ -146,9 +146,15 @@ public final class ParquetTable implements Table {
     private PreparedStatement prepareQuery(Connection connection, String query) throws SQLException {
         PreparedStatement statement =
                 connection.prepareStatement(query.replace("%s", "read_parquet(?, hive_partitioning = false)"));
-        // DuckDB expands glob patterns; a character class matches each metacharacter literally.
-        statement.setString(1, file.toAbsolutePath().toString().replaceAll("[*?\\[]", "[$0]"));
+        statement.setString(1, escapeGlob(file.toAbsolutePath().toString()));
         return statement;
+    }
+
+    /** DuckDB expands glob patterns; a character class matches each metacharacter literally. */
+    private static String escapeGlob(String path) {
+        String pattern = path.replaceAll("[*?\\[]", "[$0]");
+        // DuckDB splits a pattern at each backslash, so its class excludes all other ASCII characters instead.
+        return pattern.equals(path) ? path : pattern.replace("\\", "[!]-\177\1-[]");
     }
 
     private static DuckDBConnection openConnection() {

@@ -64,7 +64,7 @@ final class ParquetImportTest extends ImportFixture {
     @Test
     void readsParquet() throws IOException, SQLException {
         ImportOptions options = createOptions(writeParquet(
-                "it's [1]*.parquet",
+                "it's a\\b [1]*.parquet",
                 "SELECT 9007199254740993 AS dst, 1.0::DOUBLE AS src, 0.1::DOUBLE AS weight, 'home' AS layer"));
         options.directed = true;
         options.peoplePaths =
