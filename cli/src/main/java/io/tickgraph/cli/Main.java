@@ -36,6 +36,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        Thread.setDefaultUncaughtExceptionHandler(new OutOfMemoryHandler());
         if (arguments.length > 0 && arguments[0].equals(ServeTablesCommand.NAME)) {
             ClientPreloader.startLoading();
         }
@@ -57,9 +58,7 @@ public final class Main {
 
     static void exitWithError(Throwable error) {
         if (error instanceof OutOfMemoryError) {
-            System.err.println("error: out of memory (" + error.getMessage() + "). The heap limit is "
-                    + (Runtime.getRuntime().maxMemory() >> 20)
-                    + " MiB; raise it with TICKGRAPH_JAVA_OPTIONS=-XmxSIZE.");
+            System.err.println(OutOfMemoryHandler.formatMessage(String.valueOf(error.getMessage())));
         } else {
             error.printStackTrace(System.err);
         }

@@ -117,11 +117,12 @@ public final class OutputTables implements AutoCloseable {
     /** Like {@link #appendTick}, for the encoded {@code outputs} of the shards that a model with {@code schema} executed. */
     public void appendEncodedTick(int tick, ResultSchema schema, List<byte[]> outputs) throws IOException {
         long encodedBytes = outputs.stream().mapToLong(output -> output.length).sum();
-        var rows = new TickRows(listRequiredTables(tick, tick));
         if (encodedBytes == 0) {
             return;
         }
+        Set<String> requiredNames = listRequiredTables(tick, tick);
         addPendingTick(new PendingTick(tick, encodedBytes, ResultTasks.startTask(() -> {
+            var rows = new TickRows(requiredNames); // If they exhaust the heap, the failure releases them.
             try {
                 outputs.forEach(output -> OutputDecoder.decodeOutput(schema, tick, output, rows));
             } catch (IllegalArgumentException exception) {
