@@ -54,12 +54,28 @@ The CSV files equal those of 0.2.0. DuckDB finds the same values and types in th
 
 What still grows is the list of parts, 24 bytes per tick for `rt`, and the Parquet footer, with an entry per row group.
 
+## Pages from arrays, and tables in parallel
+
+For Parquet alone, the library's column writers took 39% of the time, the appending thread 24% (`rt` 15%), and
+decompression and decoding 10% each. Commit 92f349f5 therefore encodes pages from arrays; the library still writes page
+headers, statistics, indexes and the footer. Commit e5202eab appends each table on its own thread. Their separate gains
+were not recorded. `benchmarks/driver/result_times.py tables`, with the cluster and the client on one idle virtual
+machine of 8 cores (AMD EPYC), alternately:
+
+| 5 million people, 365 ticks | `results`, s | Its CPU time, s | `run`, s | `run --output`, s | Ratio |
+|---|---|---|---|---|---|
+| With both commits | 8.6, 6.8, 7.6 | 41, 32, 35 | 18.4, 17.8, 20.1 | 23.1, 21.4, 24.6 | 1.25, 1.20, 1.22 |
+| Also with the writer at nice 10, polling every 0.5 s | 8.2, 8.0, 6.3 | 37, 35, 29 | 17.1, 18.5, 17.1 | 23.7, 22.5, 20.6 | 1.38, 1.22, 1.20 |
+
+The second build also has later changes to the engine. The lower priority was meant to move the files' work to cores that
+wait at a barrier. It gained nothing, so the commit "Write a local run's results at a lower priority" was reverted.
+
 ## What is left
 
-`run --output` takes 1.10 to 1.34 times the run, against a goal of 1.15. The files cost 50 to 65 s of CPU time under that
-load, which busy cores cannot hide. For Parquet alone, the library's column writers take 39% of the time, the appending
-thread 24% (`rt` 15%), and decompression and decoding 10% each. Encoding pages from arrays would save perhaps 20%, but
-would put the page format into this project.
+`run --output` misses its goal of 1.15 if the client shares the workers' cores. The run has become twice as fast, and 35 s
+of CPU time on 8 busy cores are the 4 s that it adds. The goal needs about 20 s. The profile has no dominant entry: CSV
+digits 25% of the Java samples, Snappy 14%, decoding 11%, `rt` 9%, SHA-256 5%. On 4 shared cores, G1 took 31.3 and 29.8 s
+of CPU time, the parallel collector 33.9 and 28.2 s, and G1 with huge pages 29.4 and 29.5 s, so the options are unchanged.
 
 A tick's rows must now fit in the heap, whereas the database could spill them.
 
