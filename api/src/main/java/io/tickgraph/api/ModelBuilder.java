@@ -351,7 +351,8 @@ public final class ModelBuilder {
                 List.copyOf(counterTables),
                 calendar,
                 List.copyOf(correctedRules),
-                List.copyOf(requiredVertices));
+                List.copyOf(requiredVertices),
+                parameters.getHistory().version());
     }
 
     private <T> T registerDeclaration(String kind, String name, List<T> declarations, IntFunction<T> factory) {

@@ -7,7 +7,11 @@ import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** A configured model, as an engine executes it. In each list, an element's {@code index()} is its position. */
+/**
+ * A configured model, as an engine executes it. In each list, an element's {@code index()} is its position.
+ *
+ * @param scenarioVersion the {@link ScenarioHistory#version} of its scenario
+ */
 public record ModelDefinition(
         VertexProgram program,
         List<Field> fields,
@@ -25,7 +29,8 @@ public record ModelDefinition(
         List<CounterTable> counterTables,
         @Nullable TickCalendar calendar,
         List<String> correctedRules,
-        List<RequiredVertex> requiredVertices)
+        List<RequiredVertex> requiredVertices,
+        int scenarioVersion)
         implements ResultSchema {
     /** Configures {@code model}. {@code parameters} is the scenario's {@code [model]} table. */
     public static ModelDefinition configure(Model model, Parameter parameters, GraphSchema graph, long seed) {
@@ -52,7 +57,8 @@ public record ModelDefinition(
                 counterTables,
                 calendar,
                 correctedRules,
-                requiredVertices);
+                requiredVertices,
+                scenarioVersion);
     }
 
     /** Throws {@link InvalidInputException} for a stored run that {@link ModelBuilder#requireCorrectedRule} marked. */

@@ -23,6 +23,7 @@ public final class OutputCollector implements CheckedState {
 
     private static final ThreadLocal<ByteWriter> ENCODED_OUTPUT = ThreadLocal.withInitial(ByteWriter::new);
 
+    private final RowFormat format;
     private final RowBuffer[] rowBuffers;
     private final GroupedCounters[] groupedCounters;
     private long[] contributions = new long[0];
@@ -32,7 +33,10 @@ public final class OutputCollector implements CheckedState {
     private long checksum;
 
     public OutputCollector(ModelDefinition model, GraphShard graph) {
-        rowBuffers = model.rowTables().stream().map(RowBuffer::new).toArray(RowBuffer[]::new);
+        format = RowFormat.selectFormat(model);
+        rowBuffers = model.rowTables().stream()
+                .map(table -> new RowBuffer(table, format))
+                .toArray(RowBuffer[]::new);
         groupedCounters = model.counterTables().stream()
                 .map(table -> new GroupedCounters(table, model.counters().size(), graph))
                 .toArray(GroupedCounters[]::new);
@@ -162,7 +166,7 @@ public final class OutputCollector implements CheckedState {
         }
         ByteWriter output = ENCODED_OUTPUT.get();
         output.clear(RETAINED_BYTES);
-        output.writeVarint(OutputDecoder.FORMAT_VERSION);
+        output.writeVarint(format.version());
         for (RowBuffer rows : rowBuffers) {
             rows.drainTo(output);
         }

@@ -1,6 +1,5 @@
 package io.tickgraph.engine.output;
 
-import io.tickgraph.api.Column;
 import io.tickgraph.api.CounterTable;
 import io.tickgraph.api.ResultSchema;
 import io.tickgraph.api.RowTable;
@@ -14,13 +13,11 @@ import java.util.stream.IntStream;
  * table and each counter table a record count and the records. All numbers are varints.
  *
  * <ul>
- *   <li>A row is the difference to the previous vertex id, then each value as {@link #encodeValue} gives it.
+ *   <li>A row is the difference to the previous vertex id, then each value as {@link RowFormat} gives it.
  *   <li>A group is its attribute values, then pairs of a counter's position plus one and its delta, then a zero.
  * </ul>
  */
 public final class OutputDecoder {
-    static final int FORMAT_VERSION = 1;
-
     private OutputDecoder() {}
 
     /**
@@ -31,8 +28,8 @@ public final class OutputDecoder {
             return;
         }
         var input = new ByteReader(output);
-        input.readVersion("tick output", FORMAT_VERSION);
-        schema.rowTables().forEach(table -> decodeRows(tick, table, input, sink));
+        RowFormat format = RowFormat.readFormat(input);
+        schema.rowTables().forEach(table -> decodeRows(tick, table, format, input, sink));
         schema.counterTables().forEach(table -> decodeGroups(tick, table, input, sink));
         ByteReader.checkFormat(input.getRemainingBytes() == 0, "the tick output has more tables than the model");
     }
@@ -43,7 +40,7 @@ public final class OutputDecoder {
      */
     public static int[] findTableOffsets(ResultSchema schema, byte[] output) {
         var input = new ByteReader(output);
-        input.readVersion("tick output", FORMAT_VERSION);
+        RowFormat.readFormat(input);
         IntStream.Builder offsets = IntStream.builder();
         for (RowTable table : schema.rowTables()) {
             offsets.add(output.length - input.getRemainingBytes());
@@ -75,16 +72,9 @@ public final class OutputDecoder {
         int length = tableOffsets[tableIndex + 1] - tableOffsets[tableIndex];
         // The version and each other table's record count take one byte.
         byte[] extracted = new byte[tableOffsets.length - 1 + length];
-        extracted[0] = FORMAT_VERSION;
+        extracted[0] = output[0];
         System.arraycopy(output, tableOffsets[tableIndex], extracted, 1 + tableIndex, length);
         return extracted;
-    }
-
-    /** Exchanges {@link Column#NULL} and -1, so that a missing value takes one byte. It is its own inverse. */
-    static long encodeValue(long value) {
-        // Without a branch, which would be unpredictable. Each term is negative for exactly one of the two values.
-        long exchangeMask = (value & (~(value - 1) | ~(value + 1))) >> (Long.SIZE - 1);
-        return value ^ (exchangeMask >>> 1);
     }
 
     private static ByteReader skipVarints(byte[] data, int start, long count) {
@@ -97,13 +87,13 @@ public final class OutputDecoder {
         return new ByteReader(data, position, data.length);
     }
 
-    private static void decodeRows(int tick, RowTable table, ByteReader input, OutputSink sink) {
+    private static void decodeRows(int tick, RowTable table, RowFormat format, ByteReader input, OutputSink sink) {
         long[] values = new long[table.columns().size()];
         long vertexId = 0;
         for (int remaining = input.readCount(); remaining > 0; remaining--) {
             vertexId += input.readSigned();
             for (int column = 0; column < values.length; column++) {
-                values[column] = encodeValue(input.readSigned());
+                values[column] = format.encodeValue(input.readSigned());
             }
             sink.acceptRow(tick, table, vertexId, values);
         }

@@ -15,6 +15,7 @@ final class RowBuffer {
     private static final int ENCODED_CHUNK_ROWS = 128;
 
     private final RowTable table;
+    private final RowFormat format;
 
     /** The label count of each category column; -1 for other columns. */
     private final int[] labelCounts;
@@ -30,7 +31,8 @@ final class RowBuffer {
     /** The start of the rows of the current block. */
     private int blockStart;
 
-    RowBuffer(RowTable table) {
+    RowBuffer(RowTable table, RowFormat format) {
+        this.format = format;
         this.table = table;
         labelCounts = table.columns().stream()
                 .mapToInt(column ->
@@ -167,7 +169,7 @@ final class RowBuffer {
         }
         for (int column = 1; column < rowLength; column++) {
             for (int row = 0; row < rowCount; row++) {
-                chunk[row * rowLength + column] = OutputDecoder.encodeValue(words[offsets[row] + column]);
+                chunk[row * rowLength + column] = format.encodeValue(words[offsets[row] + column]);
             }
         }
         return lastId;
