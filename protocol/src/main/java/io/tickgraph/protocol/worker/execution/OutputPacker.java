@@ -15,8 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import java.util.zip.Deflater;
-import java.util.zip.GZIPOutputStream;
 
 /** Packs output rows into one {@link Archive.OutputPart} per table, so that a client downloads only its tables. */
 final class OutputPacker {
@@ -25,21 +23,6 @@ final class OutputPacker {
     record Part(String tableName, LocalBlobs.Content content) {}
 
     private record IndexedRows(ShardRows source, int[] tableOffsets) {}
-
-    /** Compressing rows costs less than the traffic that it saves; see journal/background-traffic.md. */
-    private static final class FastGzipOutputStream extends GZIPOutputStream {
-        FastGzipOutputStream(OutputStream target) throws IOException {
-            super(target, 64 << 10);
-            def.setLevel(Deflater.BEST_SPEED);
-        }
-
-        /** Leaves the target open. */
-        @Override
-        public void close() throws IOException {
-            finish();
-            def.end();
-        }
-    }
 
     private OutputPacker() {}
 
@@ -97,7 +80,7 @@ final class OutputPacker {
     private static <T> void writeRecords(
             OutputStream target, List<T> records, Function<T, ShardRows> getSource, Function<T, byte[]> getBytes)
             throws IOException {
-        var output = new DataOutputStream(new FastGzipOutputStream(target));
+        var output = new DataOutputStream(new AdaptiveGzipOutputStream(target));
         for (T record : records) {
             ShardRows source = getSource.apply(record);
             byte[] bytes = getBytes.apply(record);
