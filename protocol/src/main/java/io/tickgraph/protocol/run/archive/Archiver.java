@@ -24,7 +24,10 @@ import java.util.List;
 public final class Archiver {
 
     /** Executors keep unsealed rows on the heap and in their checkpoints. */
-    private static final long SEAL_BYTES_PER_WORKER = 16L << 20;
+    private static final long SEAL_BYTES_PER_WORKER = 6L << 20;
+
+    /** Releases stop above this multiple of {@link #SEAL_BYTES_PER_WORKER}. */
+    private static final int MAX_UNSEALED_FRACTION = 16;
 
     private final Environment environment;
     private final RunUpdateProposer proposer;
@@ -78,7 +81,7 @@ public final class Archiver {
 
     /** Returns whether the barrier must wait until committed output rows are sealed. */
     public boolean awaitsSeal() {
-        return getUnsealedFraction() > 6;
+        return getUnsealedFraction() > MAX_UNSEALED_FRACTION;
     }
 
     /** Called when a tick has passed the barrier, before the next is released. */
