@@ -39,7 +39,7 @@ These are estimates from 20 ms of CPU time per MB and 0.1 ms per packet.
 `realistic` writes about 70 KB of rows per shard and tick, and two more copies of them are 1.1 MB per worker and tick. One part
 of 13.7 MB shrank to 28% with deflate at level 1 (11 ns per byte), to 38% with Huffman coding alone (12 ns), to 37% with LZ4 and
 to 28% with Zstandard. Sending a byte twice costs about 40 ns, so parts now use the JDK's gzip. The effect on the tick time was not
-measured alone.
+measured alone. Most of that ratio came from [a defect of the row format](realistic-on-a-cluster.md#a-second-trace-sealing-falls-behind).
 
 ## Measured alone
 

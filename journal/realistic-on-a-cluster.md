@@ -40,3 +40,31 @@ They gain at most 4% for twice the migrations, and [the main job](planner.md) wa
 A checkpoint of `realistic` consists mostly of unsealed output rows, which lengthens [its interval](takeover-time.md) to a second of execution or more,
 and so the gap at a pause. Leaving the rows out would roughly halve that gap by calculation, but a checkpoint could then replace the
 log only after a seal. It was not built.
+
+## A second trace: sealing falls behind
+
+590cb471, 1,000 ticks with a pause every 300, one run on new processes. Four of the workers ran a profiler. Ticks after the 100th took 97 ms.
+
+| Ticks | ms per tick | Report of the mean worker, ms | Core-ms per worker and tick: compute | C2 | Disk threads | Event loop | Idle |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 0 to 100 | 206 | 57 | 96 | 110 | 14 | 27 | 79 |
+| 100 to 290 | 104 | 29 | 45 | 30 | 11 | 13 | 66 |
+| 380 to 590 | 62 | 23 | 41 | 7 | 7 | 8 | 36 |
+| 700 to 890 | 69 | 25 | 43 | 7 | 10 | 10 | 39 |
+
+I expected the longest commit gaps at the takeovers. Those were at most 2.4 s, with replays of up to 243 ticks. Gaps of 7.7, 4.3 and 2.7 s came 30 to
+70 ticks later. In the first, no tick was open, which points to the limit on unsealed rows, 96 MiB per worker. That limit
+was about 180 ticks of rows. A seal needs every worker's part, the disk threads that compress it get only idle time, and a seal whose part is
+on a paused worker starts again with more rows.
+
+A hex dump of a part showed why there are so many bytes. The encoding gives a missing value one byte by exchanging it with -1, and `epidemic` writes -1 as
+the `contact_pid` of every transition that is no infection. So most rows had a value of ten bytes, and deflate's ratio of 28% mostly undid that.
+
+| Option | Verdict |
+|---|---|
+| **Row format 2 exchanges the missing value with -2** | Chosen. Log positions hash the rows, so runs that 0.1.0 and 0.2.0 stored keep format 1 |
+| `epidemic` writes the missing value | No; it changes the `transitions` table |
+| The worker recodes format 1 after hashing it | Not built. Stored runs would gain too, but every run pays a further pass |
+| **A part is compressed only if its first 64 KiB shrink to half** | Chosen. Deflate took 15% of one worker's CPU time, 10 to 20 ns per byte, and sending a byte twice costs 40. The price is larger parts |
+| **Seals at 6 MiB per worker instead of 16** | Chosen. They stay about as frequent as with format 1, so checkpoints hold fewer rows and are taken more often. The limit stays 96 MiB |
+| A checkpoint omits the rows of the seal in progress, and is installed after it | Not built. By calculation a replay would have at most 75 ticks |

@@ -68,3 +68,21 @@ columns that classifiers read was rejected: a corrupt value elsewhere can reach 
 of one bit per vertex, a frequent one by its cohorts, whose permutation is now inverted instead of computed for all 1,024. In profiles of
 ticks 101 to 240, classifying, the rounds and finding the selected vertices together fell from 18% of a tick to 10%, without the building of
 indexes. A classifier by column was not built: the calls of all classifiers take under 2%.
+
+## A whole run on 32 machines
+
+590cb471, 670 ticks without faults, one traced run on new processes: 114 ms per tick after the 100th. In the ticks from 101 to 670 with 3 to 10% of the people
+infectious, `covid` took 187 ms. `realistic` took 62 ms in its warm ticks without a stall.
+
+| Ticks | Prevalence | ms in a tick | ms between ticks | Core-ms per worker and tick: compute | C2 |
+|---|---|--:|--:|--:|--:|
+| 100 to 290 | Low | 40 | 36 | 28 | 38 |
+| 290 to 330 | Peak | 148 | 58 | 125 | 57 |
+| 380 to 590 | Low | 56 | 38 | 36 | 10 |
+| 590 to 660 | High | 130 | 41 | 119 | 9 |
+
+At a high prevalence the selections are therefore the smaller part. The executors cost 119 core-ms against 42 for `realistic`, and five sixths of their
+work follows the release instead of half, because there are no early updates. In one shard, signals woke two to three people per infection:
+the wake bound is static, so it includes neither the regional closures nor the season, and it assumes the variant against which a person has the
+least protection. A bound by tick would gain little, since the peaks are in winter, and a closure spares households, so it would need a sum of levels per layer.
+Neither was built.
