@@ -10,11 +10,39 @@ DuckDB on one thread. A sweep's merge read its runs' tables one character at a t
 - `export` and `graph export` give rows of 64-bit values to the parallel [table writer](result-files.md). There is no
   temporary CSV file, so no path goes through DuckDB's glob syntax, which failed for `\` with `[`.
 - A capture is decoded by column into batches of 512 values. A heap of the shards passes on whole ranges of ids.
-- DuckDB remains only for sorting a state by text ids, which must work beyond memory.
+- A state with text ids is sorted in parallel by `TextSorter`. Until commit 92f349f5, one thread appended it to DuckDB.
 - A sweep's merge finds row ends with `String.indexOf` and copies bytes; a second thread hashes and writes. It splits
   fields only if runs have different columns. Tables are merged, and their inputs verified, in parallel.
 
-## Measurements
+## Measurements on idle machines
+
+`benchmarks/driver/result_times.py`, with the cluster and the client on one virtual machine of 8 cores (AMD EPYC). Seconds
+of the whole command. The builds alternated, with a new seed for each round. The graph of 1 million people has 15 million
+edges, and that of 50 million has 150 million, since the default 750 million do not fit on that disk as CSV.
+
+| Case | 0.2.0 | Now |
+|---|---|---|
+| `export`, 1 million, CSV | 2.7, 2.5, 2.4 | 2.0, 1.7, 1.9 |
+| The same, Parquet | 3.2, 3.1, 2.5 | 2.1, 1.8, 2.1 |
+| `export`, 50 million, CSV | 14.1 | 5.3, 4.9, 5.1 |
+| The same, Parquet | 33.0 | 4.3, 3.4, 3.2 |
+| `export`, 4 million text ids, CSV | 12.6 | 4.5, 4.3, 4.2 |
+| The same, Parquet | 16.1 | 4.5, 4.6, 4.4 |
+| `graph export`, 1 million, CSV | 5.9, 5.7, 4.6 | 2.8, 2.5, 2.5 |
+| The same, Parquet | 14.6, 9.3, 9.1 | 2.8, 2.8, 3.3 |
+| `graph export`, 50 million, CSV | 58.4 | 23.0, 21.5, 17.0 |
+| The same, Parquet | 128.0 | 10.6, 7.8, 8.8 |
+| `graph export`, 4 million text ids, CSV | 12.9 | 3.4, 4.0, 3.9 |
+| The same, Parquet | 16.3 | 3.2, 4.4, 3.8 |
+| Repeating a finished sweep: 4 runs of 1 million, 0.59 GB merged | 12.6, 12.6, 10.2 | 3.2, 3.4, 3.2 |
+| 4 runs of 50 million with a small epidemic, 0.56 GB merged | 12.5 | 2.9, 2.2, 2.4 |
+
+The worst gap was `graph export` as CSV, at twice the CPU time of Parquet. `Double.toString` of the weights and its copies
+had a third of the samples. A value with at most 8 decimals is now written by the integer encoder, with the same bytes. For
+1 million people on 4 shared cores, alternately, that took 3.3, 2.7 and 3.0 s to 2.4, 2.4 and 2.3 s, and the CPU time from
+9.8, 8.0 and 8.7 s to 6.4, 6.5 and 6.3 s. The table above precedes this change. Longer fractions gain nothing.
+
+## Earlier measurements, before commit 92f349f5
 
 Seconds of the whole command on 3 cores, alternately, with the cluster's two processes on the same cores. **The machine
 was overloaded (load average 25 to 72 on 32 cores)**: the old CSV export of 50 million took 9.3 s at a quieter time. CSV
@@ -56,5 +84,6 @@ I expected the parallel writer alone to be enough. It was not: a state's values 
 
 With text ids, each id is looked up twice, for the sort key and for the file. Interpolation instead of bisection took
 the lookups from 26% of 24 CPU seconds to 19% of 21. DuckDB compressed the keys on the appending thread, which is now
-turned off (not measured apart). This export remains the furthest from its roofline; id files that store each id's rank
+turned off (not measured apart). That left this export the furthest from its roofline, hence the parallel sort.
+Id files that store each id's rank
 in text order would remove the sort.

@@ -111,6 +111,8 @@ final class CsvEncoder implements BlockEncoder {
                     appendField(texts[column][row].getText());
                 } else if ((type == SqlType.BIGINT || type == SqlType.INTEGER) && value >= -Long.MAX_VALUE) {
                     appendInteger(value);
+                } else if (type == SqlType.DOUBLE && isShortDecimal(Double.longBitsToDouble(value))) {
+                    appendShortDecimal(Double.longBitsToDouble(value));
                 } else if (!formats.get(column).isNullValue(value)) {
                     appendField(formatNumber(type, value).getBytes(StandardCharsets.US_ASCII));
                 }
@@ -144,6 +146,24 @@ final class CsvEncoder implements BlockEncoder {
             bytes[length] = '-';
             length += (int) (value >>> (Long.SIZE - 1));
             appendDigits(Math.abs(value));
+        }
+
+        /**
+         * Returns whether {@link Double#toString} gives no sign, no exponent and at most 8 decimals. No two decimals of up
+         * to 15 digits round to the same double, so one that rounds to {@code value} is the shortest.
+         */
+        private static boolean isShortDecimal(double value) {
+            return value >= 1e-3 && value < 1e7 && Math.rint(value * EIGHT_DIGIT_LIMIT) / EIGHT_DIGIT_LIMIT == value;
+        }
+
+        private void appendShortDecimal(double value) {
+            long scaledValue = (long) Math.rint(value * EIGHT_DIGIT_LIMIT);
+            appendInteger(scaledValue / EIGHT_DIGIT_LIMIT);
+            reserveBytes(Long.BYTES + 2);
+            bytes[length++] = '.';
+            long digits = splitDigits(scaledValue % EIGHT_DIGIT_LIMIT);
+            LONG_VIEW.set(bytes, length, digits | ZERO_CHARACTERS);
+            length += Long.BYTES - Long.numberOfLeadingZeros(digits | 1) / Byte.SIZE;
         }
 
         private void appendDigits(long value) {
