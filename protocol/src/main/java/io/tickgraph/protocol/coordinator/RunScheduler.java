@@ -17,7 +17,10 @@ import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.Command;
 import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunState;
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,6 +34,9 @@ final class RunScheduler {
 
     private static final long RETRY_INTERVAL_NANOS = 300 * MILLISECOND_NANOS;
 
+    /** Three seconds of calls to {@link #advanceTimers}, in which a starting worker connects to every coordinator. */
+    private static final int WORKER_COUNT_SAMPLE_COUNT = 30;
+
     private static final ClusterStateMachine STATE_MACHINE = new ClusterStateMachine();
 
     private final RunServices services;
@@ -39,6 +45,10 @@ final class RunScheduler {
     private final Map<RunEpoch, Proposal> proposals = new LinkedHashMap<>();
 
     private final RunTimers timers = new RunTimers();
+
+    /** The latest results of {@link #getMaxWorkerCount}, oldest first. */
+    private final Deque<Integer> workerCountSamples = new ArrayDeque<>(List.of(0));
+
     private Map<Long, QueueEntry> queue = Map.of();
     private long queueNanos;
     private long queueSequence;
@@ -85,6 +95,10 @@ final class RunScheduler {
     /** Called periodically on every coordinator. */
     void advanceTimers(ClusterState state) {
         timers.advanceTime(state, services.environment().getNanos());
+        workerCountSamples.addLast(getMaxWorkerCount());
+        if (workerCountSamples.size() > WORKER_COUNT_SAMPLE_COUNT) {
+            workerCountSamples.removeFirst();
+        }
     }
 
     /** Plans like the leader, without proposing. A recent result is reused if it has all queued runs. */
@@ -129,10 +143,9 @@ final class RunScheduler {
     private void assignCoordinators(ClusterState state) {
         List<ClusterMessage.CoordinatorHeartbeat> heartbeats =
                 services.directory().getCoordinatorHeartbeats();
-        int maxWorkerCount = heartbeats.stream()
-                .mapToInt(ClusterMessage.CoordinatorHeartbeat::liveWorkerCount)
-                .max()
-                .orElse(0);
+        int maxWorkerCount = getMaxWorkerCount();
+        // Workers that have just started reach the coordinators one by one, which does not mean that any is cut off.
+        int establishedWorkerCount = Math.min(maxWorkerCount, Collections.min(workerCountSamples));
         var runCounts = new HashMap<NodeIdentity, Integer>();
         predictState(state)
                 .getLiveRuns()
@@ -146,8 +159,8 @@ final class RunScheduler {
         for (RunRecord run : state.getLiveRuns()) {
             // An owner that is cut off from workers which another coordinator reaches loses the run.
             int minWorkerCount = run.lifecycle().stall().isPresent()
-                    ? maxWorkerCount - maxWorkerCount / 100
-                    : Math.ceilDiv(maxWorkerCount, 2);
+                    ? establishedWorkerCount - establishedWorkerCount / 100
+                    : Math.ceilDiv(establishedWorkerCount, 2);
             boolean hasOwner = heartbeats.stream()
                     .anyMatch(heartbeat -> heartbeat.liveWorkerCount() >= minWorkerCount
                             && run.ownership().coordinator().equals(Optional.of(heartbeat.coordinator())));
@@ -164,6 +177,14 @@ final class RunScheduler {
                         });
             }
         }
+    }
+
+    /** Returns the most workers that one coordinator reaches. */
+    private int getMaxWorkerCount() {
+        return services.directory().getCoordinatorHeartbeats().stream()
+                .mapToInt(ClusterMessage.CoordinatorHeartbeat::liveWorkerCount)
+                .max()
+                .orElse(0);
     }
 
     private void proposeCommand(RunEpoch key, Command command) {

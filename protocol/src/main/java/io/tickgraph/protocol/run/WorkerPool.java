@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Decides which of the cluster's workers the run polls and uses. */
 final class WorkerPool {
@@ -46,7 +47,12 @@ final class WorkerPool {
         poolNames = new TreeSet<>(activity.workerNames());
         startNanos = services.environment().getNanos();
         lastShortageNanos = startNanos;
-        activity.shards().forEach(shard -> shard.replicas().forEach(poller::addWorker));
+        pollRecordedWorkers();
+    }
+
+    /** Polls the workers of the recorded layout, as far as they have sent this coordinator a heartbeat. */
+    private void pollRecordedWorkers() {
+        proposer.getRun().activity().shards().forEach(shard -> shard.replicas().forEach(poller::addWorker));
         poolNames.forEach(poller::addWorker);
     }
 
@@ -54,9 +60,40 @@ final class WorkerPool {
         return Collections.unmodifiableSet(poolNames);
     }
 
-    /** Returns whether the first plan should wait for workers that have sent heartbeats but not answered a poll. */
+    /** Polls the workers that have appeared since the last call, and returns whether the first plan should wait for more. */
     boolean awaitsWorkers() {
+        pollRecordedWorkers();
         long nowNanos = services.environment().getNanos();
+        return nowNanos - startNanos < MAX_DISCOVERY_FACTOR * timing.discoveryNanos()
+                && (awaitsFirstStatuses(nowNanos) || awaitsRestartingHolders(nowNanos));
+    }
+
+    /**
+     * After a restart of the whole cluster, a plan for the first workers would make them replay and copy all shards, although
+     * no tick can be committed before further holders are back.
+     */
+    private boolean awaitsRestartingHolders(long nowNanos) {
+        RunRecord run = proposer.getRun();
+        List<String> availableNames = poller.getWorkers().stream()
+                .map(WorkerReports::getName)
+                .filter(name -> detector.getHealth(name).isAvailable())
+                .toList();
+        long nanosSinceArrival = availableNames.stream()
+                .mapToLong(name -> nowNanos - detector.getHealth(name).availabilityChangeNanos())
+                .reduce(nowNanos - startNanos, Math::min);
+        return nanosSinceArrival < timing.discoveryNanos()
+                && findWorkersWithExecutors().findAny().isEmpty()
+                && run.activity().shards().stream()
+                        .anyMatch(shard -> shard.replicas().stream()
+                                        .filter(availableNames::contains)
+                                        .count()
+                                < Math.min(
+                                        shard.replicas().size(),
+                                        run.submission().getRequiredCopyCount()));
+    }
+
+    /** Returns whether to wait for workers that have sent heartbeats but not answered a poll. */
+    private boolean awaitsFirstStatuses(long nowNanos) {
         List<WorkerReports> workers = poller.getWorkers();
         long silentCount = workers.stream()
                 .filter(worker -> worker.getStatus().isEmpty()
@@ -65,7 +102,7 @@ final class WorkerPool {
                                 .orElseThrow()
                                 .isLive())
                 .count();
-        if (silentCount == 0 || nowNanos - startNanos >= MAX_DISCOVERY_FACTOR * timing.discoveryNanos()) {
+        if (silentCount == 0) {
             return false;
         }
         if (!proposer.getRun().activity().shards().isEmpty() && 4 * silentCount <= workers.size()) {
@@ -117,18 +154,18 @@ final class WorkerPool {
                                     assignment -> assignment.findMemberOn(name).isEmpty()))
                     .forEach(poller::removeWorker);
         }
-        pollWorkersWithExecutors();
+        // A worker keeps the executors of an earlier epoch until it gets a placement, even if no recorded layout names
+        // it.
+        findWorkersWithExecutors().filter(name -> !poller.containsWorker(name)).forEach(poller::addWorker);
     }
 
-    /** A worker keeps the executors of an earlier epoch until it gets a placement, even if no recorded layout names it. */
-    private void pollWorkersWithExecutors() {
+    private Stream<String> findWorkersWithExecutors() {
         long runId = proposer.getRun().id();
-        services.directory().getWorkerViews().stream()
+        return services.directory().getWorkerViews().stream()
                 .filter(worker -> worker.isLive()
-                        && !poller.containsWorker(worker.identity().name())
                         && worker.capacity().runs().stream()
                                 .anyMatch(usage -> usage.runId() == runId && usage.memoryBytes() > 0))
-                .forEach(worker -> poller.addWorker(worker.identity().name()));
+                .map(worker -> worker.identity().name());
     }
 
     private boolean isExpired(String name, long nowNanos) {

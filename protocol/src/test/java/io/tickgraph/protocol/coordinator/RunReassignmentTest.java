@@ -1,0 +1,63 @@
+package io.tickgraph.protocol.coordinator;
+
+import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.tickgraph.protocol.NodeIdentity;
+import io.tickgraph.protocol.message.ClusterMessage;
+import io.tickgraph.protocol.run.FakeServices;
+import io.tickgraph.protocol.run.RunServices;
+import io.tickgraph.protocol.state.Command;
+import io.tickgraph.protocol.state.RunChange;
+import io.tickgraph.protocol.state.Stall;
+import io.tickgraph.protocol.state.StateFixture;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** A stalled run, whose owner reaches fewer workers than another coordinator. */
+class RunReassignmentTest {
+    private static final NodeIdentity OTHER_COORDINATOR = new NodeIdentity("other", "other", "other", 1);
+
+    private final StateFixture fixture = new StateFixture();
+    private final FakeServices services = new FakeServices();
+    private final RunServices runServices = services.createRunServices();
+    private final RunScheduler scheduler = new RunScheduler(runServices);
+    private final long runId = fixture.startNewRun();
+
+    RunReassignmentTest() {
+        fixture.updateRun(runId, new RunChange.SetStall(Optional.of(new Stall(Stall.Resource.REPLICA, "reason"))));
+    }
+
+    @Test
+    void keepsOwnerWhileWorkersStart() {
+        for (int workerCount = 0; workerCount < 60; workerCount++) {
+            advanceHeartbeatInterval(workerCount, workerCount + 4);
+        }
+
+        assertEquals(List.of(), services.proposals);
+    }
+
+    @Test
+    void replacesOwnerAsSoonAsItLosesEstablishedWorker() {
+        for (int index = 0; index < 30; index++) {
+            advanceHeartbeatInterval(64, 64);
+        }
+        advanceHeartbeatInterval(63, 64);
+
+        assertEquals(List.of(new Command.AssignRun(runId, 1, OTHER_COORDINATOR)), services.proposals);
+    }
+
+    private void advanceHeartbeatInterval(int ownerWorkerCount, int otherWorkerCount) {
+        services.runFor(100 * MILLISECOND_NANOS);
+        runServices
+                .directory()
+                .handleHeartbeat(
+                        new ClusterMessage.CoordinatorHeartbeat(StateFixture.COORDINATOR, 0, ownerWorkerCount));
+        runServices
+                .directory()
+                .handleHeartbeat(new ClusterMessage.CoordinatorHeartbeat(OTHER_COORDINATOR, 0, otherWorkerCount));
+        scheduler.advanceTimers(fixture.state);
+        scheduler.scheduleRuns(fixture.state);
+    }
+}
