@@ -2,6 +2,7 @@ package io.tickgraph.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -77,8 +78,32 @@ class LauncherTest {
         assertEquals(1, process.waitFor());
     }
 
+    @Test
+    void usesStartupCacheOnlyIfNewerThanJar() throws Exception {
+        writeFile(checkout.resolve("tickgraph.jar"), "jar");
+        writeFile(checkout.resolve("worker.aot"), "cache");
+        String option = "-XX:AOTCache=" + checkout.toRealPath().resolve("worker.aot");
+
+        Files.setLastModifiedTime(checkout.resolve("tickgraph.jar"), FileTime.fromMillis(10_000));
+        assertTrue(listJavaArguments("worker").contains(option));
+        assertFalse(listJavaArguments("coordinator").contains(option));
+
+        Files.setLastModifiedTime(checkout.resolve("worker.aot"), FileTime.fromMillis(0));
+        assertFalse(listJavaArguments("worker").contains(option));
+    }
+
+    private List<String> listJavaArguments(String command) throws IOException {
+        return new String(startLauncher(command).getInputStream().readAllBytes(), UTF_8)
+                .lines()
+                .toList();
+    }
+
     private Process startLauncher() throws IOException {
-        var builder = new ProcessBuilder(directory.resolve("tools/tickgraph").toString(), "two words");
+        return startLauncher("two words");
+    }
+
+    private Process startLauncher(String argument) throws IOException {
+        var builder = new ProcessBuilder(directory.resolve("tools/tickgraph").toString(), argument);
         builder.environment().keySet().removeIf(name -> name.startsWith("TICKGRAPH_"));
         builder.environment().put("JAVA_HOME", directory.resolve("jdk").toString());
         builder.environment().put("PATH", directory.resolve("tools") + ":" + System.getenv("PATH"));
