@@ -22,7 +22,10 @@ public final class ColumnCache {
     private static final int MAX_ACCESS_INTERVAL = 16;
 
     /** Unless most of this many values have changed, the unchanged ones are removed before they are written back. */
-    private static final int CHANGE_SAMPLE_SIZE = 16;
+    private static final int CHANGE_SAMPLE_SIZE = 64;
+
+    /** A search for each change is the faster one if at most one of this many values has changed. */
+    private static final int MIN_RARE_CHANGE_INTERVAL = 16;
 
     private static final long NO_KEY = Long.MIN_VALUE;
 
@@ -169,16 +172,15 @@ public final class ColumnCache {
         long[] oldValues = originalValues[slot];
         System.arraycopy(words, getValueOffset(slot), values, 0, vertexCount);
         int sampleSize = Math.min(vertexCount, CHANGE_SAMPLE_SIZE);
-        if (countChanges(oldValues, values, sampleSize) > sampleSize / 2) {
+        long sampledChanges = countChanges(oldValues, values, sampleSize);
+        if (sampledChanges > sampleSize / 2) {
             System.arraycopy(words, VERTEX_IDS, vertexIds, 0, vertexCount);
             column.writeValues(vertices, vertexIds, values, vertexCount);
             return;
         }
-        int count = 0;
-        for (int position = 0; position < vertexCount; position++) {
-            changedVertices[count] = position;
-            count += (int) testDifferent(oldValues[position], values[position]);
-        }
+        int count = sampledChanges * MIN_RARE_CHANGE_INTERVAL <= sampleSize
+                ? listRareChanges(oldValues)
+                : listChanges(oldValues);
         for (int index = 0; index < count; index++) {
             int position = changedVertices[index];
             changedVertices[index] = vertices[position];
@@ -188,6 +190,27 @@ public final class ColumnCache {
         if (count > 0) {
             column.writeValues(changedVertices, vertexIds, values, count);
         }
+    }
+
+    /** Stores the positions at which {@link #values} differs in {@link #changedVertices}, and returns their number. */
+    private int listChanges(long[] oldValues) {
+        int count = 0;
+        for (int position = 0; position < vertexCount; position++) {
+            changedVertices[count] = position;
+            count += (int) testDifferent(oldValues[position], values[position]);
+        }
+        return count;
+    }
+
+    /** Like {@link #listChanges}, with a vectorized search for each change. */
+    private int listRareChanges(long[] oldValues) {
+        int count = 0;
+        for (int start = 0, offset;
+                (offset = Arrays.mismatch(oldValues, start, vertexCount, values, start, vertexCount)) >= 0;
+                start += offset + 1) {
+            changedVertices[count++] = start + offset;
+        }
+        return count;
     }
 
     private static long countChanges(long[] oldValues, long[] newValues, int count) {
