@@ -107,6 +107,7 @@ public final class CheckpointWriter {
             Replica replica = store.getReplica(shard);
             if (loaded != null
                     && runner.canCapture()
+                    && !isRebuildingHeavyShard(shard, loaded)
                     && !placement.hasRole(shard, Role.AUDITOR)
                     && !pendingByShard.containsKey(shard)
                     && replica.hasStableCheckpoint(replica.getCheckpoint())
@@ -115,6 +116,13 @@ public final class CheckpointWriter {
             }
         }
         return candidates;
+    }
+
+    /** A replay changes state far faster than a paced write drains the capture's undo logs; see journal/heavy-recovery.md. */
+    private boolean isRebuildingHeavyShard(int shard, LoadedShard loaded) {
+        int lastLogTick = store.getReplica(shard).getLastPosition().tick();
+        return run.spec().isHeavy(shard)
+                && loaded.getPosition().tick() < Math.min(lastLogTick, coordinator.getCommittedTick());
     }
 
     /** A checkpoint yields the CPU to ticks, unless that has let the log outgrow its limit. */
