@@ -42,3 +42,7 @@ demanding two racks would pause a cluster of two racks whenever one is lost.
 Blob placement ignores racks, so the first run on a graph copies the files that its replicas lack. `RackTest` cuts off
 a quarter of 16 simulated machines, and the run continues without a pause. So did a run on 8 real workers in 4 racks, of
 which two were killed, with the digest of 0.1.0.
+
+On 16 real machines of 4 workers in 4 racks, with the coordinators outside them, a run of 4 million people in 256 shards used 9 machines.
+Three racks were cut off in turn, in both directions and for 25 s each. The longest commit gaps were 0.96 s, 0.69 s and under 0.5 s, and
+no client saw the run paused. Another job shared the machines' cores during the first.

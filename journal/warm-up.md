@@ -29,5 +29,5 @@ processes:
 I expected the profiles to save most of C2's time. They only start it earlier; the cache holds no code.
 
 The gain of 6 s is about 1% of the main job. Training and assembly take a minute, the files have 165 MB, and they are valid
-for one JDK build and one set of jar timestamps, so a release archive cannot contain them. They are not used. For many short
-runs on new processes they would pay: pass `-XX:AOTMode=record`, then `-XX:AOTCache`, in `TICKGRAPH_JAVA_OPTIONS`.
+for one JDK build and one set of jar timestamps, so a release archive cannot contain them.
+`bin/create-startup-cache` creates them on the machine; see [restart-time.md](restart-time.md).

@@ -1,0 +1,71 @@
+# Shards of 3 GB without standbys
+
+`heavy` (b) with 8 shards on 9 machines of 2 cores and 8 GiB, and one coordinator: the proportion of 256 shards on 288 machines. One shard has a
+standby. Checkpoints are whole, and the build precedes automatic snapshots unless stated. Each figure is one run or one fault.
+
+## Checkpoints
+
+In 33 minutes and 191,000 ticks, every replica installed 2 to 5 checkpoints, 252 GB in all. The busiest second of any machine had 60.9 MB.
+
+| Minutes | 0-1 | 1-2 | 2-4 | 4-8 | 8-12 | 12-16 | 16-20 | 20-24 | 24-28 | 28-32 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Mean checkpoint traffic per machine, MB/s | 2 | 4 | 6 | 9 | 16 | 26 | 18 | 17 | 16 | 10 |
+| Median tick, ms | 9 | 7.6 | 7.3 | 8.1 | 8.7 | 9.2 | 8.5 | 10.8 | 10.9 | 10.9 |
+| p99 tick, ms | 23 | 18.5 | 18.0 | 21.4 | 22.3 | 25.7 | 22.3 | 25.5 | 36.8 | 30.1 |
+
+| Minutes | 0-8 | 8-16 | 16-24 | 24-32 |
+|---|--:|--:|--:|--:|
+| Largest data directory (four replicas), GiB | 7.3 | 20.8 | 20.4 | 17.6 |
+| Largest log, GB | 3.0 | 5.0 | 4.2 | 3.7 |
+
+`tick_times.py` gives a p99 of 26.1 ms with checkpoints and 22.9 ms without, a ratio of 1.14 against the goal of 1.2. **That does not show the
+goal**: most of the 3,598 ticks without checkpoints are the run's first, on cold JVMs. Against minutes 2 to 4 the ratio is 1.45. The slowest
+minutes are not those with the most traffic, so part of that is the machines' drift. A valid baseline needs the traffic switched off and on, as in
+[measurements-0.1.0-heavy.md](measurements-0.1.0-heavy.md).
+
+## Faults
+
+| Fault | Ticks to replay | Seconds until ticks continue |
+|---|--:|--:|
+| Pause of 30 s, three times | | 30.02, 30.04, 30.02 |
+| Kill, restart after 20 s, early in a run | Not recorded | 59 |
+
+A pause costs what waiting does. The digest of tick 54,047, after five faults, equals that of the run without faults.
+
+**The goal of 30 s for a kill is missed, and this design cannot reach it at the default budget.** Where no shard has a standby, no holder has the
+memory for an executor either. So the run waits for the killed worker, or copies 3 GB to a spare machine at 60 MB/s, which takes 50 s before any
+replay. A replay of at most 10 s would need a checkpoint about every minute, but three copies per machine take 150 s of the whole budget.
+
+| Option, none of them built | Obstacle |
+|---|---|
+| Exempt the copy that a run waits for from the budget | The budget is a documented limit, and the replay remains |
+| Frequent checkpoints on the primary alone | Helps only if its machine returns. A download blocks the installation of the next checkpoint for minutes, so the primary would keep up to two old files, 6 GB |
+| Restore from the network, without storing the file first | The replay remains |
+| Shards of 400 MB, eight per machine | None in the engine: they would be replayed in parallel, in the spare memory of their holders. Not measured |
+
+## A checkpoint during a replay exhausted the memory
+
+After the fifth fault, the kernel killed the worker that was replaying a shard from tick 0, at 7.9 GB resident. Two others that had replayed peaked
+at 6.4 and 7.8 GB; workers that only execute ticks peak at 4.0 to 5.2 GB. A long log makes a checkpoint due as soon as the replay starts (one had
+tick 31). The replay then changes the state several times as fast as a run does, while the write is paced, so the capture preserves up to a whole
+second copy of the state.
+
+A heavy executor is now not captured until it has replayed the committed part of its log.
+
+The undo logs are still not counted in a worker's memory budget. A model that rewrites all of a large state within one paced write needs memory
+for a second copy of that shard.
+
+## The full size
+
+It was not run, because the small run does not show the goal. It needs 288 machines of 2 cores with 24 GB of free disk each for about 35 minutes:
+340 core-hours. On every machine:
+
+```sh
+benchmarks/driver/main_job.py --role ROLE --host HOST --configs CONFIGS --data-directory DATA --output-directory OUTPUT \
+    --launcher bin/tickgraph --repeats 1 --machines 288 --faults --scenario examples/heavy.toml \
+    --graph-options "--people 50000000 --shards 256 --profile uniform" --set model.history_words=1919 --set ticks=190000 &
+benchmarks/driver/disk_traffic.py DATA --interval-seconds 5 >disk.csv                          # on the workers
+benchmarks/driver/tick_times.py 1 --cluster CONFIGS/1/cluster.json --samples samples.json      # on the client
+```
+
+The estimate assumes the tick time of 9 machines. Checkpoints are due by execution time and log size, so slower ticks raise it in proportion.
