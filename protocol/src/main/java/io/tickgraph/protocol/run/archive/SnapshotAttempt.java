@@ -30,6 +30,7 @@ final class SnapshotAttempt {
     private final long jobId;
     private List<BlobRef> blobs = List.of();
     private Phase phase = Phase.WRITING;
+    private boolean wasInterrupted;
 
     /** An attempt passes through the first two, and ends in one of the others. */
     enum Phase {
@@ -76,6 +77,11 @@ final class SnapshotAttempt {
         return !missedShards.isEmpty();
     }
 
+    /** Returns whether a shard was missed at any time. The duration then includes a failure of its former primary. */
+    boolean wasInterrupted() {
+        return wasInterrupted;
+    }
+
     void cancelJob() {
         jobs.cancelJob(jobId);
     }
@@ -95,6 +101,7 @@ final class SnapshotAttempt {
         boolean isStored = isCaptured && !result.blobs().isEmpty();
         uncapturedShards.clear(shard);
         missedShards.set(shard, !isCaptured);
+        wasInterrupted |= !isCaptured;
         return isStored;
     }
 

@@ -21,8 +21,8 @@ import java.util.stream.Collectors;
 final class SnapshotSchedule {
     private static final long MIN_INTERVAL_NANOS = 5 * SECOND_NANOS;
 
-    /** About 100 times the CPU time of capturing a byte and storing three copies of it. */
-    private static final long INTERVAL_CORE_NANOS_PER_BYTE = 5000;
+    /** Gives the main job a snapshot every 20 s; the journal has the cost of one. */
+    private static final long INTERVAL_CORE_NANOS_PER_BYTE = 10_000;
 
     /** The messages and fsyncs of a blob cost as much as this much content. */
     private static final long OVERHEAD_BYTES_PER_SHARD = 64 << 10;

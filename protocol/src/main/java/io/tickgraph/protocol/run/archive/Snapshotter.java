@@ -127,7 +127,7 @@ final class Snapshotter {
                 registerSnapshot(attempt);
             } else if (attempt.hasMissedShard()) {
                 cancelIfExpired(attempt);
-            } else if (attempt.getPhase() == SnapshotAttempt.Phase.WRITING) {
+            } else if (attempt.getPhase() == SnapshotAttempt.Phase.WRITING && !attempt.wasInterrupted()) {
                 attempt.plan.ifPresent(plan -> schedule.recordWriteTime(plan, getAgeNanos(attempt)));
             }
         }
