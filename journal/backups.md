@@ -1,5 +1,7 @@
 # Backups bound a recovery
 
+Backups are now a kind of [automatic snapshot](automatic-snapshots.md), which supersedes the wait and the retention below.
+
 ## Problem
 
 After the loss of all worker disks, the [independent check](independent-check.md#version-020) waited 132 to 163 s for a commit, and
