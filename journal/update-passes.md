@@ -77,6 +77,8 @@ c24bb29c, which lacks `Arrays.mismatch`, on 4 threads of the shared machine:
 | `realistic`, likewise | 0.2.0 | 0.79, 0.76, 0.79 |
 | `heavy`, likewise | 0.2.0 | 0.91, 0.95, 0.94 |
 
+After a6b45755, the jar took 1.04, 0.93, 1.04 of 0.2.0, and `dense` with 3.1 million vertices 0.86, 0.98, 0.91 of 0.1.0.
+
 The sparsest ticks are still slower than in 0.1.0: verification was 23% of the profile with 0.01%. The mean of `wavefront` hides
 that too. In one run of an earlier build, its tick 196 took 0.97 CPU ms against 0.52, and a tick after the outbreak 0.04 against 0.01.
 
