@@ -29,8 +29,10 @@ minutes are not those with the most traffic, so part of that is the machines' dr
 |---|--:|--:|
 | Pause of 30 s, three times | | 30.02, 30.04, 30.02 |
 | Kill, restart after 20 s, early in a run | Not recorded | 59 |
+| The same after 33 minutes: 32 s until the checkpoint is restored, then 3.4 ms per tick | 38,180 | 161 |
+| Restart of all processes, with one machine missing and automatic snapshots | Up to 54,025 | 187 |
 
-A pause costs what waiting does. The digest of tick 54,047, after five faults, equals that of the run without faults.
+A pause costs what waiting does. The digest of tick 56,000, after five faults and that restart, equals that of the run without faults.
 
 **The goal of 30 s for a kill is missed, and this design cannot reach it at the default budget.** Where no shard has a standby, no holder has the
 memory for an executor either. So the run waits for the killed worker, or copies 3 GB to a spare machine at 60 MB/s, which takes 50 s before any
@@ -50,7 +52,8 @@ at 6.4 and 7.8 GB; workers that only execute ticks peak at 4.0 to 5.2 GB. A long
 tick 31). The replay then changes the state several times as fast as a run does, while the write is paced, so the capture preserves up to a whole
 second copy of the state.
 
-A heavy executor is now not captured until it has replayed the committed part of its log.
+A heavy executor is now not captured until it has replayed the committed part of its log. With that change, the restart above
+rebuilt all eight shards, two of them from before tick 1,000, and the workers peaked at 4.1 to 4.8 GB. No automated test covers it.
 
 The undo logs are still not counted in a worker's memory budget. A model that rewrites all of a large state within one paced write needs memory
 for a second copy of that shard.
@@ -68,4 +71,5 @@ benchmarks/driver/disk_traffic.py DATA --interval-seconds 5 >disk.csv           
 benchmarks/driver/tick_times.py 1 --cluster CONFIGS/1/cluster.json --samples samples.json      # on the client
 ```
 
+A rehearsal of these commands with 8 shards and 2,000 ticks generated the graph, and was stopped after 85 s without a result.
 The estimate assumes the tick time of 9 machines. Checkpoints are due by execution time and log size, so slower ticks raise it in proportion.
