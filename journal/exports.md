@@ -36,6 +36,7 @@ edges, and that of 50 million has 150 million, since the default 750 million do 
 | The same, Parquet | 16.3 | 3.2, 4.4, 3.8 |
 | Repeating a finished sweep: 4 runs of 1 million, 0.59 GB merged | 12.6, 12.6, 10.2 | 3.2, 3.4, 3.2 |
 | 4 runs of 50 million with a small epidemic, 0.56 GB merged | 12.5 | 2.9, 2.2, 2.4 |
+| 2 runs of 50 million with a large one, 71 million rows, 2.4 GB merged (one seed) | | 6.5, 6.2, 6.6 |
 
 The worst gap was `graph export` as CSV, at twice the CPU time of Parquet. `Double.toString` of the weights and its copies
 had a third of the samples. A value with at most 8 decimals is now written by the integer encoder, with the same bytes. For

@@ -72,3 +72,29 @@ transitions of 1 million people, with equal hashes:
 | Now, Parquet | 9.0, 8.5, 9.3 | 3.7, 3.3, 3.5 |
 
 Parquet for every table made the first small one 0.9 s slower, so it is chosen only above an estimated million rows.
+
+## On idle machines
+
+Commit 13e8c92d omits `ticks.csv` and the manifest, overlaps the status request with the others, and loads the libraries in
+parallel; their separate gains were not recorded. The cluster and the client shared a virtual machine of 8 cores. The
+first two rows are from `benchmarks/driver/result_times.py`, alternately. The others read
+[the large run](result-streaming.md), and include the start of Python. All include the start of the JVM.
+
+| `read_table`, s | 0.2.0 | Now |
+|---|---|---|
+| 20 small tables | 4.3, 4.1, 3.8 | 2.2, 2.4, 2.3 |
+| 1 million people, 4.5 million transitions | 12.2, 11.0, 9.0 | 3.2, 3.3, 3.1 |
+| 50 million people, the 57 million transitions of 30 ticks | | 13.2, 13.6, 13.0 |
+| Their count table, 14 million rows | | 14.0, 14.8, 12.8 |
+
+The target of 2 s is still missed there. On 4 cores of a shared machine, where repeated reads had warmed up the
+coordinator, the first table took 0.8 to 1.1 s. JVM options for the child process, in two alternating series:
+
+| Options | 20 small tables, s | Second series |
+|---|---|---|
+| None | 2.11, 1.85, 2.28 | 1.78, 1.76, 1.87, 1.58 |
+| `-XX:+UseParallelGC` | 2.06, 1.77, 2.11 | |
+| `-XX:TieredStopAtLevel=1` | 1.75, 1.67, 1.48 | 1.29, 1.55, 1.53, 2.70 |
+| `-XX:Tier4InvocationThreshold=500000 -XX:Tier4CompileThreshold=1500000 -XX:Tier4BackEdgeThreshold=4000000` | | 1.43, 1.79, 1.53, 1.34 |
+
+The last gains 13% and keeps the optimizing compiler. It is not used, because its cost for large tables is unmeasured.

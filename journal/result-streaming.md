@@ -70,6 +70,24 @@ machine of 8 cores (AMD EPYC), alternately:
 The second build also has later changes to the engine. The lower priority was meant to move the files' work to cores that
 wait at a barrier. It gained nothing, so the commit "Write a local run's results at a lower priority" was reverted.
 
+On the same machine 0.2.0 took 115.8 s for `results`, and 111.0 s for `run --output` against a run of 22.5 s (once). With
+the cluster on 4 cores and the client on the other 4, `run` took 25.4, 24.6 and 22.9 s, and `run --output` after each
+25.8, 26.2 and 22.9 s: ratios of 1.02, 1.07 and 1.00.
+
+The large case ran on a second such machine, with the client on 4 cores and the cluster on the other 4, **over loopback**.
+To fit the disk, the graph had a mean degree of 6, and the transmission probabilities were raised to 0.26 and 0.13. That
+gives 1,183 million transitions in 3.6 GB of parts, as against 1,179 million and 3.7 GB for `realistic`.
+
+| 50 million people, 600 ticks | Seconds | CPU time, s | Downloaded | Files |
+|---|---|---|--:|--:|
+| All tables as Parquet, with `-Xmx4g` | 78.3, 71.1, 66.9 | 278, 253, 236 | 3.6 GB | 7.5 GB |
+| The count table as CSV | 5.5, 6.3, 4.2 | 16, 18, 13 | 188 MB | 634 MB |
+
+| 5 million people as Parquet, peak resident MB | 365 ticks, 73 million transitions | 3,650 ticks, 697 million |
+|---|---|---|
+| `-Xmx512m` | 835, 867, 843 | 899, 893, 895 |
+| The default heap (once) | 1,470 | 1,481 |
+
 ## What is left
 
 `run --output` misses its goal of 1.15 if the client shares the workers' cores. The run has become twice as fast, and 35 s
