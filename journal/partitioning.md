@@ -117,6 +117,39 @@ The graph of 400 towns. No shard of the second design is empty or above 1.15.
 | Column | Shards | First design: cut, largest, empty, split groups | Second design: cut, split groups |
 |---|--:|---|---|
 | Town | 16 | 14.4, 1.30, 1, 1 | 16.6, 2 |
+| Town | 256 | 43.2, 1.95, 1, 24 | 45.0, 40 |
 | 90 geometric values, unrelated to the edges | 256 | 56.8, 1.98, 0, 37 | 52.6, 49 |
 | Groups of three | 256 | 48.2, 1.30, 8, 0 | 50.1, 0 |
 | Two values, 9 to 1 | 16 | 29.5, 1.60, 0, 1 | 16.4, 2 |
+
+### Each change by itself
+
+The ratio to METIS over the 26 tuning cases, at 2e92c9cb, where the constants are system properties.
+
+| Change | Geometric mean | Worst |
+|---|--:|--:|
+| None | 0.847 | 1.005 |
+| No local search | 0.920 | 1.265 |
+| One attempt | 0.857 | 1.005 |
+| No attempts with small clusters | 0.848 | 1.005 |
+| No lower limit | 0.839 | 1.000 |
+| Upper limit 1.10, with METIS still at 1.15 | 0.871 | 1.006 |
+| Refinement by label propagation ends at 1% moved nodes instead of 0.05% (adopted) | 0.840 | 1.005 |
+| 3 clustering rounds instead of 5 | 0.840 | 1.006 |
+
+Local search alone meets the target here. Meshes were expected to need small clusters, and do not; attempts gain only
+1.2% and are a candidate for removal. Three clustering rounds are faster (13 s against 18 s on `uniform` 3.2M, one run)
+but were not tried at 25 million vertices.
+
+### Time and memory
+
+Whole imports of plain CSV with the default shard count, on 32 idle cores with `-Xmx8g`, alternating, with a new seed.
+
+| Graph | c24bb29c: seconds; cut, largest | 19cf72dc: seconds; cut, largest |
+|---|---|---|
+| `uniform` 25M, 256 shards | 69.9, 58.1, 58.4; 8.00, 1.00 | 63.3, 60.7, 59.4; 8.00, 1.00 |
+| `regional` 5M, 128 shards | 16.1, 14.6, 15.1; 8.62, 1.11 | 14.5, 14.5, 15.1; 7.43, 1.15 |
+
+Splitting groups builds a second hierarchy: partitioning by town into 256 shards took 4.1 s instead of 2.2 s (4 cores,
+one run). The partitioner alone handles `regional` 25M in a heap of 1,500 MiB, 63 bytes per vertex; 400 million were not
+run. One and four processors gave identical shards in 15 cases. The reported 11.8% was not reproduced with either profile.
