@@ -44,6 +44,9 @@ would need a migration of the graphs, triple the batches, and change bytes that 
 of the profile. The prefetch loops sum doubles instead of integers (676373cf), which leaves the integer registers to the
 addresses of further loads. The figures of that change, and of the staged counts that 01e37726 reverted, were not recorded.
 
+On an idle Zen 4 machine with 16 threads, deleting `RowChunks` (05577722) made no difference either: 132 (123-140) CPU ms per
+tick against 129 (122-144), in seven alternations. That spread also limits the ratios in `docs/engine.md`, which have three runs each.
+
 ## Rejected
 
 | Option | Commit | Ratios of the tick |
