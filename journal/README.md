@@ -68,6 +68,8 @@ One file per design decision, with its options, measurements and wrong guesses. 
 - [The sending side of a tick](sender-phases.md)
 - [Verifying an executor's memory](state-checksums.md)
 - [One shard with ten times the load](uneven-shards.md)
+- [The passes of a block update](update-passes.md)
+- [Edge visits](edge-visits.md)
 - [Scans of timers and counts](vectorized-scans.md)
 
 ## Processes and network
@@ -96,6 +98,9 @@ One file per design decision, with its options, measurements and wrong guesses. 
 ## Protocol and storage
 
 - [Admission, fair sharing and pre-emption](admission.md)
+- [Automatic snapshots](automatic-snapshots.md)
+- [Shards of 3 GB without standbys](heavy-recovery.md)
+- [Restarting a whole cluster](restart-time.md)
 - [Backups on the coordinators](backups.md)
 - [Deleting blobs with soft state only](blob-deletion.md)
 - [Placing and transferring blobs](blob-transfer.md)
