@@ -22,7 +22,7 @@ final class OutOfMemoryHandler implements Thread.UncaughtExceptionHandler {
         var hook = new Thread();
         runtime.addShutdownHook(hook);
         runtime.removeShutdownHook(hook);
-        var _ = errorType.isInstance(hook);
+        var _ = errorType.isInstance(new Object());
     }
 
     static String formatMessage(String cause) {
