@@ -68,3 +68,33 @@ the `contact_pid` of every transition that is no infection. So most rows had a v
 | **A part is compressed only if its first 64 KiB shrink to half** | Chosen. Deflate took 15% of one worker's CPU time, 10 to 20 ns per byte, and sending a byte twice costs 40. The price is larger parts |
 | **Seals at 6 MiB per worker instead of 16** | Chosen. They stay about as frequent as with format 1, so checkpoints hold fewer rows and are taken more often. The limit stays 96 MiB |
 | A checkpoint omits the rows of the seal in progress, and is installed after it | Not built. By calculation a replay would have at most 75 ticks |
+
+## Result
+
+**The goal of half the release's time is missed: it is 0.85.** 0.2.0 and a build with the three changes (3c349ba9, 26f4175e, 68bdc9e5) ran alternately on new processes:
+700 ticks with two pauses, new seeds for the run and the graph, no trace. All 701 digests are equal in the six runs.
+
+| | 0.2.0 | New |
+|---|---|---|
+| ms per tick after tick 100 | 96.6, 94.0, 98.1 | 80.8, 87.3, 76.3 |
+| Wall time, s | 94.8, 92.2, 94.4 | 80.8, 87.4, 75.0 |
+| Longest commit gap, s; always in the first 30 ticks | 1.85, 1.97, 2.11 | 0.88, 0.98, 0.85 |
+| Longest gap at a pause, s | 0.92, 0.85, at most 0.83 | At most 0.76, 0.79, 0.72 |
+| Executors' elapsed ms per tick, all shards | 3,107, 3,009, 3,043 | 2,290, 2,382, 2,267 |
+
+The stall behind a seal occurred in neither build, so these runs do not show that it is gone. A seal still starts again if a pause hides a part,
+but the limit now holds about 420 ticks of rows. The three changes were not timed alone, and the engine's other changes may explain the whole gain per tick.
+In a local run of 16 shards, rows take 30 KB per shard and tick instead of about 75, and stored parts 30 KB instead of about 21.
+
+`covid`, once and without faults, took 114 ms per tick. Its 141 ticks with 3 to 10% infectious (mean 5.9%) took 183 ms, which is 2.2 times
+the 82 ms of `realistic` (5.8%). **The goal of 1.5 is missed**; [selections.md](selections.md#a-whole-run-on-32-machines) has the causes.
+
+The engine alone, in CPU ms per tick: 16 shards, one thread per build, the builds at the same time on a shared machine, equal digests.
+
+| | 0.2.0 | New | Ratio | Goal |
+|---|---|---|--:|--:|
+| `realistic` | 72.2, 71.6, 71.8 | 61.8, 58.3, 52.2 | 0.80 | 0.5 |
+| `covid` | 99.8, 109.1, 105.2 | 74.9, 70.1, 73.2 | 0.69 | 0.55 |
+
+What remains, by the second trace: a tick lasts 2.7 times the mean worker's time, because it waits for the slowest machine, and C2 uses over a quarter of a
+core until tick 290. The executors' profile is flat: updates 26%, the pull 20%, local levels 17%, signals on cut edges 11%.
