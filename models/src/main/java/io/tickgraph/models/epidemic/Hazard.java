@@ -8,9 +8,6 @@ final class Hazard {
     private static final int FRACTION_BITS = 56;
     private static final double ONE = 0x1p56;
 
-    /** Exceeds the rounding errors of h - h^2/2 for h below 1, in integers (2^7) and in floating point (2^5). */
-    private static final long ROUNDING_UNITS = 1 << 10;
-
     /** The saturation value. Its probability, 1 - exp(-48), is 1 at the resolution of the random values. */
     static final long CERTAIN = 48L << FRACTION_BITS;
 
@@ -39,16 +36,9 @@ final class Hazard {
     /** Returns true with probability 1 - exp(-hazard) over uniform {@code randomBits}. */
     static boolean causesEvent(long hazard, long randomBits) {
         long quantile = randomBits >>> (Long.SIZE - FRACTION_BITS);
-        // h - h^2/2 <= 1 - exp(-h) <= h, so only a fraction h^2/2 of the draws needs floating point.
+        // h - h^2/2 <= 1 - exp(-h) <= h, so only a fraction h^2/2 of the draws evaluates the exponential.
         if (quantile >= hazard) {
             return false;
-        }
-        if (hazard < 1L << FRACTION_BITS
-                && quantile
-                        < hazard
-                                - (Math.multiplyHigh(hazard, hazard) << (Long.SIZE - FRACTION_BITS - 1))
-                                - ROUNDING_UNITS) {
-            return true;
         }
         double rate = (double) hazard / ONE;
         return quantile < (long) ((double) hazard * (1 - 0.5 * rate))
