@@ -180,7 +180,6 @@ final class SignalCounts implements CheckedState {
             sum += (long) batch.getRowLength(row) * addends[row];
         }
         checksum += sum;
-        // The constant proves that a target is not negative, so the compiler uses it as an index register.
         long mask = targetMask;
         for (int row = 0; row < batch.rowCount; row++) {
             long start = batch.rowAddresses[row];

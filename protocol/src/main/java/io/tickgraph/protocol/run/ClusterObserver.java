@@ -145,8 +145,7 @@ final class ClusterObserver {
     }
 
     private ClusterView.Blobs describeBlobs(RunRecord run) {
-        Predicate<BlobRef> isLost =
-                blob -> services.blobs().getHolderNames(blob).isEmpty();
+        Predicate<BlobRef> isLost = services.blobs()::isMissing;
         var snapshots = new HashMap<Integer, BlobRef>();
         int oldestTick = window.getCommitted().shards().stream()
                 .mapToInt(shard -> shard.position().tick())
