@@ -98,6 +98,8 @@ One file per design decision, with its options, measurements and wrong guesses. 
 ## Protocol and storage
 
 - [Admission, fair sharing and pre-emption](admission.md)
+- [400 million people for 20,000 ticks](lab-run.md)
+- [The cost of a run's coordinator](coordinator-cost.md)
 - [Automatic snapshots](automatic-snapshots.md)
 - [Shards of 3 GB without standbys](heavy-recovery.md)
 - [Restarting a whole cluster](restart-time.md)
