@@ -94,13 +94,14 @@ them, and one dense run could end every worker, and so stop every other run.
 The factor rests on these single runs; a slower disk lengthens the backlog. Each run is limited separately, since two
 runs that counted each other's traffic would both pause.
 
-## Open: large ticks pass the release gate
+## Large ticks on small disks
 
-Three dense runs with 195 MB of log per tick, on three disks of 1,500 MB, did not complete within three minutes in 3 of 4 trials. 0.2.0
-completed in all 3. A run's directory reaches 1,030 MB, and the run pauses for lack of disk.
+Three dense runs with 195 MB of log per tick, on three disks of 1,500 MB, did not complete within three minutes in 4 of 5 trials after ticks had
+become faster. 0.2.0 completed in all 3. A run's directory reached 1,030 MB, and the run paused for lack of disk.
 
-A worker reports unlimited headroom unless an overdue shard is its own or is being downloaded. In one trace, `ReleaseGate` released two ticks at
+A worker reported unlimited headroom unless an overdue shard was its own or was being downloaded. In one trace, `ReleaseGate` released two ticks at
 once while 12 shards still awaited their checkpoints, so the old segments remained. The gate also learns the headroom only once a second.
 
-Two changes are untested: count every overdue replica in `computeLogHeadroomBytes`, and allow only one uncommitted tick if further ones, with
-their spill files, exceed the free disk space.
+Two changes were made together, and not measured alone: every overdue replica limits the headroom, and the gate releases only one tick per
+measurement of the free space if further ones, with their spill files, might not fit. A run's directory then peaks at 600 MB, as with 0.2.0. The
+three runs took 105 s, against about 130 s for 0.2.0 (once each, on five cores of a loaded machine).

@@ -12,6 +12,7 @@ import io.tickgraph.protocol.run.health.FailureDetector;
 import io.tickgraph.protocol.run.health.WorkerHealth;
 import io.tickgraph.protocol.run.health.WorkerPoller;
 import io.tickgraph.protocol.run.health.WorkerReports;
+import io.tickgraph.protocol.run.placement.ClusterView;
 import io.tickgraph.protocol.run.placement.Placement;
 import io.tickgraph.protocol.run.placement.ShardMember;
 import io.tickgraph.protocol.run.placement.ShardSize;
@@ -340,10 +341,7 @@ public final class RunCoordinator {
         Routing routing = placements.createRouting();
         barrier.setRouting(routing);
         jobs.setRouting(routing);
-        gate.setHeadrooms(poller.getWorkers().stream()
-                .filter(worker -> detector.getHealth(worker.getName()).isHealthy()
-                        && !worker.getReplicas().isEmpty())
-                .mapToLong(worker -> worker.getStatus().orElseThrow().logHeadroomBytes()));
+        updateReleaseGate(round.view());
         if (mayAdvance()) {
             auditor.advanceAudit(
                     round.view(),
@@ -352,6 +350,19 @@ public final class RunCoordinator {
         }
         trace.recordPlan(round.view(), round.plan().placement(), loopNanos + scope.getNanos() - startNanos);
         releaseTicks();
+    }
+
+    private void updateReleaseGate(ClusterView view) {
+        List<WorkerReports> holders = poller.getWorkers().stream()
+                .filter(worker -> detector.getHealth(worker.getName()).isHealthy()
+                        && !worker.getReplicas().isEmpty()
+                        && view.workersByName().containsKey(worker.getName()))
+                .toList();
+        gate.setHeadrooms(holders.stream()
+                .mapToLong(worker -> worker.getStatus().orElseThrow().logHeadroomBytes()));
+        gate.setFreeDiskSpace(holders.stream()
+                .mapToLong(worker ->
+                        view.workersByName().get(worker.getName()).resources().freeDiskBytes()));
     }
 
     private final class BarrierHost implements Barrier.Host {

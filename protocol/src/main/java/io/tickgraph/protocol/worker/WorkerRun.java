@@ -299,12 +299,10 @@ final class WorkerRun implements ReplicaStore.Listener {
         return getRunner(shard).findLoaded();
     }
 
-    /** Unlimited unless a checkpoint is on its way. The margin is for released ticks and other workers on the disk. */
+    /** Unlimited unless a checkpoint is overdue. The margin is for released ticks and other workers on the disk. */
     private long computeLogHeadroomBytes() {
-        LocalPlacement placement = session.getPlacement();
-        for (int shard : placement.memberShards) {
-            if (store.computeLogFraction(shard) > 1
-                    && (placement.hasRole(shard, Role.PRIMARY) || checkpointDownloader.hasDownload(shard))) {
+        for (int shard : session.getPlacement().memberShards) {
+            if (store.computeLogFraction(shard) > 1) {
                 return store.getDirectory().getFreeBytes() - store.getLog().getSizeBytes();
             }
         }

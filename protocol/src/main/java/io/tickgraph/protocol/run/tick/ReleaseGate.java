@@ -13,11 +13,19 @@ public final class ReleaseGate {
     /** Logs may grow at the rate that would use up their headroom in this time. */
     private static final double HEADROOM_NANOS = 30.0 * SECOND_NANOS;
 
+    /** Until its commit, a tick may occupy spill files as large as its log records. */
+    private static final int DISK_BYTES_PER_LOG_BYTE = 2;
+
     private static final int LOG_BOUND_TICK_COUNT = 8;
 
     private final TickWindow window;
     private int workerCount = 1;
     private double nanosPerLogByte;
+    private long freeDiskBytes = Long.MAX_VALUE;
+
+    /** The last tick whose log records {@link #freeDiskBytes} accounts for. */
+    private int accountedTick;
+
     private long lastReleaseNanos;
     private long releasedTick = -1;
     private long logBoundUntilTick = -1;
@@ -32,9 +40,15 @@ public final class ReleaseGate {
         long[] sorted = headroomBytes.sorted().toArray();
         if (sorted.length > 0) {
             workerCount = sorted.length;
-            double copiesPerWorker = Math.min(1, (double) Submission.FULL_REPLICA_COUNT / workerCount);
-            nanosPerLogByte = HEADROOM_NANOS * copiesPerWorker / Math.max(1, sorted[(workerCount - 1) / 2]);
+            nanosPerLogByte = HEADROOM_NANOS * getCopiesPerWorker() / Math.max(1, getMedian(sorted));
         }
+    }
+
+    /** Takes the free disk space of the same workers. */
+    public void setFreeDiskSpace(LongStream freeBytes) {
+        long[] sorted = freeBytes.sorted().toArray();
+        freeDiskBytes = sorted.length > 0 ? getMedian(sorted) : Long.MAX_VALUE;
+        accountedTick = window.getCommitted().tick();
     }
 
     /** Returns whether the next tick may be released now, and if so counts it and its setup rounds as released. */
@@ -42,7 +56,9 @@ public final class ReleaseGate {
         if (releasedTick > window.getCompleted().tick()) {
             return true;
         }
-        if (isWindowFull() || nowNanos - lastReleaseNanos < (long) (nanosPerLogByte * window.getLastTickLogBytes())) {
+        if (isWindowFull()
+                || mayFillDisks()
+                || nowNanos - lastReleaseNanos < (long) (nanosPerLogByte * window.getLastTickLogBytes())) {
             logBoundUntilTick = (long) window.getCompleted().tick() + LOG_BOUND_TICK_COUNT;
             return false;
         }
@@ -62,5 +78,20 @@ public final class ReleaseGate {
     /** Returns whether the log has limited the tick rate recently, so that faster executors would gain nothing. */
     public boolean isLogBound() {
         return window.getCompleted().tick() < logBoundUntilTick;
+    }
+
+    /** A few large ticks can fill the disks before any headroom shows them. One tick at a time is always allowed. */
+    private boolean mayFillDisks() {
+        long tickCount = window.getCompleted().tick() + 1L - accountedTick;
+        double tickBytes = getCopiesPerWorker() * (double) window.getLastTickLogBytes() * DISK_BYTES_PER_LOG_BYTE;
+        return tickCount > 1 && (double) tickCount * tickBytes > (double) freeDiskBytes;
+    }
+
+    private double getCopiesPerWorker() {
+        return Math.min(1, (double) Submission.FULL_REPLICA_COUNT / workerCount);
+    }
+
+    private static long getMedian(long[] sortedValues) {
+        return sortedValues[(sortedValues.length - 1) / 2];
     }
 }
