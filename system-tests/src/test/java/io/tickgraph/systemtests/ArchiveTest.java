@@ -53,10 +53,12 @@ class ArchiveTest extends SystemTestBase {
         TestRun run = startAuditRun(1, 5);
         Polling.waitUntil(
                 "three automatic snapshots", () -> listSnapshotTicks(run).size() >= 3);
-        // No worker has a replica of every shard, wherever migrations have put them.
+        cluster.killProcesses(cluster.listWorkers());
+        run.waitForPause("current replica");
+        // Migrations can give worker-5 a replica of every shard, so it keeps only its blobs.
         cluster.destroyProcesses(List.of("worker-1", "worker-2", "worker-3", "worker-4"));
-        cluster.startProcesses(List.of("worker-1", "worker-2"));
-        run.waitForEvent("pause", "current replica");
+        Directories.deleteTree(run.getReplicaDirectory("worker-5"));
+        cluster.startProcesses(List.of("worker-1", "worker-2", "worker-5"));
         run.waitForProgress();
         int snapshotTick = listSnapshotTicks(run).get(1);
         assertTrue(cluster.getClient().requestSnapshot(run.id(), snapshotTick).ready());
