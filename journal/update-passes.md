@@ -27,7 +27,7 @@ build with all of them. That build took 0.73 (0.71-0.76) of 0.2.0.
 | Vectorized encoding of toggles | c1c2943b | 1.011 | 0.978-1.037 | Yes |
 | Fewer writes to a set's summary | 213ed38b | 1.003 | 0.987-1.019 | Yes |
 | Lookups and counters by vectorized comparisons | af961eb2 | 1.012 | 1.000-1.029 | Yes |
-| Counted infections in integers | ad6da900 | 1.019 | 0.997-1.040 | Yes |
+| Counted infections in integers | ad6da900 | 1.019 | 0.997-1.040 | No |
 | One pending difference per column, instead of adding to page checksums | abcd9245 | 1.002 | 0.967-1.039 | No |
 | Unchecked loads that join the matches of timers | 844c5bbe | 1.024 | 0.988-1.051 | No |
 | Streaming a column up to 128 bytes per row, instead of 96 | c38f87cc | 1.019 | 0.974-1.039 | No |
