@@ -24,7 +24,7 @@ Only three of six trials were retrieved: 20.1 ms per tick with hedging, 11.8 wit
 no gain, and is too few to show a loss; the slow first trial was not examined.
 
 These coordinators were not short of CPU time, so the case for which the change was made, 32 workers and coordinators of 2 cores, remains
-unmeasured. The hedging should be removed unless it gains 3% there.
+unmeasured. Since it added state without a measured gain, the hedging was removed.
 
 ## 60 workers
 

@@ -37,7 +37,6 @@ final class Member implements AutoCloseable {
     private static final Duration RECENT_LEADER_TIMEOUT = Duration.ofMillis(1200);
     private static final Duration LOG_STALL_TIMEOUT = Duration.ofSeconds(3);
 
-    private static final Duration READ_HEDGE_DELAY = Duration.ofMillis(10);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(60);
     private static final Logger LOGGER = LoggerFactory.getLogger(Member.class);
 
@@ -50,7 +49,7 @@ final class Member implements AutoCloseable {
     /** A candidate sends requests at least this often, unless a failed write has ended its election thread. */
     private final Duration candidacyTimeout;
 
-    private final QuorumTracker quorumTracker = new QuorumTracker(READ_HEDGE_DELAY);
+    private final QuorumTracker quorumTracker = new QuorumTracker();
     /** Serializes appends and snapshot chunks: a retry must not overtake a request that still waits for the disk. */
     private final ReentrantLock replicationLock = new ReentrantLock();
 

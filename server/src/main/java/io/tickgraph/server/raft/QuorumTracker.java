@@ -1,14 +1,11 @@
 package io.tickgraph.server.raft;
 
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.leader.LogAppender;
 
@@ -17,21 +14,12 @@ import org.apache.ratis.server.leader.LogAppender;
  *
  * <p>Ratis 3.2.2 confirms each commit index only once, so its own read would let a leader that resumes after a pause
  * answer from a stale state.
- *
- * <p>A read sends heartbeats to the followers that formed the previous quorum, and to the others only if that takes longer
- * than the hedge delay. This spares a busy follower, such as the coordinator of a run; see journal/coordinator-cost.md.
  */
 final class QuorumTracker {
     private final List<LogAppender> appenders = new CopyOnWriteArrayList<>();
     private final Map<String, Acknowledgement> acknowledgements = new HashMap<>();
-    private final Duration hedgeDelay;
-    private Set<String> lastQuorumIds = Set.of();
 
     private record Acknowledgement(long term, long sendNanos) {}
-
-    QuorumTracker(Duration hedgeDelay) {
-        this.hedgeDelay = hedgeDelay;
-    }
 
     void addAppender(LogAppender appender) {
         appenders.add(appender);
@@ -62,6 +50,7 @@ final class QuorumTracker {
             String leaderId, long term, RaftConfiguration configuration, BooleanSupplier isLeader, Deadline deadline)
             throws InterruptedException {
         long startNanos = System.nanoTime();
+        appenders.forEach(LogAppender::triggerHeartbeat);
         Predicate<String> hasAcknowledged = memberId -> {
             Acknowledgement latest = acknowledgements.get(memberId);
             return memberId.equals(leaderId)
@@ -71,20 +60,8 @@ final class QuorumTracker {
         List<String> previousIds = MemberIds.fromPeers(configuration.getPreviousPeers());
         BooleanSupplier hasQuorum = () -> hasMajority(currentIds, hasAcknowledged)
                 && (previousIds.isEmpty() || hasMajority(previousIds, hasAcknowledged));
-        BooleanSupplier isDecided = () -> hasQuorum.getAsBoolean() || !isLeader.getAsBoolean();
-        triggerHeartbeats(lastQuorumIds::contains);
-        if (lastQuorumIds.isEmpty() || !Deadline.after(hedgeDelay).waitUntil(this, isDecided)) {
-            triggerHeartbeats(hasAcknowledged.negate());
-            deadline.waitUntil(this, isDecided);
-        }
-        lastQuorumIds = currentIds.stream().filter(hasAcknowledged).collect(Collectors.toSet());
+        deadline.waitUntil(this, () -> hasQuorum.getAsBoolean() || !isLeader.getAsBoolean());
         return hasQuorum.getAsBoolean() && isLeader.getAsBoolean();
-    }
-
-    private void triggerHeartbeats(Predicate<String> isSelected) {
-        appenders.stream()
-                .filter(appender -> isSelected.test(appender.getFollowerId().toString()))
-                .forEach(LogAppender::triggerHeartbeat);
     }
 
     private static boolean hasMajority(List<String> memberIds, Predicate<String> hasAcknowledged) {
