@@ -97,4 +97,5 @@ coordinator, the first table took 0.8 to 1.1 s. JVM options for the child proces
 | `-XX:TieredStopAtLevel=1` | 1.75, 1.67, 1.48 | 1.29, 1.55, 1.53, 2.70 |
 | `-XX:Tier4InvocationThreshold=500000 -XX:Tier4CompileThreshold=1500000 -XX:Tier4BackEdgeThreshold=4000000` | | 1.43, 1.79, 1.53, 1.34 |
 
-The last gains 13% and keeps the optimizing compiler. It is not used, because its cost for large tables is unmeasured.
+The last gains 13% and keeps the optimizing compiler, so I expected no cost for large tables. But 4.5 million transitions then took 6.6, 7.6 and
+6.7 s instead of 3.9, 3.6 and 3.9 (alternately, on five cores of a shared machine). It is not used.
