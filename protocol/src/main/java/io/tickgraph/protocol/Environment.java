@@ -44,6 +44,9 @@ public interface Environment extends TaskSubmitter {
         return getQueuedBytes(address);
     }
 
+    /** Drops the queued batches, log records and checkpoint chunks of {@code runId}. */
+    default void discardMessages(long runId) {}
+
     /** Returns lanes whose tasks may block indefinitely without occupying another's threads. Idle threads end by themselves. */
     default TaskSubmitter createSeparateLanes() {
         return this;

@@ -4,7 +4,7 @@ package io.tickgraph.protocol;
 public interface Message {
     long NO_RUN_ID = 0;
 
-    /** Runs share a connection equally for the classes {@code BATCH} and {@code LOG}. */
+    /** Runs share a process's link equally for all classes except {@code TICK}. */
     default long getRunId() {
         return NO_RUN_ID;
     }

@@ -126,6 +126,11 @@ public final class TaskScope implements Environment {
     }
 
     @Override
+    public void discardMessages(long discardedRunId) {
+        parent.discardMessages(discardedRunId);
+    }
+
+    @Override
     public void halt(String reason) {
         parent.halt(reason);
     }

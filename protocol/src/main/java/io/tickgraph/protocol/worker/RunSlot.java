@@ -157,6 +157,7 @@ final class RunSlot {
         state = nextState;
         if (generation != null) {
             retainedFault = generation.session().findRetainedFault();
+            services.environment().discardMessages(runId);
             generation.scope().close(() -> generation.resources().closeAll(this::finishClosing));
         } else if (wasClosed) {
             finishClosing();

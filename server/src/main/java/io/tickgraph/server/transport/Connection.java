@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One TCP connection: the handshake, then frames in both directions. */
@@ -18,7 +19,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private final Transport transport;
     private final Channel channel;
-    private final FrameReader reader = new FrameReader(this::handleMessage, this::handleSelect);
+    private final FrameReader reader = new FrameReader(this::handleMessage, this::handleControlFrame);
     private @Nullable Handshake handshake;
     /** Known from the start on an outbound connection, and after the handshake on an inbound one. */
     private @Nullable Peer peer;
@@ -45,14 +46,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return channel.isWritable();
     }
 
-    void writeFrames(SendQueue queue, int maxBytes) {
+    void writeFrames(int maxBytes, Consumer<ByteBuf> writer) {
         ByteBuf buffer = channel.alloc().directBuffer(maxBytes, maxBytes);
-        queue.writeFrames(buffer);
+        writer.accept(buffer);
         writeBuffer(buffer);
     }
 
     void writeSelect() {
-        writeBuffer(Unpooled.copyLong(Frames.encodeHeader(Frames.SELECT_TYPE, 0, 0)));
+        writeBuffer(Unpooled.copyLong(Frames.encodeControlFrame(Frames.Type.SELECT, 0)));
     }
 
     void close() {
@@ -125,11 +126,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void handleMessage(ByteBuffer[] segments) {
-        transport.deliverMessage(Objects.requireNonNull(peer).getAddress(), segments);
+        transport.deliverMessage(Objects.requireNonNull(peer), segments);
     }
 
-    private void handleSelect() {
-        Objects.requireNonNull(peer).handleSelect(this);
+    private void handleControlFrame(Frames.Type type, int argument) {
+        Objects.requireNonNull(peer).handleControlFrame(this, type, argument);
     }
 
     private void writeBuffer(ByteBuf buffer) {

@@ -6,30 +6,50 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /** Reassembles the messages of one connection. It retains slices of the socket's buffers instead of merging them. */
 final class FrameReader {
-    /** The rest of a longer message is collected on the heap, which bounds a connection's direct memory. */
-    private static final int MAX_RETAINED_BYTES = 8 << 20;
+    /** Further parts of incomplete messages are collected on the heap, which bounds a connection's direct memory. */
+    private static final int MAX_RETAINED_BYTES = 16 << 20;
 
     private final Consumer<ByteBuffer[]> onMessage;
-    private final Runnable onSelect;
-    private final List<PartialMessage> messages =
-            Stream.generate(PartialMessage::new).limit(Frames.PRIORITY_COUNT).toList();
+    private final ControlHandler controlHandler;
+    private final List<PartialMessage> messagesByStream = new ArrayList<>();
     private final CRC32C checksum = new CRC32C();
     private long header;
     private int headerByteCount;
     private int remainingPayloadBytes;
+    private long retainedBytes;
 
-    private static final class PartialMessage {
+    interface ControlHandler {
+        void handleControlFrame(Frames.Type type, int argument);
+    }
+
+    private final class PartialMessage {
         final List<ByteBuffer> segments = new ArrayList<>();
         final List<ByteBuf> retainedBuffers = new ArrayList<>();
         long sizeBytes;
 
+        @SuppressWarnings("ReferenceEquality") // ByteBuf.equals compares contents.
+        void addSegment(ByteBuffer segment, ByteBuf input) {
+            if (!retainedBuffers.isEmpty() && retainedBuffers.getLast() == input) {
+                segments.add(segment);
+            } else if (retainedBytes >= MAX_RETAINED_BYTES || segment.remaining() < input.capacity() / 8) {
+                segments.add(
+                        ByteBuffer.allocate(segment.remaining()).put(segment).flip());
+            } else {
+                segments.add(segment);
+                retainedBuffers.add(input.retain());
+                retainedBytes += input.capacity();
+            }
+        }
+
         void clear() {
-            retainedBuffers.forEach(ByteBuf::release);
+            for (ByteBuf buffer : retainedBuffers) {
+                retainedBytes -= buffer.capacity();
+                buffer.release();
+            }
             retainedBuffers.clear();
             segments.clear();
             sizeBytes = 0;
@@ -37,9 +57,9 @@ final class FrameReader {
     }
 
     /** Creates a reader; the segments passed to {@code onMessage} are valid only during the call. */
-    FrameReader(Consumer<ByteBuffer[]> onMessage, Runnable onSelect) {
+    FrameReader(Consumer<ByteBuffer[]> onMessage, ControlHandler controlHandler) {
         this.onMessage = onMessage;
-        this.onSelect = onSelect;
+        this.controlHandler = controlHandler;
     }
 
     /** Consumes {@code input}, which the caller still releases, or throws {@link MalformedDataException}. */
@@ -57,33 +77,45 @@ final class FrameReader {
     }
 
     void releaseBuffers() {
-        messages.forEach(PartialMessage::clear);
-    }
-
-    private int getPriorityIndex() {
-        return Frames.getType(header) & ~Frames.LAST_FLAG;
+        messagesByStream.forEach(PartialMessage::clear);
     }
 
     private void startFrame() {
-        if (header == Frames.encodeHeader(Frames.SELECT_TYPE, 0, 0)) {
-            headerByteCount = 0;
-            onSelect.run();
+        Frames.Type type = Frames.getType(header);
+        if (type != Frames.Type.PARTIAL_DATA && type != Frames.Type.FINAL_DATA) {
+            readControlFrame(type, Frames.getArgument(header));
             return;
         }
         remainingPayloadBytes = Frames.getPayloadBytes(header);
-        if (getPriorityIndex() >= Frames.PRIORITY_COUNT
-                || remainingPayloadBytes == 0
-                || remainingPayloadBytes > Frames.MAX_PAYLOAD_BYTES) {
-            throw new MalformedDataException("Invalid frame header=" + Long.toHexString(header));
+        if (remainingPayloadBytes == 0 || remainingPayloadBytes > Frames.MAX_PAYLOAD_BYTES) {
+            throw createHeaderException();
         }
-        if (messages.get(getPriorityIndex()).sizeBytes + remainingPayloadBytes > Frames.MAX_MESSAGE_BYTES) {
+        int streamIndex = Frames.getStreamIndex(header);
+        while (messagesByStream.size() <= streamIndex) {
+            messagesByStream.add(new PartialMessage());
+        }
+        if (messagesByStream.get(streamIndex).sizeBytes + remainingPayloadBytes > Frames.MAX_MESSAGE_BYTES) {
             throw new MalformedDataException("A message exceeds " + Frames.MAX_MESSAGE_BYTES + " bytes");
         }
         checksum.reset();
     }
 
+    private void readControlFrame(Frames.Type type, int argument) {
+        if (type == Frames.Type.INVALID
+                || !Frames.hasChecksum(header, 0)
+                || (type == Frames.Type.ABORT && argument >= messagesByStream.size())) {
+            throw createHeaderException();
+        }
+        headerByteCount = 0;
+        if (type == Frames.Type.ABORT) {
+            messagesByStream.get(argument).clear();
+        } else {
+            controlHandler.handleControlFrame(type, argument);
+        }
+    }
+
     private void readPayload(ByteBuf input) {
-        PartialMessage message = messages.get(getPriorityIndex());
+        PartialMessage message = messagesByStream.get(Frames.getStreamIndex(header));
         int length = Math.min(remainingPayloadBytes, input.readableBytes());
         ByteBuffer segment = input.nioBuffer(input.readerIndex(), length);
         input.skipBytes(length);
@@ -92,21 +124,20 @@ final class FrameReader {
         message.sizeBytes += length;
         if (remainingPayloadBytes == 0) {
             headerByteCount = 0;
-            if (header
-                    != Frames.encodeHeader(
-                            Frames.getType(header), Frames.getPayloadBytes(header), checksum.getValue())) {
+            if (!Frames.hasChecksum(header, checksum.getValue())) {
                 throw new MalformedDataException("Checksum mismatch in frame header=" + Long.toHexString(header));
             }
         }
-        if (remainingPayloadBytes == 0 && (Frames.getType(header) & Frames.LAST_FLAG) != 0) {
+        if (remainingPayloadBytes == 0 && Frames.getType(header) == Frames.Type.FINAL_DATA) {
             message.segments.add(segment);
             onMessage.accept(message.segments.toArray(ByteBuffer[]::new));
             message.clear();
-        } else if (message.sizeBytes > MAX_RETAINED_BYTES || length < input.capacity() / 8) {
-            message.segments.add(ByteBuffer.allocate(length).put(segment).flip());
         } else {
-            message.segments.add(segment);
-            message.retainedBuffers.add(input.retain());
+            message.addSegment(segment, input);
         }
+    }
+
+    private MalformedDataException createHeaderException() {
+        return new MalformedDataException("Invalid frame header=" + Long.toHexString(header));
     }
 }

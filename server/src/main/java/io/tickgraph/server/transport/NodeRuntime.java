@@ -134,6 +134,11 @@ public final class NodeRuntime implements Environment, Executor, AutoCloseable {
     }
 
     @Override
+    public void discardMessages(long runId) {
+        transport.discardMessages(runId);
+    }
+
+    @Override
     public <T> void submit(Lane lane, Callable<T> task, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
         submitTask(lanes, lane, task, onSuccess, onFailure);
     }

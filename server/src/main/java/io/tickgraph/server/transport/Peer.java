@@ -3,12 +3,14 @@ package io.tickgraph.server.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.buffer.ByteBuf;
 import io.tickgraph.protocol.Message.Priority;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * to each other at once. The one with the lower address then selects the first authenticated connection and announces
  * it with a select frame; the other sends nothing before that frame, and closes its other connections after it.
  */
-final class Peer {
+final class Peer implements Pacer.Link {
     private static final long MIN_CONNECT_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
     private static final long MAX_QUEUED_BYTES =
             Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 4);
@@ -38,7 +40,9 @@ final class Peer {
     private final Transport transport;
     private final String address;
     private final boolean selectsConnection;
-    private final SendQueue queue = new SendQueue();
+    private final Pacer pacer;
+    private final SendQueue queue;
+    private final UnacknowledgedChunks chunks = new UnacknowledgedChunks();
     private final Set<Connection> connections = new LinkedHashSet<>();
     /** Other spellings of the address, such as a host name for an IP address, valid until the next disconnect. */
     private final List<Peer> aliases = new ArrayList<>();
@@ -48,8 +52,11 @@ final class Peer {
     private boolean isConnectPending;
     private long connectAtNanos = System.nanoTime();
     private long progressNanos;
+    private long pacingRequestAtNanos = System.nanoTime();
 
-    Peer(Transport transport, String address) {
+    Peer(Transport transport, Pacer pacer, String address) {
+        this.pacer = pacer;
+        queue = new SendQueue(pacer::getRun);
         this.transport = transport;
         this.address = address;
         selectsConnection = transport.getAddress().compareTo(address) <= 0;
@@ -77,7 +84,7 @@ final class Peer {
         long queuedBytes = queue.getQueuedBytes(priority);
         long limitBytes = priority == Priority.BULK ? MAX_QUEUED_BULK_BYTES : MAX_QUEUED_BYTES;
         return queuedBytes < MAX_STALLED_BYTES
-                || (queuedBytes < limitBytes && System.nanoTime() - progressNanos < STALL_NANOS);
+                || (queuedBytes < limitBytes && (isWritable() || System.nanoTime() - progressNanos < STALL_NANOS));
     }
 
     void enqueueMessage(Priority priority, long runId, List<ByteBuffer> segments) {
@@ -100,23 +107,74 @@ final class Peer {
         return connections.isEmpty();
     }
 
-    boolean canWrite() {
-        return selected != null && selected.isWritable() && queue.getQueuedBytes() > 0;
-    }
-
-    /** Writes the frames of the most urgent priority, and the others too if they are few. */
-    void writeUrgentFrames() {
-        long urgentBytes = queue.getQueuedBytes(Priority.TICK) + queue.getQueuedBytes(Priority.BATCH);
-        if (urgentBytes > 0) {
-            writeFrames(
-                    queue.getQueuedBytes() - urgentBytes <= MAX_COALESCED_BYTES ? queue.getQueuedBytes() : urgentBytes);
+    /** Asks the peer to pace its traffic, unless it has been asked recently. */
+    void requestPacing() {
+        long nowNanos = System.nanoTime();
+        if (selected != null && nowNanos - pacingRequestAtNanos >= 0) {
+            pacingRequestAtNanos = nowNanos + Pacer.REQUEST_INTERVAL_NANOS;
+            queue.addControlFrame(Frames.Type.PACING_REQUEST, 0);
+            transport.requestFlush(this);
         }
     }
 
-    void writeFrames(long maxBytes) {
-        if (selected != null && canWrite()) {
+    /** Paced data never fills the receive window of a paused peer, so the kernel's timeout does not apply to it. */
+    void closeIfUnresponsive() {
+        if (selected != null
+                && chunks.computeWaitNanos(System.nanoTime())
+                        > MILLISECONDS.toNanos(Sockets.UNACKNOWLEDGED_TIMEOUT_MILLIS)) {
+            selected.close();
+        }
+    }
+
+    void discardMessages(long runId) {
+        if (queue.discardMessages(runId)) {
+            transport.requestFlush(this);
+        }
+    }
+
+    @Override
+    public SendQueue getQueue() {
+        return queue;
+    }
+
+    @Override
+    public UnacknowledgedChunks getChunks() {
+        return chunks;
+    }
+
+    @Override
+    public boolean isWritable() {
+        return selected != null && selected.isWritable();
+    }
+
+    boolean canWriteUnpacedFrames() {
+        return isWritable() && queue.getUnpacedBytes(Priority.BULK) > 0;
+    }
+
+    /** Writes control messages and batches, and the other unpaced frames too if they are few. */
+    void writeUrgentFrames() {
+        long urgentBytes = queue.getUnpacedBytes(Priority.BATCH);
+        if (urgentBytes > 0) {
+            long totalBytes = queue.getUnpacedBytes(Priority.BULK);
+            writeUnpacedFrames(totalBytes - urgentBytes <= MAX_COALESCED_BYTES ? totalBytes : urgentBytes);
+        }
+    }
+
+    void writeUnpacedFrames() {
+        writeUnpacedFrames(queue.getUnpacedBytes(Priority.BULK));
+    }
+
+    private void writeUnpacedFrames(long maxBytes) {
+        if (maxBytes > 0) {
+            writeFrames((int) Math.min(maxBytes, MAX_WRITE_BYTES), queue::writeUnpacedFrames);
+        }
+    }
+
+    @Override
+    public void writeFrames(int maxBytes, Consumer<ByteBuf> writer) {
+        if (selected != null && selected.isWritable()) {
             progressNanos = System.nanoTime();
-            selected.writeFrames(queue, (int) Math.min(maxBytes, MAX_WRITE_BYTES));
+            selected.writeFrames(maxBytes, writer);
         }
     }
 
@@ -150,7 +208,21 @@ final class Peer {
         }
     }
 
-    void handleSelect(Connection connection) {
+    void handleControlFrame(Connection connection, Frames.Type type, int argument) {
+        if (type == Frames.Type.SELECT) {
+            handleSelect(connection);
+        } else if (connection.equals(selected)) {
+            switch (type) {
+                case ACKNOWLEDGEMENT_REQUEST -> queue.addControlFrame(Frames.Type.ACKNOWLEDGEMENT, argument);
+                case ACKNOWLEDGEMENT -> pacer.handleAcknowledgement(this, argument);
+                case PACING_REQUEST -> pacer.handlePacingRequest();
+                default -> throw new IllegalArgumentException("Unexpected control frame of type=" + type);
+            }
+            transport.requestFlush(this);
+        }
+    }
+
+    private void handleSelect(Connection connection) {
         if (selectsConnection || connection.equals(selected)) {
             return;
         }
@@ -176,6 +248,7 @@ final class Peer {
     /** Drops the queue, whose first messages may be partly written, and notifies the node. */
     void reportDisconnect() {
         queue.clear();
+        chunks.clear();
         redirection = null;
         transport.deliverDisconnect(address);
         while (!aliases.isEmpty()) {

@@ -5,72 +5,71 @@ import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.Message.Priority;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
-import java.util.stream.Stream;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The encoded messages that wait for one peer. Their large arrays are copied once, into the socket's buffer. Control messages
- * go first and bulk data last. Between them, the runs get equal numbers of bytes, each for its batches before its log records.
+ * The encoded messages that wait for one peer, in one stream per run and traffic class. Their large arrays are copied once,
+ * into the socket's buffer. Unpaced streams leave in the order of their classes; the {@link Pacer} selects among the others.
  */
 final class SendQueue {
-    private static final int TICK_INDEX = 0;
-    private static final int BULK_INDEX = 3;
+    private final LongFunction<RunTraffic> runs;
+    private final Queue<Long> controlFrames = new ArrayDeque<>();
 
-    private final Flow sharedFlow = new Flow(Message.NO_RUN_ID);
+    /** Only the streams that have messages, the least recently written first. */
+    private final List<Stream> streams = new ArrayList<>();
 
-    /** Only the flows that have messages. */
-    private final Map<Long, Flow> flowsByRun = new LinkedHashMap<>();
-
-    /** The receiver assembles one message per class at a time. */
-    private final @Nullable QueuedMessage[] partialMessages = new QueuedMessage[Frames.PRIORITY_COUNT];
-
-    private final long[] queuedBytes = new long[Frames.PRIORITY_COUNT];
+    private final BitSet streamIndexes = new BitSet();
     private final CRC32C checksum = new CRC32C();
 
-    private static final class Flow {
-        final long runId;
-        final List<Queue<QueuedMessage>> queues =
-                List.of(new ArrayDeque<>(2), new ArrayDeque<>(2), new ArrayDeque<>(2), new ArrayDeque<>(2));
-        long queuedBytes;
+    /** The messages of one flow for this peer, which arrive in order. */
+    static final class Stream {
+        final RunTraffic.Flow flow;
 
-        /** Starts from the lowest value among the other flows. */
-        long writtenBytes;
+        /** The {@link Pacer}'s number of the last chunk. */
+        long lastChunkIndex;
 
-        Flow(long runId) {
-            this.runId = runId;
+        private final int index;
+        private final Queue<QueuedMessage> messages = new ArrayDeque<>(2);
+        private long queuedBytes;
+
+        private Stream(RunTraffic.Flow flow, int index) {
+            this.flow = flow;
+            this.index = index;
         }
 
-        @Nullable
-        QueuedMessage findMostUrgent() {
-            for (Queue<QueuedMessage> queue : queues) {
-                if (!queue.isEmpty()) {
-                    return queue.element();
-                }
-            }
-            return null;
+        long getQueuedBytes() {
+            return queuedBytes;
+        }
+
+        private void addQueuedBytes(long sizeBytes) {
+            queuedBytes += sizeBytes;
+            flow.queuedBytes += sizeBytes;
         }
     }
 
     private static final class QueuedMessage {
-        final Flow flow;
-        final Priority priority;
         final List<ByteBuffer> segments;
         int segmentIndex;
         long remainingBytes;
+        boolean isStarted;
 
-        QueuedMessage(Flow flow, Priority priority, List<ByteBuffer> segments) {
-            this.flow = flow;
-            this.priority = priority;
+        QueuedMessage(List<ByteBuffer> segments) {
             this.segments = segments;
             for (ByteBuffer segment : segments) {
                 remainingBytes += segment.remaining();
             }
+        }
+
+        /** Returns the size of the rest in frames of the maximum length. */
+        long computeFramedBytes() {
+            return remainingBytes + Frames.HEADER_BYTES * Math.ceilDiv(remainingBytes, Frames.MAX_PAYLOAD_BYTES);
         }
 
         void transferBytes(ByteBuf target, int sizeBytes) {
@@ -84,120 +83,176 @@ final class SendQueue {
                 }
             }
             remainingBytes -= sizeBytes;
+            isStarted = true;
         }
+    }
+
+    SendQueue(LongFunction<RunTraffic> runs) {
+        this.runs = runs;
+    }
+
+    List<Stream> getStreams() {
+        return streams;
     }
 
     /** Returns the size of all queued frames, headers included. */
     long getQueuedBytes() {
-        long totalBytes = 0;
-        for (long sizeBytes : queuedBytes) {
-            totalBytes += sizeBytes;
-        }
-        return totalBytes;
+        return sumQueuedBytes(_ -> true) + getControlBytes();
     }
 
     long getQueuedBytes(Priority priority) {
-        return queuedBytes[getIndex(priority)];
+        return sumQueuedBytes(flow -> flow.priority == priority);
     }
 
     /** Returns {@link #getQueuedBytes()} without bulk data and the flows of other runs, which this run overtakes. */
     long getQueuedBytesForRun(long runId) {
-        Flow flow = flowsByRun.get(runId);
-        return queuedBytes[TICK_INDEX] + (flow == null ? 0 : flow.queuedBytes);
+        return sumQueuedBytes(
+                flow -> flow.priority == Priority.TICK || (flow.priority != Priority.BULK && flow.run.runId == runId));
+    }
+
+    /** Returns the size of the unpaced frames of the classes up to {@code lastPriority}. */
+    long getUnpacedBytes(Priority lastPriority) {
+        return sumQueuedBytes(flow -> !flow.isPaced() && flow.priority.compareTo(lastPriority) <= 0)
+                + getControlBytes();
+    }
+
+    void addControlFrame(Frames.Type type, int argument) {
+        controlFrames.add(Frames.encodeControlFrame(type, argument));
     }
 
     void addMessage(Priority priority, long runId, List<ByteBuffer> segments) {
-        int index = getIndex(priority);
-        Flow flow = index == TICK_INDEX || index == BULK_INDEX ? sharedFlow : flowsByRun.get(runId);
-        boolean isNewFlow = flow == null;
-        var message = new QueuedMessage(flow == null ? new Flow(runId) : flow, priority, segments);
-        long sizeBytes = message.remainingBytes;
-        if (sizeBytes > Frames.MAX_MESSAGE_BYTES) {
-            throw new IllegalArgumentException(
-                    "A message of sizeBytes=" + sizeBytes + " exceeds the limit of " + Frames.MAX_MESSAGE_BYTES);
+        var message = new QueuedMessage(segments);
+        if (message.remainingBytes > Frames.MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException("A message of sizeBytes=" + message.remainingBytes
+                    + " exceeds the limit of " + Frames.MAX_MESSAGE_BYTES);
         }
-        if (isNewFlow) {
-            message.flow.writtenBytes = selectFlow().writtenBytes;
-            flowsByRun.put(runId, message.flow);
-        }
-        long framedBytes = sizeBytes + Frames.HEADER_BYTES * Math.ceilDiv(sizeBytes, Frames.MAX_PAYLOAD_BYTES);
-        message.flow.queues.get(index).add(message);
-        message.flow.queuedBytes += framedBytes;
-        queuedBytes[index] += framedBytes;
+        Stream stream = getStream(runs.apply(priority == Priority.TICK ? Message.NO_RUN_ID : runId)
+                .getFlow(priority));
+        stream.messages.add(message);
+        stream.addQueuedBytes(message.computeFramedBytes());
     }
 
-    /** Moves frames to {@code target} until the next one exceeds its capacity. */
-    void writeFrames(ByteBuf target) {
-        for (QueuedMessage message = selectMessage(); message != null; message = selectMessage()) {
-            int index = getIndex(message.priority);
-            int payloadBytes = (int) Math.min(message.remainingBytes, Frames.MAX_PAYLOAD_BYTES);
-            int frameBytes = Frames.HEADER_BYTES + payloadBytes;
-            if (target.writableBytes() < frameBytes) {
-                return;
-            }
-            int headerIndex = target.writerIndex();
-            message.transferBytes(target.writeLong(0), payloadBytes);
-            checksum.reset();
-            checksum.update(target.nioBuffer(headerIndex + Frames.HEADER_BYTES, payloadBytes));
-            boolean isLastFrame = message.remainingBytes == 0;
-            target.setLong(
-                    headerIndex,
-                    Frames.encodeHeader(
-                            isLastFrame ? index | Frames.LAST_FLAG : index, payloadBytes, checksum.getValue()));
-            Flow flow = message.flow;
-            queuedBytes[index] -= frameBytes;
-            flow.queuedBytes -= frameBytes;
-            flow.writtenBytes += frameBytes;
-            partialMessages[index] = isLastFrame ? null : message;
-            if (isLastFrame) {
-                flow.queues.get(index).remove();
-                if (flow.findMostUrgent() == null) {
-                    flowsByRun.remove(flow.runId, flow);
-                }
+    /** Fills {@code target} with control frames, and then with the frames of unpaced streams. */
+    void writeUnpacedFrames(ByteBuf target) {
+        while (!controlFrames.isEmpty() && target.writableBytes() >= Frames.HEADER_BYTES) {
+            long frame = controlFrames.remove();
+            target.writeLong(frame);
+            if (Frames.getType(frame) == Frames.Type.ABORT) {
+                streamIndexes.clear(Frames.getArgument(frame));
             }
         }
+        for (Stream stream = selectUnpacedStream();
+                stream != null && target.writableBytes() > Frames.HEADER_BYTES;
+                stream = selectUnpacedStream()) {
+            writeFrame(stream, target, target.writableBytes());
+        }
+    }
+
+    /** Moves at most {@code maxBytes} of frames from {@code stream} to {@code target}. */
+    void writeStream(Stream stream, ByteBuf target, int maxBytes) {
+        int endIndex = target.writerIndex() + maxBytes;
+        while (!stream.messages.isEmpty() && endIndex - target.writerIndex() > Frames.HEADER_BYTES) {
+            writeFrame(stream, target, endIndex - target.writerIndex());
+        }
+    }
+
+    /** Drops the streams of {@code runId}, and returns whether there were any. */
+    boolean discardMessages(long runId) {
+        List<Stream> discarded = streams.stream()
+                .filter(stream -> stream.flow.run.runId == runId)
+                .toList();
+        for (Stream stream : discarded) {
+            removeStream(stream);
+            if (stream.messages.element().isStarted) {
+                // A paced chunk may overtake the control frame, so the index stays reserved until that is written.
+                streamIndexes.set(stream.index);
+                addControlFrame(Frames.Type.ABORT, stream.index);
+            }
+        }
+        return !discarded.isEmpty();
     }
 
     /** Moves all messages, none of which may be partly written, to the end of {@code target}. */
     void transferMessages(SendQueue target) {
-        Stream.concat(Stream.of(sharedFlow), flowsByRun.values().stream())
-                .flatMap(flow -> flow.queues.stream().flatMap(Queue::stream))
-                .forEach(message -> target.addMessage(message.priority, message.flow.runId, message.segments));
+        for (Stream stream : streams) {
+            stream.messages.forEach(
+                    message -> target.addMessage(stream.flow.priority, stream.flow.run.runId, message.segments));
+        }
         clear();
     }
 
     void clear() {
-        sharedFlow.queues.forEach(Queue::clear);
-        sharedFlow.queuedBytes = 0;
-        flowsByRun.clear();
-        Arrays.fill(partialMessages, null);
-        Arrays.fill(queuedBytes, 0);
+        List.copyOf(streams).forEach(this::removeStream);
+        controlFrames.clear();
+        streamIndexes.clear();
     }
 
-    private @Nullable QueuedMessage selectMessage() {
-        QueuedMessage message =
-                (sharedFlow.queues.get(TICK_INDEX).isEmpty() ? selectFlow() : sharedFlow).findMostUrgent();
-        QueuedMessage partial = message == null ? null : partialMessages[getIndex(message.priority)];
-        return partial == null ? message : partial;
+    private long getControlBytes() {
+        return (long) Frames.HEADER_BYTES * controlFrames.size();
     }
 
-    /** Returns the run's flow that has written least, or the shared flow if no run has one. */
-    private Flow selectFlow() {
-        Flow selected = null;
-        for (Flow flow : flowsByRun.values()) {
-            if (selected == null || flow.writtenBytes < selected.writtenBytes) {
-                selected = flow;
+    private long sumQueuedBytes(Predicate<RunTraffic.Flow> filter) {
+        long sizeBytes = 0;
+        for (Stream stream : streams) {
+            sizeBytes += filter.test(stream.flow) ? stream.queuedBytes : 0;
+        }
+        return sizeBytes;
+    }
+
+    private Stream getStream(RunTraffic.Flow flow) {
+        for (Stream stream : streams) {
+            if (stream.flow.equals(flow)) {
+                return stream;
             }
         }
-        return selected == null ? sharedFlow : selected;
+        streams.add(new Stream(flow, streamIndexes.nextClearBit(0)));
+        streamIndexes.set(streams.getLast().index);
+        return streams.getLast();
     }
 
-    private static int getIndex(Priority priority) {
-        return switch (priority) {
-            case TICK -> TICK_INDEX;
-            case BATCH -> 1;
-            case LOG -> 2;
-            case BULK -> BULK_INDEX;
-        };
+    private void removeStream(Stream stream) {
+        stream.addQueuedBytes(-stream.queuedBytes);
+        streams.remove(stream);
+        streamIndexes.clear(stream.index);
+    }
+
+    private @Nullable Stream selectUnpacedStream() {
+        Stream selected = null;
+        for (Stream stream : streams) {
+            if (!stream.flow.isPaced()
+                    && (selected == null || stream.flow.priority.compareTo(selected.flow.priority) < 0)) {
+                selected = stream;
+            }
+        }
+        return selected;
+    }
+
+    private void writeFrame(Stream stream, ByteBuf target, int maxFrameBytes) {
+        QueuedMessage message = stream.messages.element();
+        long previousBytes = message.computeFramedBytes();
+        int payloadBytes = (int) Math.min(
+                message.remainingBytes, Math.min(Frames.MAX_PAYLOAD_BYTES, maxFrameBytes - Frames.HEADER_BYTES));
+        int headerIndex = target.writerIndex();
+        message.transferBytes(target.writeLong(0), payloadBytes);
+        checksum.reset();
+        checksum.update(target.nioBuffer(headerIndex + Frames.HEADER_BYTES, payloadBytes));
+        boolean isFinal = message.remainingBytes == 0;
+        target.setLong(
+                headerIndex,
+                Frames.encodeDataHeader(
+                        isFinal ? Frames.Type.FINAL_DATA : Frames.Type.PARTIAL_DATA,
+                        stream.index,
+                        payloadBytes,
+                        checksum.getValue()));
+        stream.addQueuedBytes(message.computeFramedBytes() - previousBytes);
+        if (isFinal) {
+            stream.messages.remove();
+        }
+        if (stream.messages.isEmpty()) {
+            removeStream(stream);
+        } else {
+            streams.remove(stream);
+            streams.add(stream);
+        }
     }
 }

@@ -29,7 +29,7 @@ final class Sockets implements AutoCloseable {
     /** Allows one retransmission of the SYN. A new attempt then recovers sooner than TCP's backoff would. */
     private static final int CONNECT_TIMEOUT_MILLIS = 2000;
     /** The kernel closes a connection whose data or keepalive probes stay unacknowledged for this long. */
-    private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 5000;
+    static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 5000;
 
     private static final int KEEPALIVE_IDLE_SECONDS = 60;
     /** Bounds the unsent bytes in the kernel, which an urgent frame cannot overtake. */

@@ -34,11 +34,13 @@ final class Transport {
     private final Channel listener;
     private final String address;
     private final Map<String, Peer> peers = new HashMap<>();
+    private final Pacer pacer = new Pacer(System::nanoTime);
     private final Set<Peer> unflushedPeers = new LinkedHashSet<>();
     private final SequencedSet<Connection> unauthenticated = new LinkedHashSet<>();
     private @Nullable Node node;
     private boolean isFlushScheduled;
     private boolean isContinuationScheduled;
+    private boolean isPacerPollScheduled;
 
     /** Binds the listening socket, which accepts connections after {@link #start}. */
     Transport(NodeLoop loop, NodeRuntime.Options options, RecordCodec<Message> codec, Sockets sockets)
@@ -65,7 +67,7 @@ final class Transport {
     }
 
     Peer getPeer(String peerAddress) {
-        return peers.computeIfAbsent(peerAddress, key -> new Peer(this, key));
+        return peers.computeIfAbsent(peerAddress, key -> new Peer(this, pacer, key));
     }
 
     Handshake createHandshake(boolean isInitiator) {
@@ -77,6 +79,7 @@ final class Transport {
         if (peer.getAddress().equals(address)) {
             loop.execute(() -> getNode().handleMessage(address, message));
         } else if (peer.hasCapacity(message.getPriority())) {
+            pacer.recordMessage(message);
             peer.enqueueMessage(message.getPriority(), message.getRunId(), codec.encodeSegments(message));
         } else {
             logWarning(peerAddress, "dropping messages, because queuedBytes=" + peer.getQueuedBytes());
@@ -87,9 +90,16 @@ final class Transport {
         return getPeer(peerAddress).resolveAlias().getQueuedBytesForRun(runId);
     }
 
-    void deliverMessage(String senderAddress, ByteBuffer[] segments) {
+    void discardMessages(long runId) {
+        peers.values().forEach(peer -> peer.discardMessages(runId));
+    }
+
+    void deliverMessage(Peer sender, ByteBuffer[] segments) {
         Message message = codec.decodeSegments(segments);
-        loop.runGuarded(() -> getNode().handleMessage(senderAddress, message));
+        if (pacer.recordMessage(message)) {
+            sender.requestPacing();
+        }
+        loop.runGuarded(() -> getNode().handleMessage(sender.getAddress(), message));
     }
 
     void deliverDisconnect(String peerAddress) {
@@ -147,16 +157,26 @@ final class Transport {
 
     private void flushPeers() {
         isFlushScheduled = true;
+        pacer.classifyTraffic();
         List<Peer> flushed = List.copyOf(unflushedPeers);
         flushed.forEach(Peer::writeUrgentFrames);
-        flushed.forEach(peer -> peer.writeFrames(peer.getQueuedBytes()));
-        unflushedPeers.removeIf(peer -> !peer.canWrite());
+        flushed.forEach(Peer::writeUnpacedFrames);
+        boolean canContinue = pacer.writeChunks(flushed);
+        unflushedPeers.removeIf(peer -> !peer.isWritable() || peer.getQueuedBytes() == 0);
+        canContinue |= unflushedPeers.stream().anyMatch(Peer::canWriteUnpacedFrames);
         isFlushScheduled = false;
-        if (!unflushedPeers.isEmpty() && !isContinuationScheduled) {
+        if (canContinue && !isContinuationScheduled) {
             // Unlike a task, a timer runs only after the loop has polled its sockets, so writes cannot starve reads.
             isContinuationScheduled = true;
             loop.schedule(0, () -> {
                 isContinuationScheduled = false;
+                flushPeers();
+            });
+        } else if (!unflushedPeers.isEmpty() && !isPacerPollScheduled) {
+            isPacerPollScheduled = true;
+            loop.schedule(Pacer.POLL_INTERVAL_NANOS, () -> {
+                isPacerPollScheduled = false;
+                List.copyOf(unflushedPeers).forEach(Peer::closeIfUnresponsive);
                 flushPeers();
             });
         }

@@ -65,9 +65,9 @@ final class ExchangeBenchmark implements Node {
     public void start() {
         roundNanos[round] = -System.nanoTime();
         for (String address : peerAddresses) {
-            runtime.send(address, new Payload(Priority.TICK, round, content));
+            runtime.send(address, new Payload(Priority.TICK, Message.NO_RUN_ID, round, content));
             if (logContent.length > 0) {
-                runtime.send(address, new Payload(Priority.LOG, round, logContent));
+                runtime.send(address, new Payload(Priority.LOG, Message.NO_RUN_ID, round, logContent));
             }
         }
     }

@@ -14,8 +14,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class FramesTest {
+    private final Pacer pacer = new Pacer(() -> 0);
     private final Random random = new Random(1);
     private final List<Payload> received = new ArrayList<>();
 
@@ -48,19 +51,46 @@ class FramesTest {
                 .forEach(sequences -> assertEquals(sequences.stream().sorted().toList(), sequences));
     }
 
-    @Test
-    void logRecordsOvertakeTheBatchesOfAnotherRun() {
-        var queue = new SendQueue();
-        queue.addMessage(
-                Priority.BATCH, 1, Payload.CODEC.encodeSegments(Payload.generate(Priority.BATCH, 0, 5_000_000)));
+    @ParameterizedTest
+    @EnumSource(names = {"BATCH", "LOG"})
+    void smallMessageOvertakesPartlyWrittenBatchesOfAnotherRun(Priority priority) {
+        var queue = new SendQueue(pacer::getRun);
+        ByteBuf buffer = Unpooled.buffer(3 * Frames.MAX_PAYLOAD_BYTES);
+        addMessage(queue, Payload.generate(Priority.BATCH, 1, 0, 5_000_000));
+        queue.writeStream(queue.getStreams().getFirst(), buffer, 1000);
         assertEquals(0, queue.getQueuedBytesForRun(2));
-        queue.addMessage(Priority.LOG, 2, Payload.CODEC.encodeSegments(Payload.generate(Priority.LOG, 1, 100)));
-        ByteBuf buffer = Unpooled.buffer(2 * Frames.MAX_PAYLOAD_BYTES);
-        queue.writeFrames(buffer);
+        addMessage(queue, Payload.generate(priority, 2, 1, 100));
+        pacer.classifyTraffic();
+        queue.writeUnpacedFrames(buffer);
+        readStream(ByteBufUtil.getBytes(buffer), 1000);
+        assertEquals(List.of(2L), received.stream().map(Payload::runId).toList());
+        assertEquals(queue.getQueuedBytes(), queue.getQueuedBytesForRun(1));
+    }
+
+    @Test
+    void discardsPartlyWrittenMessageAndReusesItsStreamIndex() {
+        var queue = new SendQueue(pacer::getRun);
+        ByteBuf buffer = Unpooled.buffer(1 << 20);
+        addMessage(queue, Payload.generate(Priority.BATCH, 1, 0, 200_000));
+        addMessage(queue, Payload.generate(Priority.LOG, 1, 1, 200_000));
+        queue.writeStream(queue.getStreams().getFirst(), buffer, 1000);
+        assertTrue(queue.discardMessages(1));
+        assertEquals(0, queue.getQueuedBytesForRun(1));
+
+        // This message starts before the frame that aborts the discarded one.
+        addMessage(queue, Payload.generate(Priority.BATCH, 2, 2, 200_000));
+        queue.writeStream(queue.getStreams().getFirst(), buffer, 1000);
+        queue.writeUnpacedFrames(buffer);
+        addMessage(queue, Payload.generate(Priority.BATCH, 2, 3, 200_000));
+        queue.writeUnpacedFrames(buffer);
         readStream(ByteBufUtil.getBytes(buffer), 1000);
         assertEquals(
-                List.of(Priority.LOG), received.stream().map(Payload::priority).toList());
-        assertEquals(queue.getQueuedBytes(), queue.getQueuedBytesForRun(1));
+                List.of(2, 3),
+                received.stream()
+                        .filter(Payload::isIntact)
+                        .map(Payload::sequence)
+                        .toList());
+        assertEquals(0, queue.getQueuedBytes());
     }
 
     @Test
@@ -80,24 +110,26 @@ class FramesTest {
         assertTrue(rejectedCount > 4000, "rejectedCount=" + rejectedCount);
     }
 
+    private static void addMessage(SendQueue queue, Payload payload) {
+        queue.addMessage(payload.priority(), payload.runId(), Payload.CODEC.encodeSegments(payload));
+    }
+
     private byte[] generateStream(int messageCount, int maxMessageBytes) {
         return generateStream(messageCount, maxMessageBytes, 1);
     }
 
     private byte[] generateStream(int messageCount, int maxMessageBytes, int runCount) {
-        var queue = new SendQueue();
+        var queue = new SendQueue(pacer::getRun);
         var stream = new ByteArrayOutputStream();
         ByteBuf buffer = Unpooled.buffer(Frames.HEADER_BYTES + Frames.MAX_PAYLOAD_BYTES);
         for (int sequence = 0; sequence < messageCount || queue.getQueuedBytes() > 0; sequence++) {
             if (sequence < messageCount) {
-                Priority priority = List.of(Priority.values()).get(random.nextInt(Frames.PRIORITY_COUNT));
-                queue.addMessage(
-                        priority,
-                        1 + sequence % runCount,
-                        Payload.CODEC.encodeSegments(
-                                Payload.generate(priority, sequence, random.nextInt(maxMessageBytes))));
+                Priority priority = List.of(Priority.values()).get(random.nextInt(Priority.values().length));
+                addMessage(
+                        queue,
+                        Payload.generate(priority, 1 + sequence % runCount, sequence, random.nextInt(maxMessageBytes)));
             }
-            queue.writeFrames(buffer.clear());
+            queue.writeUnpacedFrames(buffer.clear());
             stream.writeBytes(ByteBufUtil.getBytes(buffer));
         }
         return stream.toByteArray();
@@ -105,8 +137,8 @@ class FramesTest {
 
     private void readStream(byte[] stream, int maxReadBytes) {
         received.clear();
-        var reader =
-                new FrameReader(segments -> received.add((Payload) Payload.CODEC.decodeSegments(segments)), () -> {});
+        var reader = new FrameReader(
+                segments -> received.add((Payload) Payload.CODEC.decodeSegments(segments)), (_, _) -> {});
         List<ByteBuf> buffers = new ArrayList<>();
         try {
             for (int offset = 0;

@@ -60,6 +60,37 @@ class TransportTest {
 
     @ParameterizedTest(name = "tls={0}")
     @ValueSource(booleans = {false, true})
+    void deliversPacedRunsBehindLightRunAndDropsDiscardedRun(boolean tls) throws Exception {
+        try (var sender = new RecordingNode(tls);
+                var receiver = new RecordingNode(tls)) {
+            exchangeMessage(sender, receiver);
+            sender.runtime.execute(() -> {
+                for (int runId = 1; runId <= 3; runId++) {
+                    sender.runtime.send(receiver.address, Payload.generate(Priority.BATCH, runId, 0, 1_200_000));
+                }
+                sender.runtime.send(receiver.address, Payload.generate(Priority.LOG, 4, 0, 200_000));
+                sender.runtime.execute(() -> sender.runtime.discardMessages(1));
+            });
+            assertEquals(4, awaitNext(receiver.messages).runId());
+            var payloads = List.of(awaitNext(receiver.messages), awaitNext(receiver.messages));
+            assertEquals(
+                    List.of(2L, 3L),
+                    payloads.stream()
+                            .filter(Payload::isIntact)
+                            .map(Payload::runId)
+                            .sorted()
+                            .toList());
+            assertEquals(
+                    0,
+                    CompletableFuture.supplyAsync(
+                                    () -> sender.runtime.getQueuedBytesForRun(receiver.address, 1), sender.runtime)
+                            .get());
+            exchangeMessage(sender, receiver);
+        }
+    }
+
+    @ParameterizedTest(name = "tls={0}")
+    @ValueSource(booleans = {false, true})
     void reportsClosedAndRefusedConnectionsThenReconnects(boolean tls) throws Exception {
         try (var sender = new RecordingNode(tls)) {
             var receiver = new RecordingNode(tls);
@@ -159,6 +190,24 @@ class TransportTest {
                     message = awaitNext(paused.messages)) {
                 assertTrue(message.isIntact());
             }
+        }
+    }
+
+    @Test
+    void closesConnectionToPausedPeerOfPacedRuns() throws Exception {
+        try (var sender = new RecordingNode(false);
+                var paused = new RecordingNode(false)) {
+            exchangeMessage(sender, paused);
+            var resumed = new CompletableFuture<Boolean>().completeOnTimeout(false, 60, SECONDS);
+            paused.runtime.execute(() -> {
+                sender.runtime.execute(() -> {
+                    sender.runtime.send(paused.address, Payload.generate(Priority.LOG, 1, 1, 2 << 20));
+                    sender.runtime.send(paused.address, Payload.generate(Priority.LOG, 2, 1, 2 << 20));
+                });
+                resumed.join();
+            });
+            assertEquals(paused.address, awaitNext(sender.disconnects));
+            resumed.complete(true);
         }
     }
 
