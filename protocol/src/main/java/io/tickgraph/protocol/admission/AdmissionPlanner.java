@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -98,6 +99,9 @@ public final class AdmissionPlanner {
                             position, startIfPossible(state.findRun(run.id()).orElseThrow())));
             position += run.isInternal() || run.lifecycle().phase().isTerminal() ? 0 : 1;
         }
+        queue.stream()
+                .filter(run -> run.isInternal() && !commandsByRun.containsKey(run.id()))
+                .forEach(run -> explainFork(entries, run));
         if (state.runs().stream().noneMatch(run -> run.lifecycle().isActive())) {
             // An estimate must not keep an idle cluster idle. If the run does not fit, it pauses and names what it
             // lacks.
@@ -110,6 +114,15 @@ public final class AdmissionPlanner {
         return new Plan(commandsByRun, entries);
     }
 
+    /** Clients do not see a recomputation, so the fork that it serves shows what it waits for. */
+    private void explainFork(Map<Long, QueueEntry> entries, RunRecord recomputation) {
+        String reason = Objects.requireNonNull(entries.get(recomputation.id())).reason();
+        state.findTarget(recomputation)
+                .filter(RunRecord::isAwaitingSnapshot)
+                .ifPresent(fork ->
+                        entries.computeIfPresent(fork.id(), (_, entry) -> new QueueEntry(entry.position(), reason)));
+    }
+
     /** Returns the reason to show for {@code run}. */
     private String startIfPossible(RunRecord run) {
         String owner = state.getLabels(run).owner();
@@ -117,7 +130,8 @@ public final class AdmissionPlanner {
         if (obstacle.isPresent()) {
             return obstacle.get();
         }
-        boolean isNewUserRun = !run.isInternal() && !run.lifecycle().isSuspended();
+        boolean isNewUserRun =
+                !QueueOrder.isUrgent(state, run) && !run.lifecycle().isSuspended();
         if ((isBackfillStopped && isNewUserRun)
                 || commandsByRun.size() == MAX_STARTED_RUN_COUNT
                 || blockedCountsByOwner.getOrDefault(owner, 0) >= MAX_BLOCKED_RUN_COUNT) {
@@ -170,7 +184,7 @@ public final class AdmissionPlanner {
             List<String> fastestNames = poolSelector.selectPool(preempted, run);
             List<String> workerNames = remaining.extendPool(
                     run, fastestNames.subList(0, remaining.limitMachineCount(run, fastestNames.size())));
-            if (!run.isInternal() && isLoadingLargeGraph(preempted, run, Set.copyOf(workerNames))) {
+            if (!QueueOrder.isUrgent(state, run) && isLoadingLargeGraph(preempted, run, Set.copyOf(workerNames))) {
                 return false;
             }
             commands.add(new Command.AdmitRun(run.id(), workerNames));

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * Orders the waiting runs: by priority, recomputations first, then by the share of the cluster that the owner's active and
+ * Orders the waiting runs: by priority, urgent recomputations first, then by the share of the cluster that the owner's active and
  * earlier waiting runs have, then by id. A run's share is that of its dominant resource, memory or run slots.
  */
 final class QueueOrder {
@@ -25,14 +25,20 @@ final class QueueOrder {
 
     static List<RunRecord> sortWaitingRuns(ClusterState state, ClusterCapacity capacity) {
         var sharesByOwner = new HashMap<String, Double>();
-        Consumer<RunRecord> chargeOwner = run ->
-                sharesByOwner.merge(state.getLabels(run).owner(), computeShare(state, capacity, run), Double::sum);
+        // A fork that awaits its snapshot is charged through the recomputation of that snapshot.
+        Consumer<RunRecord> chargeOwner = run -> sharesByOwner.merge(
+                state.getLabels(run).owner(),
+                run.isAwaitingSnapshot() ? 0 : computeShare(state, capacity, run),
+                Double::sum);
+        Comparator<RunRecord> bySubmission = Comparator.<RunRecord>comparingLong(
+                        run -> state.getUserRun(run).id())
+                .thenComparingLong(RunRecord::id);
         Comparator<RunRecord> byClass = Comparator.<RunRecord>comparingInt(
                         run -> -state.getLabels(run).priority().getRank())
-                .thenComparing(run -> !run.isInternal());
+                .thenComparing(run -> !isUrgent(state, run));
         Collection<ArrayDeque<RunRecord>> ownerQueues = state.runs().stream()
                 .filter(QueueOrder::isWaiting)
-                .sorted(byClass)
+                .sorted(byClass.thenComparing(bySubmission))
                 .collect(Collectors.groupingBy(
                         run -> state.getLabels(run).owner(), Collectors.toCollection(ArrayDeque::new)))
                 .values();
@@ -41,7 +47,7 @@ final class QueueOrder {
                 ArrayDeque::getFirst,
                 byClass.thenComparingDouble(run ->
                                 sharesByOwner.getOrDefault(state.getLabels(run).owner(), 0.0))
-                        .thenComparingLong(RunRecord::id)));
+                        .thenComparing(bySubmission)));
         heads.addAll(ownerQueues);
         var order = new ArrayList<RunRecord>();
         while (!heads.isEmpty()) {
@@ -53,6 +59,14 @@ final class QueueOrder {
             }
         }
         return order;
+    }
+
+    /**
+     * Returns whether {@code run} is a recomputation for an export, a repair or a recovery. The one from which a fork
+     * starts is a part of that fork, and waits like any new run.
+     */
+    static boolean isUrgent(ClusterState state, RunRecord run) {
+        return run.isInternal() && !state.getUserRun(run).isAwaitingSnapshot();
     }
 
     /** A suspended run that was cancelled may still need executors, to store its last output rows. */

@@ -6,7 +6,6 @@ import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.GraphRecord;
 import io.tickgraph.protocol.state.Lifecycle;
 import io.tickgraph.protocol.state.RunRecord;
-import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.Submission;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,8 +51,7 @@ final class Reservations {
 
     /** Says which resource the cluster lacks for {@code run}, which is not active. */
     Optional<String> describeShortage(RunRecord run) {
-        // A user or a paused run is waiting for a recomputation, so that needs no slot.
-        if (usedSlotCount >= capacity.slotCount && !run.isInternal()) {
+        if (!hasSlot(run)) {
             return Optional.of("Waiting for CPU: all " + capacity.slotCount + " run slots of the machines are in use.");
         }
         int poolSize = capacity.getMachineIndexes(run.activity().workerNames()).length;
@@ -129,9 +127,27 @@ final class Reservations {
             freeDiskBytes[index] -= Math.max(
                     0, diskBytes / indexes.length - capacity.machines.get(index).getDiskBytes(run));
         }
-        if (run.lifecycle().getState() == RunState.RUNNING) {
+        if (holdsSlots(run)) {
             usedSlotCount += Math.min(indexes.length, run.getSpec().getShardCount());
         }
+    }
+
+    /** A paused run keeps its slots until it is pre-empted, because it may resume at any time. */
+    private boolean holdsSlots(RunRecord run) {
+        boolean usesSlotsOfTarget = run.submission().hasGoal(Submission.Goal.RECOVERY)
+                && state.findTarget(run)
+                        .filter(target -> target.lifecycle().isActive())
+                        .isPresent();
+        return !run.lifecycle().phase().isTerminal() && !usesSlotsOfTarget;
+    }
+
+    /**
+     * A recovery executes instead of its target, which was admitted. Exports and repairs share one spare slot per machine,
+     * so that they need not wait for the end of a long run.
+     */
+    private boolean hasSlot(RunRecord run) {
+        int spareCount = QueueOrder.isUrgent(state, run) ? capacity.machines.size() : 0;
+        return run.submission().hasGoal(Submission.Goal.RECOVERY) || usedSlotCount < capacity.slotCount + spareCount;
     }
 
     private int getMinMachineCount(RunRecord run) {

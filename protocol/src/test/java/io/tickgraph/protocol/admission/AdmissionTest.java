@@ -146,6 +146,78 @@ class AdmissionTest {
     }
 
     @Test
+    void resumedRunWaitsForTheSlotThatAnotherRunTook() {
+        IntStream.range(0, 5).forEach(_ -> submitRun(1));
+        scheduleRuns();
+        fixture.applyCommand(new Command.SetPaused(2, true));
+        scheduleRuns();
+        fixture.applyCommand(new Command.SetPaused(2, false));
+        assertReason(scheduleRuns(), 2, "CPU");
+        assertActiveRuns(1, 3, 4, 5);
+        fixture.applyCommand(new Command.DeleteRun(1));
+        scheduleRuns();
+        assertActiveRuns(2, 3, 4, 5);
+    }
+
+    @Test
+    void stalledRunKeepsItsSlotUntilItIsPreempted() {
+        IntStream.range(0, 5).forEach(_ -> submitRun(1));
+        scheduleRuns();
+        stallRun(2, Stall.Resource.INPUT);
+        scheduleRuns();
+        assertActiveRuns(1, 2, 3, 4);
+        nowNanos += 60 * SECOND_NANOS;
+        scheduleRuns();
+        assertActiveRuns(1, 3, 4, 5);
+    }
+
+    @Test
+    void recomputationOfAForkWaitsForASlotAtThePositionOfTheFork() {
+        long parentId = submitRun(1);
+        IntStream.range(0, 4).forEach(_ -> submitRun(1));
+        scheduleRuns();
+        fixture.updateRun(parentId, StateFixture.createCommit(0, 5));
+        long forkId = fixture.state.nextRunId();
+        fixture.applyCommand(new Command.SubmitRun(
+                "fork", 0, fixture.getRun(parentId).getSpec(), 1, Optional.of(new Command.ForkPoint(parentId, 3))));
+        long laterId = submitRun(1);
+        fixture.applyCommand(Command.Recompute.createForSnapshot(forkId, 3));
+        assertReason(scheduleRuns(), forkId, "CPU");
+        fixture.applyCommand(new Command.DeleteRun(2));
+        scheduleRuns();
+        assertActiveRuns(1, 3, 4, 5);
+        fixture.applyCommand(new Command.DeleteRun(3));
+        assertReason(scheduleRuns(), forkId, "recomputation");
+        assertActiveRuns(1, 4, 5, laterId + 1);
+    }
+
+    @Test
+    void exportsShareOneSpareSlot() {
+        IntStream.range(0, 4).forEach(_ -> submitRun(1));
+        scheduleRuns();
+        fixture.updateRun(1, StateFixture.createCommit(0, 5));
+        IntStream.range(1, 4).forEach(tick -> fixture.applyCommand(Command.Recompute.createForSnapshot(1, tick)));
+        scheduleRuns();
+        assertActiveRuns(1, 2, 3, 4, 5);
+    }
+
+    @Test
+    void recoveryUsesTheSlotOfItsTarget() {
+        IntStream.range(0, 5).forEach(_ -> submitRun(1));
+        scheduleRuns();
+        fixture.updateRun(1, StateFixture.createCommit(0, 3));
+        stallRun(1, Stall.Resource.REPLICA);
+        fixture.applyCommand(new Command.Recompute(new Submission.Recomputation(1, Submission.Goal.RECOVERY, 0), 3));
+        scheduleRuns();
+        nowNanos += 60 * SECOND_NANOS;
+        scheduleRuns();
+        assertActiveRuns(1, 2, 3, 4, 6);
+        fixture.applyCommand(new Command.DeleteRun(2));
+        scheduleRuns();
+        assertActiveRuns(1, 3, 4, 5, 6);
+    }
+
+    @Test
     void reservesDiskThatRunsHaveNotWrittenYet() {
         IntStream.range(0, 3).forEach(_ -> submitRun("", Priority.NORMAL, 1, 120));
         assertReason(scheduleRuns(), 3, "disk");
