@@ -29,6 +29,7 @@ final class SimulatedClient {
     final List<Host> diskLosses = new ArrayList<>();
 
     boolean pausesRun;
+    boolean submitsRun = true;
 
     private final SimulatedCluster cluster;
     private final World world;
@@ -120,7 +121,7 @@ final class SimulatedClient {
         if (state.graphs().isEmpty()) {
             uploadGraph(service, 0);
         } else if (run == null) {
-            if (state.catalog().pages().isEmpty()) {
+            if (submitsRun && state.catalog().pages().isEmpty()) {
                 submitRun(service, RUN_REQUEST, Optional.empty());
             }
         } else if (run.lifecycle().isPausedByUser() != pausesRun

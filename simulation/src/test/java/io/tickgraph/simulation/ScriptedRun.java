@@ -90,6 +90,11 @@ final class ScriptedRun implements AutoCloseable {
                 new Command.UpdateRun(1, ownership.epoch(), ownership.updateSequence() + 1, List.of(change)));
     }
 
+    void deleteRun() {
+        client.submitsRun = false;
+        cluster.commitLog.applyDirectly(new Command.DeleteRun(1));
+    }
+
     void pauseRun() {
         client.pausesRun = true;
         cluster.commitLog.applyDirectly(new Command.SetPaused(1, true));

@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.blob;
 
+import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -100,10 +101,10 @@ public final class BlobCatalog implements BlobLocations {
     }
 
     @Override
-    public void replicateBlobs(List<BlobRef> blobs, boolean isSnapshot, Consumer<Boolean> callback) {
+    public void replicateBlobs(List<BlobRef> blobs, boolean isSnapshot, BlobClaim claim, Consumer<Boolean> callback) {
         BlobPlacement.Group group =
                 isSnapshot ? BlobPlacement.Group.createForSnapshot(blobs) : BlobPlacement.Group.create(blobs);
-        replicator.startJob(group, _ -> true, /* isPaced= */ isSnapshot, callback);
+        replicator.startJob(group, _ -> true, /* isPaced= */ isSnapshot, claim, callback);
     }
 
     /**
@@ -117,6 +118,7 @@ public final class BlobCatalog implements BlobLocations {
                 new BlobPlacement.Group(listKey, blobCount, blob.sizeBytes() * blobCount, List.of(), false),
                 new TreeMap<>(Map.of(blobIndex, blob)),
                 false,
+                BlobClaim.UNKNOWN,
                 _ -> {});
     }
 
@@ -135,7 +137,8 @@ public final class BlobCatalog implements BlobLocations {
             List<List<BlobRef>> inputGroups,
             List<List<BlobRef>> derivedGroups,
             List<List<BlobRef>> optionalGroups,
-            Set<String> busyCoordinatorNames) {
+            Set<String> busyCoordinatorNames,
+            Predicate<BlobClaim> hasClaimEnded) {
         if (stateSequence < highestStateSequence) {
             return;
         }
@@ -159,7 +162,7 @@ public final class BlobCatalog implements BlobLocations {
             scanAtNanos = repairer.requestBackups(inputs, busyCoordinatorNames)
                     ? nowNanos
                     : nowNanos + IDLE_SCAN_INTERVAL_NANOS;
-            collector.deleteUnreferenced(stateSequence, lastReadNanos);
+            collector.deleteUnreferenced(stateSequence, lastReadNanos, hasClaimEnded);
             collector.trimSurplus(inputs);
         }
     }

@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.blob;
 
+import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
 final class BlobCollector {
     /** The time that a client has between the confirmation of a blob and the command that references it. */
     private static final long UNREFERENCED_RETENTION_NANOS = HOURS.toNanos(1);
-    /** The same, if another reference to the blob existed after the confirmation and has since been removed. */
+    /** The same, if the copy's claim has ended, or a reference existed after the confirmation and has since been removed. */
     private static final long RELEASED_RETENTION_NANOS = SECONDS.toNanos(45);
 
     private static final long SURPLUS_RETENTION_NANOS = MINUTES.toNanos(30);
@@ -63,12 +64,12 @@ final class BlobCollector {
      * Deletes the expired copies of unreferenced blobs. Ages are taken at {@code readNanos}, which precedes the read of
      * the state, so a pause of this process after that read makes no copy look older.
      */
-    void deleteUnreferenced(long currentStateSequence, long readNanos) {
+    void deleteUnreferenced(long currentStateSequence, long readNanos, Predicate<BlobClaim> hasClaimEnded) {
         stateSequence = currentStateSequence;
         sendDeletes(index.getUnsettledBlobs().stream()
                 .filter(blob -> !index.isReferenced(blob))
                 .flatMap(blob -> index.getCopies(blob).stream())
-                .filter(held -> !held.copy().required() && isExpired(held, readNanos))
+                .filter(held -> !held.copy().required() && isExpired(held, readNanos, hasClaimEnded))
                 .toList());
     }
 
@@ -106,13 +107,13 @@ final class BlobCollector {
                 });
     }
 
-    private boolean isExpired(HeldCopy held, long readNanos) {
+    private boolean isExpired(HeldCopy held, long readNanos, Predicate<BlobClaim> hasClaimEnded) {
         long ageNanos = readNanos - held.versionNanos();
         Long referencedNanos = lastReferencedNanos.get(held.copy().blob());
         if (referencedNanos != null && !held.copy().confirmed()) {
             return true;
         }
-        boolean isReleased = referencedNanos != null && referencedNanos - held.versionNanos() > 0;
+        boolean isReleased = hasClaimEnded.test(held.copy().claim()) || (referencedNanos != null && referencedNanos - held.versionNanos() > 0);
         return ageNanos > (isReleased ? RELEASED_RETENTION_NANOS : UNREFERENCED_RETENTION_NANOS);
     }
 

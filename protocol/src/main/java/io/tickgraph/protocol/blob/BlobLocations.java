@@ -19,12 +19,12 @@ public interface BlobLocations {
      * durable copy. {@code callback} gets false if a blob has no live holder or copying stops making progress.
      */
     default void replicateBlobs(List<BlobRef> blobs, Consumer<Boolean> callback) {
-        replicateBlobs(blobs, false, callback);
+        replicateBlobs(blobs, false, BlobClaim.UNKNOWN, callback);
     }
 
     /**
      * With {@code isSnapshot}, each copy is written within its worker's checkpoint budget, and the sets of machines are
      * independent of those that hold the shards' replicas.
      */
-    void replicateBlobs(List<BlobRef> blobs, boolean isSnapshot, Consumer<Boolean> callback);
+    void replicateBlobs(List<BlobRef> blobs, boolean isSnapshot, BlobClaim claim, Consumer<Boolean> callback);
 }

@@ -13,8 +13,9 @@ public sealed interface BlobMessage extends Message {
      * @param version changes whenever the holder stores or confirms the copy; unique within the holder's incarnation
      * @param confirmed whether the holder may have reported the copy as durable, as opposed to only caching it
      * @param required whether the holder itself uses the copy
+     * @param claim covers all for which the holder has stored or confirmed the copy
      */
-    record Copy(BlobRef blob, long version, boolean confirmed, boolean required) {}
+    record Copy(BlobRef blob, long version, boolean confirmed, boolean required, BlobClaim claim) {}
 
     /** Node to catalog: all changes in {@code (baseSequence, sequence]}. With {@code baseSequence} 0, all copies. */
     record Inventory(
@@ -43,7 +44,7 @@ public sealed interface BlobMessage extends Message {
      *
      * @param isPaced whether the copy counts toward the checkpoint budget
      */
-    record Retain(long jobId, BlobRef blob, List<String> sourceAddresses, boolean isPaced) implements BlobMessage {}
+    record Retain(long jobId, BlobRef blob, List<String> sourceAddresses, boolean isPaced, BlobClaim claim) implements BlobMessage {}
 
     /**
      * Node to catalog: answers {@link Retain}.

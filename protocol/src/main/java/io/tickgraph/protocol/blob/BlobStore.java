@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.blob;
 
+import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tickgraph.protocol.Environment;
@@ -55,6 +56,7 @@ final class BlobStore {
 
     private static final class StoredCopy {
         long version;
+        BlobClaim claim = BlobClaim.NONE;
         boolean isConfirmed;
         boolean isVerified;
     }
@@ -72,7 +74,7 @@ final class BlobStore {
                 files::recoverBlobs,
                 blobs -> {
                     // An earlier incarnation may have confirmed any of these copies.
-                    blobs.forEach(blob -> addCopy(blob, true, false));
+                    blobs.forEach(blob -> addCopy(blob, Optional.of(BlobClaim.UNKNOWN), false));
                     isRecovered = true;
                     List.copyOf(operations.values())
                             .forEach(queue -> queue.element().run());
@@ -103,12 +105,12 @@ final class BlobStore {
 
     Optional<BlobMessage.Copy> findCopy(BlobRef blob) {
         return Optional.ofNullable(copies.get(blob))
-                .map(copy -> new BlobMessage.Copy(blob, copy.version, copy.isConfirmed, listener.isRequired(blob)));
+                .map(copy -> new BlobMessage.Copy(blob, copy.version, copy.isConfirmed, listener.isRequired(blob), copy.claim));
     }
 
-    /** Adds the file of the finished {@code writer}, replacing any existing copy. */
+    /** Adds the file of the finished {@code writer}, replacing any existing copy. A {@code claim} confirms it. */
     void publishCopy(
-            BlobWriter writer, BlobRef blob, boolean isConfirmed, Runnable onSuccess, Consumer<Throwable> onFailure) {
+            BlobWriter writer, BlobRef blob, Optional<BlobClaim> claim, Runnable onSuccess, Consumer<Throwable> onFailure) {
         enqueueOperation(
                 blob,
                 () -> submitFinalTask(
@@ -118,7 +120,7 @@ final class BlobStore {
                             return blob;
                         },
                         _ -> {
-                            addCopy(blob, isConfirmed, true);
+                            addCopy(blob, claim, true);
                             onSuccess.run();
                         },
                         failure -> {
@@ -140,12 +142,15 @@ final class BlobStore {
                 BlobStore::logDeleteFailure);
     }
 
-    /** Reports whether an intact copy exists. If so, its version changes, which invalidates every earlier delete. */
-    void confirmCopy(BlobRef blob, Consumer<Boolean> callback) {
+    /**
+     * Reports whether an intact copy exists. If so, its version changes, which invalidates every earlier delete.
+     * {@code claim} is evaluated directly before {@code callback}.
+     */
+    void confirmCopy(BlobRef blob, Supplier<BlobClaim> claim, Consumer<Boolean> callback) {
         enqueueVerified(
                 blob,
                 () -> {
-                    addCopy(blob, true, true);
+                    addCopy(blob, Optional.of(claim.get()), true);
                     callback.accept(true);
                     finishOperation(blob);
                 },
@@ -262,17 +267,18 @@ final class BlobStore {
                     () -> submitFinalTask(
                             blob,
                             files::recoverBlobs,
-                            _ -> addCopy(blob, true, true),
+                            _ -> addCopy(blob, Optional.of(BlobClaim.UNKNOWN), true),
                             _ -> environment.schedule(RETRY_NANOS << retryCount, () -> restoreCopy(blob, retryCount))),
                     _ -> {});
         });
     }
 
-    private void addCopy(BlobRef blob, boolean isConfirmed, boolean isVerified) {
+    private void addCopy(BlobRef blob, Optional<BlobClaim> claim, boolean isVerified) {
         boolean isNew = !containsBlob(blob);
         StoredCopy copy = copies.computeIfAbsent(blob, _ -> new StoredCopy());
         copy.version = ++lastVersion;
-        copy.isConfirmed |= isConfirmed;
+        copy.claim = copy.claim.mergeWith(claim.orElse(BlobClaim.NONE));
+        copy.isConfirmed |= claim.isPresent();
         copy.isVerified |= isNew && isVerified;
         listener.handleChanged(blob);
         if (isNew) {

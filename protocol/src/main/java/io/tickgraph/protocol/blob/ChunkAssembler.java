@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.blob;
 
+import java.util.Optional;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.Environment.Lane;
 import io.tickgraph.protocol.transfer.TransferPriority;
@@ -129,7 +130,7 @@ final class ChunkAssembler {
             reportEvent(Event.HASH_MISMATCH);
         } else if (!isCancelled) {
             isTaskRunning = true; // The store owns the writer from here on.
-            storage.getStore().publishCopy(output, blob, false, () -> {}, this::reportFailure);
+            storage.getStore().publishCopy(output, blob, Optional.empty(), () -> {}, this::reportFailure);
         }
     }
 

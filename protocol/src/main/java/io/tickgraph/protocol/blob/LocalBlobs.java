@@ -35,7 +35,12 @@ public interface LocalBlobs {
     void invalidateVerification(BlobRef blob);
 
     /** Stores durably what {@code content} writes. {@code content} runs outside the event loop. */
-    void storeBlob(Content content, Consumer<BlobRef> onSuccess, Consumer<Throwable> onFailure);
+    void storeBlob(Content content, BlobClaim claim, Consumer<BlobRef> onSuccess, Consumer<Throwable> onFailure);
+
+    /** The same, for a blob that belongs to no run. */
+    default void storeBlob(Content content, Consumer<BlobRef> onSuccess, Consumer<Throwable> onFailure) {
+        storeBlob(content, BlobClaim.UNKNOWN, onSuccess, onFailure);
+    }
 
     /** Produces the bytes of a new blob. */
     @FunctionalInterface

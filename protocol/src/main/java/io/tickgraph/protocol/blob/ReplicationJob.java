@@ -36,6 +36,7 @@ final class ReplicationJob {
     private final long jobId;
     private final BlobPlacement.Group group;
     private final boolean isPaced;
+    private final BlobClaim claim;
     private final Map<BlobRef, BlobRequests> requestsByBlob = new LinkedHashMap<>();
     private BlobPlacement placement;
     private long livenessVersion;
@@ -73,12 +74,14 @@ final class ReplicationJob {
             long jobId,
             BlobPlacement.Group group,
             SortedMap<Integer, BlobRef> blobsByIndex,
-            boolean isPaced) {
+            boolean isPaced,
+ BlobClaim claim) {
         this.environment = environment;
         this.index = index;
         this.jobId = jobId;
         this.group = group;
         this.isPaced = isPaced;
+this.claim = claim;
         blobsByIndex.forEach((blobIndex, blob) ->
                 requestsByBlob.putIfAbsent(blob, new BlobRequests(blob, blobIndex, new ArrayList<>())));
         placement = new BlobPlacement(index, group);
@@ -164,7 +167,7 @@ final class ReplicationJob {
                 environment.send(
                         address,
                         new BlobMessage.Retain(
-                                jobId, blob, index.findSources(blob, address, includeCoordinators), isPaced));
+                                jobId, blob, index.findSources(blob, address, includeCoordinators), isPaced, claim));
             }
         }
     }

@@ -34,13 +34,13 @@ final class Replicator {
         nextJobId = Hashing.mix64(incarnation);
     }
 
-    /** Replicates the blobs of {@code blobs} that pass {@code filter}, placed as members of the whole list. */
+    /** Replicates the referenced {@code blobs} that pass {@code filter}, placed as members of the whole list. */
     void startJob(List<BlobRef> blobs, Predicate<BlobRef> filter, boolean isPaced, Consumer<Boolean> callback) {
-        startJob(BlobPlacement.Group.create(blobs), filter, isPaced, callback);
+        startJob(BlobPlacement.Group.create(blobs), filter, isPaced, BlobClaim.NONE, callback);
     }
 
-    /** The same for a {@code group} whose blobs are all known. */
-    void startJob(BlobPlacement.Group group, Predicate<BlobRef> filter, boolean isPaced, Consumer<Boolean> callback) {
+    /** The same for a {@code group} whose blobs are all known, and may get a reference under {@code claim}. */
+    void startJob(BlobPlacement.Group group, Predicate<BlobRef> filter, boolean isPaced, BlobClaim claim, Consumer<Boolean> callback) {
         List<BlobRef> blobs = group.knownBlobs();
         SortedMap<Integer, BlobRef> blobsByIndex = new TreeMap<>();
         for (int blobIndex = 0; blobIndex < blobs.size(); blobIndex++) {
@@ -48,19 +48,20 @@ final class Replicator {
                 blobsByIndex.put(blobIndex, blobs.get(blobIndex));
             }
         }
-        startJob(group, blobsByIndex, isPaced, callback);
+        startJob(group, blobsByIndex, isPaced, claim, callback);
     }
 
     void startJob(
             BlobPlacement.Group group,
             SortedMap<Integer, BlobRef> blobsByIndex,
             boolean isPaced,
+            BlobClaim claim,
             Consumer<Boolean> callback) {
         long jobId = nextJobId++;
         jobs.put(
                 jobId,
                 new RunningJob(
-                        jobId, new ReplicationJob(environment, index, jobId, group, blobsByIndex, isPaced), callback));
+                        jobId, new ReplicationJob(environment, index, jobId, group, blobsByIndex, isPaced, claim), callback));
         scheduleAdvance();
     }
 

@@ -71,7 +71,8 @@ final class ArchiveMaintainer {
                 references.listInputGroups(state),
                 references.listDerivedGroups(state),
                 BlobReferences.listOptionalGroups(state),
-                busyNames);
+                busyNames,
+ claim -> claim.hasEnded(state));
         long nowNanos = services.environment().getNanos();
         Map<BlobRef, Long> previous = services.directory().getWorkers().isEmpty() ? Map.of() : missingSinceNanos;
         missingSinceNanos = catalog.listMissingBlobs().stream()

@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.coordinator;
 
+import io.tickgraph.protocol.blob.BlobClaim;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
@@ -118,7 +119,7 @@ final class LogBlobs {
         } else if (hasQuorum && (targetAddresses.isEmpty() || elapsedNanos > ALL_COPIES_TIMEOUT_NANOS)) {
             callback.accept(Optional.of(blob));
         } else {
-            var request = new BlobMessage.Retain(NO_JOB_ID, blob, sourceAddresses, false);
+            var request = new BlobMessage.Retain(NO_JOB_ID, blob, sourceAddresses, false, BlobClaim.UNKNOWN);
             if (!sourceAddresses.isEmpty()) {
                 targetAddresses.forEach(address -> environment.send(address, request));
             }

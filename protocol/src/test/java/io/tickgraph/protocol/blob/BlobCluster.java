@@ -48,6 +48,7 @@ final class BlobCluster implements LiveNodes {
     final List<List<BlobRef>> derivedGroups = new ArrayList<>();
     final List<List<BlobRef>> optionalGroups = new ArrayList<>();
     final Set<String> busyCoordinatorNames = new HashSet<>();
+    final Set<BlobClaim> endedClaims = new HashSet<>(Set.of(BlobClaim.NONE));
     final Set<String> drainedNames = new HashSet<>();
     /** The deliveries of the messages that match {@link #withheld}. */
     final List<Runnable> withheldDeliveries = new ArrayList<>();
@@ -175,7 +176,7 @@ final class BlobCluster implements LiveNodes {
                 leader.isReadingState = true;
                 leader.schedule(0, () -> {
                     leader.isReadingState = false;
-                    leader.catalog.maintainBlobs(stateSequence, inputs, derived, optional, busyCoordinatorNames);
+                    leader.catalog.maintainBlobs(stateSequence, inputs, derived, optional, busyCoordinatorNames, endedClaims::contains);
                 });
             }
         }

@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.blob;
 
+import org.junit.jupiter.api.Assertions;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertLinesMatch;
@@ -103,7 +104,7 @@ class BlobMaintenanceTest {
                     .toList();
             large.runFor(Duration.ofSeconds(1));
             assertTrue(large.<Boolean>awaitResult(
-                    callback -> large.coordinators.getFirst().catalog.replicateBlobs(blobs, true, callback)));
+                    callback -> large.coordinators.getFirst().catalog.replicateBlobs(blobs, true, BlobClaim.UNKNOWN, callback)));
             List<List<BlobCluster.Member>> sets =
                     blobs.stream().map(large::findHoldingWorkers).distinct().toList();
             assertEquals(10, sets.size());
@@ -147,6 +148,25 @@ class BlobMaintenanceTest {
         cluster.runFor(Duration.ofMinutes(59));
         assertEquals(1, cluster.countFiles());
         cluster.runUntil(() -> cluster.countFiles() == 0, Duration.ofMinutes(2));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1, 0", "1, 2, 3", "2, 1, 3", "-1, 0, 3"})
+    void deletesUnreferencedBlobOnceAllOfItsClaimsHaveEnded(long otherRunId, int otherEpoch, int expectedCount) {
+        var claim = new BlobClaim(1, 1);
+        BlobRef part = cluster.awaitResult(callback -> cluster.workers
+                .getFirst()
+                .node
+                .storeBlob(output -> output.write(1), claim, callback, Assertions::fail));
+        for (BlobClaim confirmed : List.of(new BlobClaim(otherRunId, otherEpoch), claim)) {
+            assertTrue(cluster.<Boolean>awaitResult(callback ->
+                    cluster.coordinators.getFirst().catalog.replicateBlobs(List.of(part), false, confirmed, callback)));
+        }
+        cluster.runFor(Duration.ofMinutes(10));
+        assertEquals(3, cluster.countHoldingMachines(part));
+        cluster.endedClaims.add(claim);
+        cluster.runFor(Duration.ofSeconds(10));
+        assertEquals(expectedCount, cluster.countHoldingMachines(part));
     }
 
     @ParameterizedTest

@@ -116,7 +116,7 @@ class BlobTransferTest {
         List<Boolean> results = new ArrayList<>();
         long startNanos = coordinator.getNanos();
 
-        coordinator.catalog.replicateBlobs(List.of(blob), isPaced, results::add);
+        coordinator.catalog.replicateBlobs(List.of(blob), isPaced, BlobClaim.UNKNOWN, results::add);
         cluster.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(30));
 
         assertEquals(List.of(true), results);

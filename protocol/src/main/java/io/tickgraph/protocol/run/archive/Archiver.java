@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.run.archive;
 
+import io.tickgraph.protocol.blob.BlobClaim;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 
 import io.tickgraph.protocol.Environment;
@@ -179,7 +180,7 @@ public final class Archiver {
             List<BlobRef> blobs = parts.stream().map(Report.StoredBlob::blob).toList();
             List<String> tableNames =
                     parts.stream().map(Report.StoredBlob::tableName).toList();
-            locations.replicateBlobs(blobs, isReplicated -> {
+            locations.replicateBlobs(blobs, /* isSnapshot= */ false, BlobClaim.createFor(jobs.getEpoch()), isReplicated -> {
                 isSealing = false;
                 if (isReplicated || blobs.stream().allMatch(this::hasRequiredCopies)) {
                     sealedOutputBytes = outputBytes;

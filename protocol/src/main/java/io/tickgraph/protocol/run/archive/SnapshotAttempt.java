@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.run.archive;
 
+import io.tickgraph.protocol.blob.BlobClaim;
 import io.tickgraph.protocol.blob.BlobLocations;
 import io.tickgraph.protocol.message.Job;
 import io.tickgraph.protocol.message.Report;
@@ -111,6 +112,7 @@ final class SnapshotAttempt {
         locations.replicateBlobs(
                 blobs,
                 /* isSnapshot= */ true,
+BlobClaim.createFor(jobs.getEpoch()),
                 isReplicated -> phase = isReplicated ? Phase.REPLICATED : Phase.UNDER_REPLICATED);
     }
 }

@@ -38,6 +38,10 @@ public final class Jobs {
         this.epoch = epoch;
     }
 
+    public RunEpoch getEpoch() {
+        return epoch;
+    }
+
     public void setRouting(Routing value) {
         routing = value;
     }

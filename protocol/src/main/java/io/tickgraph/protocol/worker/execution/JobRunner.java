@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.worker.execution;
 
+import io.tickgraph.protocol.blob.BlobClaim;
 import io.tickgraph.engine.SetupTerm;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.TaskScope;
@@ -208,8 +209,8 @@ public final class JobRunner {
             return;
         }
         OutputPacker.Part part = parts.get(stored.size());
-        storeBlob(
-                part.content(),
+        scope.<BlobRef>startOperation(
+                (success, failure) -> blobs.storeBlob(part.content(), BlobClaim.createFor(key.sender().run()), success, failure),
                 blob -> {
                     stored.add(new Report.StoredBlob(blob, part.tableName()));
                     storeParts(key, parts, stored);
@@ -220,11 +221,6 @@ public final class JobRunner {
     private void handleOutputFailure(Key key, Throwable failure) {
         key.shards().forEach(shard -> runners.apply(shard).handleWriteFailure(failure));
         handleStoreFailure(key, failure);
-    }
-
-    private void storeBlob(LocalBlobs.Content content, Consumer<BlobRef> onSuccess, Consumer<Throwable> onFailure) {
-        scope.<BlobRef>startOperation(
-                (success, failure) -> blobs.storeBlob(content, success, failure), onSuccess, onFailure);
     }
 
     private void handleStoreFailure(Key key, Throwable failure) {

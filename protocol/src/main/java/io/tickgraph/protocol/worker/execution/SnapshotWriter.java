@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.worker.execution;
 
+import io.tickgraph.protocol.blob.BlobClaim;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
@@ -150,6 +151,7 @@ public final class SnapshotWriter {
         scope.<BlobRef>startOperation(
                 (onSuccess, onFailure) -> blobs.storeBlob(
                         target -> capture.writeTo(new CheckpointOutput(scope, transfers, target)),
+BlobClaim.createFor(request.sender().run()),
                         onSuccess,
                         onFailure),
                 blob -> {
