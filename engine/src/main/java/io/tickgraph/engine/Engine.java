@@ -16,5 +16,10 @@ public interface Engine {
         return loadProgram(scenarioJson, graphManifestJson, modelJar);
     }
 
+    /** Returns the limit for the sum of the {@link ShardProgram#getPeakProcessBytes} of one program per run. */
+    default long getProcessLimitBytes() {
+        return Long.MAX_VALUE;
+    }
+
     GlobalPlan decodeGlobalPlan(byte[] encoded);
 }

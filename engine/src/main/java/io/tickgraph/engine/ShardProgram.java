@@ -20,4 +20,15 @@ public interface ShardProgram {
      * then throws {@link ExecutorLostException}. Executors must still be closed.
      */
     default void stopExecutors() {}
+
+    /** Like {@link #stopExecutors}, but the next executor starts a new process. Resets {@link #getPeakProcessBytes}. */
+    default void releaseProcess() {}
+
+    /** Returns the most resident memory that a child process of this program has had. Does not block. */
+    default long getPeakProcessBytes() {
+        return 0;
+    }
+
+    /** If the child processes exceed their limit together, those with a higher {@code rank} are evicted. Does not block. */
+    default void setProcessRank(int rank) {}
 }

@@ -8,6 +8,7 @@ import java.util.List;
  * @param machineMemoryBytes the memory for executors that all workers of the machine share
  * @param memoryLimitBytes the most of it that this worker may use
  * @param heapBytes the limit of the worker's heap, which holds the signals between shards
+ * @param processLimitBytes the limit for the sum of the runs' {@link RunUsage#processBytes}
  * @param runs the runs of which this worker holds files or executors
  */
 public record WorkerCapacity(
@@ -15,13 +16,20 @@ public record WorkerCapacity(
         long machineMemoryBytes,
         long memoryLimitBytes,
         long heapBytes,
+        long processLimitBytes,
         long freeDiskBytes,
         long checkpointBytesPerSecond,
         long checkpointBytesWritten,
         List<RunUsage> runs) {
 
-    /** The memory that one run's executors have reserved, and the size of its checkpoints, logs and temporary files. */
-    public record RunUsage(long runId, long memoryBytes, long diskBytes) {}
+    /**
+     * What one run has of the worker.
+     *
+     * @param memoryBytes the memory that its executors have reserved
+     * @param diskBytes the size of its checkpoints, logs and temporary files
+     * @param processBytes the most resident memory that a child process of its model jar has had
+     */
+    public record RunUsage(long runId, long memoryBytes, long diskBytes, long processBytes) {}
 
     public long getUsedMemoryBytes() {
         return runs.stream().mapToLong(RunUsage::memoryBytes).sum();

@@ -65,6 +65,14 @@ final class TrackingEngine implements Engine {
     /** By shard and tick, the numbers of the programs that have executed it. */
     private final Map<List<Integer>, BitSet> programsByShardTick = new HashMap<>();
 
+    /** The memory of a program's process, from its first executor until it is released; and the workers' limit. */
+    long processBytes;
+
+    long processLimitBytes = Long.MAX_VALUE;
+
+    /** The numbers of the programs that have a process. */
+    final BitSet startedPrograms = new BitSet();
+
     int setupTermCount;
     int programCount;
     int stoppedProgramCount;
@@ -124,6 +132,14 @@ final class TrackingEngine implements Engine {
                 engine.loadProgram(scenarioJson, graphManifestJson, modelJar),
                 (methodName, arguments, result) -> {
                     stoppedProgramCount += methodName.equals("stopExecutors") ? 1 : 0;
+                    switch (methodName) {
+                        case "createExecutor" -> startedPrograms.set(programNumber);
+                        case "releaseProcess", "stopExecutors" -> startedPrograms.clear(programNumber);
+                        case "getPeakProcessBytes" -> {
+                            return startedPrograms.get(programNumber) ? processBytes : 0L;
+                        }
+                        default -> {}
+                    }
                     return methodName.equals("createExecutor")
                             ? trackExecutor(
                                     (ShardExecutor) result,
@@ -132,6 +148,11 @@ final class TrackingEngine implements Engine {
                                     programNumber)
                             : result;
                 });
+    }
+
+    @Override
+    public long getProcessLimitBytes() {
+        return processLimitBytes;
     }
 
     @Override

@@ -72,6 +72,35 @@ class QueueSimulationTest {
         }
     }
 
+    /** The estimates of all runs fit, but each worker holds the process of only one. */
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(ints = {1, 2, 3})
+    void runsWhoseProcessesDoNotFitTogetherTakeTurnsByPriority(int seed) {
+        try (var script = new ScriptedRun(seed, Workload.getVariant(12, true), 3, SimulatedCluster.AMPLE_MEMORY_BYTES)) {
+            script.cluster.engine.processBytes = 700L << 20;
+            script.cluster.engine.processLimitBytes = 1024L << 20;
+            script.cluster.workers.forEach(worker -> worker.computeSlowness = 3);
+            long lowId = submitRun(script.cluster, Priority.LOW);
+            long highId = submitRun(script.cluster, Priority.HIGH);
+
+            script.runUntil("the release of the other runs' processes", () -> script.getRun(1).lifecycle().isSuspended()
+                    && script.getRun(lowId).lifecycle().isSuspended()
+                    && script.cluster.engine.startedPrograms.cardinality() <= 2 * 3);
+            assertEquals(RunState.RUNNING, script.getRun(highId).lifecycle().getState());
+            script.runUntil("the end of run 1", () -> script.getRun(1).lifecycle().isRetired());
+            assertTrue(script.getRun(highId).lifecycle().isRetired());
+            assertTrue(script.getRun(lowId).getCommittedTick() < script.cluster.workload.spec.finalTick());
+            script.finishRuns();
+
+            for (RunRecord run : script.cluster.commitLog.getState().runs()) {
+                assertEquals(RunState.COMPLETED, run.lifecycle().phase());
+                assertEquals(
+                        run.id() == highId ? 0 : 1,
+                        run.activity().events().stream().filter(event -> event.type() == RunEvent.Type.PREEMPTION).count());
+            }
+        }
+    }
+
     static IntStream generateSeeds() {
         return IntStream.range(Integer.getInteger("firstQueueSeed", 0), Integer.getInteger("queueSeedCount", 24));
     }
@@ -82,11 +111,15 @@ class QueueSimulationTest {
     }
 
     private static long submitRun(EnsembleSimulation ensemble, Priority priority) {
-        long runId = ensemble.getState().nextRunId();
-        ensemble.cluster.commitLog.applyDirectly(new Command.SubmitRun(
+        return submitRun(ensemble.cluster, priority);
+    }
+
+    private static long submitRun(SimulatedCluster cluster, Priority priority) {
+        long runId = cluster.commitLog.getState().nextRunId();
+        cluster.commitLog.applyDirectly(new Command.SubmitRun(
                 "queue-" + runId,
                 0,
-                ensemble.cluster.workload.spec,
+                cluster.workload.spec,
                 MACHINE_COUNT,
                 Optional.empty(),
                 new RunLabels("", "owner-" + runId % 3, priority)));

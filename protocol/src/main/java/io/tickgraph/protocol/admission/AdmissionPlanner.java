@@ -1,7 +1,6 @@
 package io.tickgraph.protocol.admission;
 
 import io.tickgraph.protocol.directory.WorkerView;
-import io.tickgraph.protocol.state.Admission;
 import io.tickgraph.protocol.state.ClusterState;
 import io.tickgraph.protocol.state.ClusterStateMachine;
 import io.tickgraph.protocol.state.Command;
@@ -175,7 +174,7 @@ public final class AdmissionPlanner {
         commands.add(new Command.SetAdmission(
                 run.id(),
                 run.ownership().epoch(),
-                new Admission(overtakenRunId, run.submission().admission().minDiskBytes())));
+                run.submission().admission().withOvertakenRunId(overtakenRunId)));
         if (run.lifecycle().isSuspended()) {
             commands.add(preemption.createSuspension(run, Lifecycle.Suspension.NONE, ""));
         } else {

@@ -15,7 +15,7 @@ import java.util.stream.LongStream;
 /** The usable machines, and what a run needs of them regardless of other runs. Immutable. */
 final class ClusterCapacity {
     /** The JVM in which a worker executes a model jar. */
-    private static final long JAR_PROCESS_BYTES = 256L << 20;
+    static final long JAR_PROCESS_BYTES = 256L << 20;
 
     /** The disk estimate assumes the highest possible traffic, so it alone must not exclude all other runs. */
     private static final double MAX_ESTIMATED_DISK_FRACTION = 0.6;
@@ -36,12 +36,14 @@ final class ClusterCapacity {
     final long memoryBytes;
     final long diskBytes;
     final int slotCount;
+    final ProcessMemory processes;
 
     private final int diskMachineCount;
     private final Map<String, Integer> machineIndexesByWorker = new HashMap<>();
 
     ClusterCapacity(List<WorkerView> usableWorkers) {
         machines = Machine.listMachines(usableWorkers);
+        processes = new ProcessMemory(usableWorkers);
         memoryBytes = machines.stream().mapToLong(Machine::memoryBytes).sum();
         diskBytes = machines.stream().mapToLong(Machine::getDiskCapacityBytes).sum();
         slotCount = machines.stream().mapToInt(Machine::slotCount).sum();

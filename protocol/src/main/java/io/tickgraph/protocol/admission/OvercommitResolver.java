@@ -52,6 +52,10 @@ public final class OvercommitResolver {
 
     /** The caller must propose the result, because the timers record it. */
     public Optional<Command> planCommand() {
+        return capacity.processes.planSuspensions(state, preemption).or(this::resolveStalls);
+    }
+
+    private Optional<Command> resolveStalls() {
         return timers.hasSuspensionWithin(STALL_TIMEOUT_NANOS) || capacity.machines.isEmpty()
                 ? Optional.empty()
                 : resolveMemoryStall()
@@ -122,7 +126,8 @@ public final class OvercommitResolver {
         long usedBytes = capacity.measureDiskBytes(run);
         var admission = new Admission(
                 0,
-                Math.max(run.submission().admission().minDiskBytes(), usedBytes * 5 / 4 / capacity.getCopyCount(run)));
+                Math.max(run.submission().admission().minDiskBytes(), usedBytes * 5 / 4 / capacity.getCopyCount(run)),
+run.submission().admission().minProcessBytes());
         String reason = "The run uses " + ClusterCapacity.formatSize(usedBytes + capacity.measureOutputBytes(run))
                 + " of disk, which exceeds its estimate";
         return new Command.Batch(List.of(

@@ -1,5 +1,7 @@
 package io.tickgraph.protocol.admission;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.tickgraph.protocol.directory.WorkerSelector;
 import io.tickgraph.protocol.state.Activity;
 import io.tickgraph.protocol.state.ClusterState;
@@ -26,6 +28,7 @@ final class Reservations {
     private final ClusterState state;
     private final long[] freeMemoryBytes;
     private final long[] freeDiskBytes;
+    private final Map<String, Long> reservedProcessBytesByWorker = new HashMap<>();
     private int usedSlotCount;
 
     Reservations(ClusterCapacity capacity, ClusterState state) {
@@ -62,7 +65,7 @@ final class Reservations {
             return Optional.of(formatShortage("memory", memoryBytes, availableBytes));
         }
         return hasDisk(run, allIndexes)
-                ? Optional.empty()
+                ? capacity.processes.describeShortage(run, getMinMachineCount(run), reservedProcessBytesByWorker)
                 : Optional.of(formatShortage(
                         "disk", getDiskDemand(run) * capacity.getCopyCount(run), sumUsableDiskBytes(run, allIndexes)));
     }
@@ -127,6 +130,9 @@ final class Reservations {
             freeDiskBytes[index] -= Math.max(
                     0, diskBytes / indexes.length - capacity.machines.get(index).getDiskBytes(run));
         }
+        capacity.processes
+                .mapDemands(run)
+                .forEach((name, sizeBytes) -> reservedProcessBytesByWorker.merge(name, sizeBytes, Long::sum));
         if (holdsSlots(run)) {
             usedSlotCount += Math.min(indexes.length, run.getSpec().getShardCount());
         }

@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.coordinator;
 
+import io.tickgraph.protocol.admission.ProcessMemory;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
@@ -186,11 +187,18 @@ public final class Coordinator implements Node, ClusterService {
                                 .map(run -> run.lifecycle().isRetired())
                                 .orElse(true))
                 .toList();
+        List<RunRecord> liveRuns = heartbeat.capacity().runs().stream()
+                .flatMap(usage -> state.findRun(usage.runId()).stream())
+                .filter(run -> run.lifecycle().isLive())
+                .sorted(ProcessMemory.orderByPrecedence(state))
+                .toList();
         environment.send(
                 heartbeat.worker().address(),
                 new ClusterMessage.HeartbeatReply(
                         state.sequence(),
                         obsoleteRunIds,
+                        liveRuns.stream().filter(run -> run.lifecycle().isSuspended()).map(RunRecord::id).toList(),
+                        liveRuns.stream().filter(run -> run.lifecycle().isActive()).map(RunRecord::id).toList(),
                         directory.countBusyWorkers(heartbeat.worker().machine()),
                         intervalNanos));
     }

@@ -20,9 +20,11 @@ public sealed interface ClusterMessage extends Message {
      * The leader's answer to a worker that holds data of a run or should change its heartbeat interval.
      *
      * @param obsoleteRunIds the worker's runs that are retired or deleted
+     * @param suspendedRunIds those that are pre-empted
+     * @param activeRunIds those that are active, in their order of precedence for memory
      * @param busyWorkerCount the workers of the machine that hold runs and so share its checkpoint budget
      */
-    record HeartbeatReply(long sequence, List<Long> obsoleteRunIds, int busyWorkerCount, long intervalNanos)
+    record HeartbeatReply(long sequence, List<Long> obsoleteRunIds, List<Long> suspendedRunIds, List<Long> activeRunIds, int busyWorkerCount, long intervalNanos)
             implements ClusterMessage {}
 
     /** From a coordinator to every other. */

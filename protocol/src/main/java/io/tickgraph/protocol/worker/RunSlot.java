@@ -106,6 +106,15 @@ final class RunSlot {
         }
     }
 
+    List<ShardProgram> getPrograms() {
+        return state instanceof Open open ? open.run().getPrograms() : retainedPrograms;
+    }
+
+    /** The second program has a memory limit of its own, so the larger of the two counts. */
+    long getPeakProcessBytes() {
+        return getPrograms().stream().mapToLong(ShardProgram::getPeakProcessBytes).max().orElse(0);
+    }
+
     /** Frees the run's executors and deletes its files. */
     void deleteRun() {
         closeGeneration(new Deleted());

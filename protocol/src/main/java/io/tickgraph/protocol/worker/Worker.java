@@ -1,5 +1,6 @@
 package io.tickgraph.protocol.worker;
 
+import io.tickgraph.engine.ShardProgram;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
@@ -123,6 +124,14 @@ public final class Worker implements Node {
             reply.obsoleteRunIds().stream()
                     .filter(runs::containsKey)
                     .forEach(runId -> getSlot(runId).deleteRun());
+            runs.forEach((runId, slot) -> {
+                int rank = reply.activeRunIds().indexOf(runId);
+                slot.getPrograms().forEach(program -> program.setProcessRank(rank < 0 ? Integer.MAX_VALUE : rank));
+                if (reply.suspendedRunIds().contains(runId)) {
+                    // A process keeps its heap and static data after its last executor is closed.
+                    slot.getPrograms().forEach(ShardProgram::releaseProcess);
+                }
+            });
         }
     }
 
@@ -143,13 +152,14 @@ public final class Worker implements Node {
     private void sendHeartbeats() {
         List<WorkerCapacity.RunUsage> usage = runs.keySet().stream()
                 .map(runId -> new WorkerCapacity.RunUsage(
-                        runId, services.memory().getExecutorBytes(runId), diskBytesByRun.getOrDefault(runId, 0L)))
+                        runId, services.memory().getExecutorBytes(runId), diskBytesByRun.getOrDefault(runId, 0L), getSlot(runId).getPeakProcessBytes()))
                 .toList();
         var capacity = new WorkerCapacity(
                 settings.coreCount(),
                 settings.machineMemoryBytes(),
                 settings.memoryLimitBytes(),
                 settings.heapBytes(),
+services.engine().getProcessLimitBytes(),
                 freeDiskBytes,
                 settings.checkpointBytesPerSecond(),
                 services.transfers().getWrittenBytes(),

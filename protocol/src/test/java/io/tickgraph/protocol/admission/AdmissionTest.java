@@ -538,9 +538,9 @@ class AdmissionTest {
         long usedBytes = otherDiskBytes
                 + diskBytesByRun.values().stream().mapToLong(Long::longValue).sum();
         List<WorkerCapacity.RunUsage> usages = diskBytesByRun.entrySet().stream()
-                .map(entry -> new WorkerCapacity.RunUsage(entry.getKey(), 0, entry.getValue()))
+                .map(entry -> new WorkerCapacity.RunUsage(entry.getKey(), 0, entry.getValue(), 0))
                 .toList();
-        var capacity = new WorkerCapacity(1, 100 * MIB, 100 * MIB, MIB, 1000 * MIB - usedBytes, 1, 0, usages);
+        var capacity = new WorkerCapacity(1, 100 * MIB, 100 * MIB, MIB, MIB, 1000 * MIB - usedBytes, 1, 0, usages);
         return List.of(new WorkerView(new NodeIdentity("worker", "machine", "address", 1), true, capacity));
     }
 

@@ -24,7 +24,7 @@ class JarAdmissionTest {
             .map(name -> new WorkerView(
                     new NodeIdentity(name, "machine-of-" + name, name, 1),
                     true,
-                    new WorkerCapacity(2, 600 * MIB, 600 * MIB, MIB, 1000 * MIB, 1, 0, List.of())))
+                    new WorkerCapacity(2, 600 * MIB, 600 * MIB, MIB, 2048 * MIB, 1000 * MIB, 1, 0, List.of())))
             .toList();
 
     private final StateFixture fixture = new StateFixture();

@@ -64,7 +64,7 @@ public final class FakeServices implements TestEnvironment, CommitLog<ClusterSta
     }
 
     public void sendHeartbeat(NodeIdentity worker) {
-        var capacity = new WorkerCapacity(1, 1L << 30, 1L << 30, 1L << 30, 1L << 30, 1, 0, List.of());
+        var capacity = new WorkerCapacity(1, 1L << 30, 1L << 30, 1L << 30, 1L << 30, 1L << 30, 1, 0, List.of());
         directory.handleHeartbeat(
                 new ClusterMessage.WorkerHeartbeat(worker, capacity, 0, Worker.HEARTBEAT_INTERVAL_NANOS));
     }

@@ -55,7 +55,7 @@ class WorkerPoolTest {
 
     @Test
     void doesNotWaitIfWorkersHaveKeptExecutors() {
-        var capacity = new WorkerCapacity(1, 1, 1, 1, 1, 1, 0, List.of(new WorkerCapacity.RunUsage(1, 1, 0)));
+        var capacity = new WorkerCapacity(1, 1, 1, 1, 1, 1, 1, 0, List.of(new WorkerCapacity.RunUsage(1, 1, 0, 0)));
         runServices
                 .directory()
                 .handleHeartbeat(new ClusterMessage.WorkerHeartbeat(

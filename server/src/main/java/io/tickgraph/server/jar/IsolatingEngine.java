@@ -9,6 +9,7 @@ import java.util.List;
 /** A worker's engine: built-in models execute in this process, and each program of a jar in a child process. */
 public final class IsolatingEngine implements Engine, AutoCloseable {
     private final Engine localEngine;
+    private final long memoryLimitBytes;
     private final JarSupervisor supervisor;
 
     /** Has a memory limit of its own, so that a second execution never ends a process that would fit without it. */
@@ -16,13 +17,15 @@ public final class IsolatingEngine implements Engine, AutoCloseable {
 
     /**
      * @param command starts {@link JarProcessMain}
-     * @param socketDirectory holds the sockets to child processes if the temporary directory cannot
+     * @param directory holds what child processes print, and their sockets if the temporary directory cannot
      * @param memoryLimitBytes the resident memory of all child processes together, without those of second executions
      */
-    public IsolatingEngine(Engine localEngine, List<String> command, Path socketDirectory, long memoryLimitBytes) {
+    public IsolatingEngine(Engine localEngine, List<String> command, Path directory, long memoryLimitBytes) {
         this.localEngine = localEngine;
-        supervisor = new JarSupervisor(command, socketDirectory, memoryLimitBytes);
-        secondSupervisor = new JarSupervisor(command, socketDirectory, memoryLimitBytes);
+        this.memoryLimitBytes = memoryLimitBytes;
+        var outputLog = new OutputLog(directory, OutputLog.MAX_FILE_BYTES);
+        supervisor = new JarSupervisor(command, directory, outputLog, memoryLimitBytes);
+        secondSupervisor = new JarSupervisor(command, directory, outputLog, memoryLimitBytes);
     }
 
     /** For a jar, the first call of the program reports an invalid scenario. */
@@ -36,6 +39,11 @@ public final class IsolatingEngine implements Engine, AutoCloseable {
     @Override
     public ShardProgram loadSecondProgram(String scenarioJson, String graphManifestJson, byte[] modelJar) {
         return new RemoteProgram(secondSupervisor, new Request.LoadProgram(scenarioJson, graphManifestJson, modelJar));
+    }
+
+    @Override
+    public long getProcessLimitBytes() {
+        return memoryLimitBytes;
     }
 
     @Override

@@ -54,6 +54,8 @@ final class JarProcess {
         SIGNAL,
         /** The worker has replaced a process that was paused. */
         PAUSE,
+        /** The process was within the memory limit by itself, but not together with those of other runs. */
+        EVICTION,
         /** The process could not start, or could not be reached. */
         MACHINE
     }
@@ -61,9 +63,9 @@ final class JarProcess {
     record Crash(String description, Cause cause) {}
 
     /** The child inherits the priority and the CPU affinity of the calling thread. */
-    JarProcess(List<String> command, Path socketDirectory) throws IOException {
+    JarProcess(List<String> command, Path socketDirectory, OutputLog outputLog) throws IOException {
         process = new ProcessBuilder(command).redirectErrorStream(true).start();
-        output = new ProcessOutput(process);
+        output = new ProcessOutput(process, outputLog);
         connections = new ConnectionPool(process.getOutputStream(), socketDirectory);
         var _ = process.onExit().thenRun(connections::close);
         try {

@@ -4,7 +4,9 @@ import io.tickgraph.engine.ExecutorLostException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,24 +22,29 @@ final class JarSupervisor implements AutoCloseable {
 
     private final List<String> command;
     private final Path socketDirectory;
+    private final OutputLog outputLog;
     private final long memoryLimitBytes;
 
     /** The children inherit this thread's default priority and affinity. Only it accesses {@link #processes}. */
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("jar-supervisor").factory());
 
-    private final Map<JarProcess, PauseDetector> processes = new HashMap<>();
+    /** In the order of their start. */
+    private final Map<JarProcess, Supervision> processes = new LinkedHashMap<>();
 
-    JarSupervisor(List<String> command, Path socketDirectory, long memoryLimitBytes) {
+    private record Supervision(PauseDetector pauses, MemoryAccount memory) {}
+
+    JarSupervisor(List<String> command, Path socketDirectory, OutputLog outputLog, long memoryLimitBytes) {
+this.outputLog = outputLog;
         this.socketDirectory = socketDirectory;
         this.command = command;
         this.memoryLimitBytes = memoryLimitBytes;
         thread.execute(this::checkProcesses); // Creates the thread now, and not later from a pinned compute thread.
     }
 
-    JarProcess startProcess() {
+    JarProcess startProcess(MemoryAccount memory) {
         try {
-            return CompletableFuture.supplyAsync(this::addProcess, thread).join();
+            return CompletableFuture.supplyAsync(() -> addProcess(memory), thread).join();
         } catch (CompletionException exception) {
             throw new ExecutorLostException(
                     "Cannot start the model's process: " + exception.getCause(), ExecutorLostException.Kind.LOCAL);
@@ -53,13 +60,13 @@ final class JarSupervisor implements AutoCloseable {
         });
     }
 
-    private JarProcess addProcess() {
+    private JarProcess addProcess(MemoryAccount memory) {
         try {
-            var process = new JarProcess(command, socketDirectory);
+            var process = new JarProcess(command, socketDirectory, outputLog);
             if (processes.isEmpty()) {
                 scheduleCheck();
             }
-            processes.put(process, new PauseDetector(process));
+            processes.put(process, new Supervision(new PauseDetector(process), memory));
             return process;
         } catch (IOException exception) {
             throw new CompletionException(exception);
@@ -74,32 +81,41 @@ final class JarSupervisor implements AutoCloseable {
         processes.keySet().removeIf(process -> !process.isAlive());
         if (!processes.isEmpty()) {
             scheduleCheck();
-            processes.forEach((process, pauses) -> {
+            processes.forEach((process, supervision) -> {
                 process.deprioritizeOverdueCalls(OVERDUE_CALL_CPU_MILLIS);
-                pauses.checkProcess(Duration.ofMillis(CHECK_INTERVAL_MILLIS));
+                supervision.pauses().checkProcess(Duration.ofMillis(CHECK_INTERVAL_MILLIS));
             });
             enforceMemoryLimit();
         }
     }
 
-    /** Kills the process that most exceeds the estimate of its executors. This covers native memory, unlike a heap limit. */
+    /**
+     * This covers native memory, unlike a heap limit. A process is at fault only if it exceeds the limit by itself. Any other
+     * that does not fit is evicted, and the leader then pre-empts its run by the same rule.
+     */
     private void enforceMemoryLimit() {
-        long totalBytes = 0;
-        long maxExcessBytes = 0;
-        JarProcess largest = null;
-        for (JarProcess process : processes.keySet()) {
+        record Sample(JarProcess process, int rank, long residentBytes) {}
+        var samples = new ArrayList<Sample>();
+        processes.forEach((process, supervision) -> {
             long residentBytes = process.readResidentBytes();
-            long excessBytes = residentBytes - process.executorBytes.get();
-            totalBytes += residentBytes;
-            if (excessBytes > maxExcessBytes) {
-                maxExcessBytes = excessBytes;
-                largest = process;
+            supervision.memory().peakBytes.accumulateAndGet(residentBytes, Math::max);
+            samples.add(new Sample(process, supervision.memory().rank, residentBytes));
+        });
+        samples.sort(Comparator.comparingInt(Sample::rank));
+        long freeBytes = memoryLimitBytes;
+        String limit = "memory limit of " + (memoryLimitBytes >> 20) + " MiB";
+        for (Sample sample : samples) {
+            JarProcess process = sample.process();
+            if (sample.residentBytes() > memoryLimitBytes) {
+                long excessBytes = sample.residentBytes() - process.executorBytes.get();
+                process.killProcess("used " + (excessBytes >> 20) + " MiB beyond its shards, and exceeded the " + limit);
+            } else if (sample.residentBytes() > freeBytes) {
+                process.killProcess(
+                        "was evicted, because the worker's model processes together exceeded their " + limit,
+                        JarProcess.Cause.EVICTION);
+            } else {
+                freeBytes -= sample.residentBytes();
             }
-        }
-        if (totalBytes > memoryLimitBytes && largest != null) {
-            largest.killProcess(
-                    "used " + (maxExcessBytes >> 20) + " MiB beyond its shards, and the worker's model processes "
-                            + "exceeded their memory limit of " + (memoryLimitBytes >> 20) + " MiB");
         }
     }
 }

@@ -8,11 +8,11 @@ import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies what a child process prints to the worker's log, and keeps the end of it for a crash report. */
+/** Copies what a child process prints to the {@link OutputLog}, and keeps the end of it for a crash report. */
 final class ProcessOutput {
     private static final Logger LOGGER = LoggerFactory.getLogger(ProcessOutput.class);
 
-    /** A model that prints in every update must not fill the worker's disk. */
+    /** A model that prints in every update must not keep the disk busy. */
     private static final long MAX_LOGGED_CHARS = 10_000_000;
 
     private static final int MAX_TAIL_CHARS = 3500;
@@ -20,8 +20,8 @@ final class ProcessOutput {
     private final StringBuilder tail = new StringBuilder();
     private final Thread reader;
 
-    ProcessOutput(Process process) {
-        reader = Thread.ofPlatform().daemon().name("jar-output").start(() -> copyOutput(process));
+    ProcessOutput(Process process, OutputLog log) {
+        reader = Thread.ofPlatform().daemon().name("jar-output").start(() -> copyOutput(process, log));
     }
 
     /** Waits for the last output of a process that has exited. */
@@ -36,7 +36,7 @@ final class ProcessOutput {
         }
     }
 
-    private void copyOutput(Process process) {
+    private void copyOutput(Process process, OutputLog log) {
         var buffer = new char[8192];
         long loggedChars = 0;
         try (Reader input = process.inputReader(UTF_8)) {
@@ -44,8 +44,11 @@ final class ProcessOutput {
                 synchronized (tail) {
                     tail.append(buffer, 0, count).delete(0, Math.max(0, tail.length() - MAX_TAIL_CHARS));
                 }
+                if (loggedChars == 0) {
+                    LOGGER.info("The output of model process pid={} is in {}", process.pid(), log.getFile());
+                }
                 if (loggedChars < MAX_LOGGED_CHARS) {
-                    System.err.print(new String(buffer, 0, count));
+                    log.appendText(process.pid(), new String(buffer, 0, count));
                     loggedChars += count;
                     if (loggedChars >= MAX_LOGGED_CHARS) {
                         LOGGER.warn(

@@ -14,6 +14,7 @@ final class RemoteProgram implements ShardProgram {
     private final JarSupervisor supervisor;
     private final Request.LoadProgram loadRequest;
     private final CrashHistory crashes = new CrashHistory();
+    private final MemoryAccount memory = new MemoryAccount();
     private final AtomicInteger executorCount = new AtomicInteger();
     private volatile @Nullable ProgramSession session;
     private volatile boolean isClosed;
@@ -55,6 +56,25 @@ final class RemoteProgram implements ShardProgram {
         }
     }
 
+    @Override
+    public void releaseProcess() {
+        ProgramSession current = session;
+        if (current != null) {
+            current.stopProcess();
+        }
+        memory.peakBytes.set(0);
+    }
+
+    @Override
+    public long getPeakProcessBytes() {
+        return memory.peakBytes.get();
+    }
+
+    @Override
+    public void setProcessRank(int rank) {
+        memory.rank = rank;
+    }
+
     private synchronized ProgramSession openSession() {
         if (isClosed) {
             throw new ExecutorLostException("The model's process was stopped", ExecutorLostException.Kind.TRANSIENT);
@@ -65,7 +85,7 @@ final class RemoteProgram implements ShardProgram {
             throw loss;
         }
         if (current == null || loss != null) {
-            current = new ProgramSession(supervisor.startProcess(), crashes);
+            current = new ProgramSession(supervisor.startProcess(memory), crashes);
             session = current;
             isLoaded = false;
             if (isClosed) {

@@ -68,6 +68,10 @@ class IsolatingEngineTest {
                     if (vertex.getLong(value) % 8 != 0) vertex.broadcast(signal, vertex.getLong(value));
                     switch (defect) {
                         case "throw" -> throw new IllegalStateException("planted defect");
+                        case "print" -> System.out.println("planted output");
+                        case "table" -> {
+                            while (RETAINED.get().size() < 200) RETAINED.get().add(java.lang.foreign.Arena.global().allocate(1 << 20).fill((byte) 1));
+                        }
                         case "exit" -> System.exit(0);
                         case "halt" -> Runtime.getRuntime().halt(3);
                         case "heap-leak" -> { while (true) RETAINED.get().add(new long[1024]); }
@@ -170,6 +174,40 @@ class IsolatingEngineTest {
             assertEquals(isRecurrent, loss.isRecurrent());
             assertMessageMatches(expectedMessage, loss);
         }
+    }
+
+    /** Each table has 200 MiB, so that one process fits into the limit and two do not. */
+    @Test
+    void evictsTheProcessOfTheHigherRankWithoutFailingItsRun() throws Exception {
+        ShardProgram evicted = loadProgram(engine, "table");
+        evicted.setProcessRank(1);
+        for (int attempt = 0; attempt < 3; attempt++) {
+            ShardProgram preferred = loadProgram(engine, "table");
+            preferred.setProcessRank(0);
+            executeTwoTicks(evicted);
+            ProcessHandle evictedChild = listChildren().getFirst();
+            executeTwoTicks(preferred);
+            evictedChild.onExit().get();
+
+            ExecutorLostException loss = assertThrows(ExecutorLostException.class, () -> executeTwoTicks(evicted));
+            assertMessageMatches("was evicted", loss);
+            assertFalse(loss.isRecurrent() || loss.isLocal());
+            assertTrue(evicted.getPeakProcessBytes() + preferred.getPeakProcessBytes() > engine.getProcessLimitBytes());
+            executeTwoTicks(preferred);
+            ProcessHandle preferredChild = listChildren().getFirst();
+            preferred.releaseProcess();
+            preferredChild.onExit().get();
+        }
+    }
+
+    @Test
+    void writesPrintedTextToTheOutputLog() throws Exception {
+        executeTwoTicks(loadProgram(engine, "print"));
+        Path file = directory.resolve(OutputLog.FILE_NAME);
+        while (!Files.exists(file) || !Files.readString(file).contains("planted output")) {
+            Thread.sleep(10);
+        }
+        assertTrue(Files.readString(file).contains("pid=" + listChildren().getFirst().pid()));
     }
 
     @Test

@@ -1,0 +1,11 @@
+package io.tickgraph.server.jar;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What a program and the supervisor of its successive processes tell each other about memory. Thread-safe. */
+final class MemoryAccount {
+    final AtomicLong peakBytes = new AtomicLong();
+
+    /** The processes of the lowest ranks keep their memory. */
+    volatile int rank = Integer.MAX_VALUE;
+}
