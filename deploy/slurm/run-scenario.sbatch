@@ -43,7 +43,8 @@ start_process() {
     local role=$1 host=$2
     # shellcheck disable=SC2016 # The step's shell expands the arguments.
     srun --overlap --nodes=1 --ntasks=1 --nodelist="$host" --cpu-bind=none \
-        bash -c 'trap : TERM; tickgraph "$1" --config "$2" --data-directory "$3"; rm -rf "$3"' \
+        bash -c 'trap : TERM; tickgraph "$1" --config "$2" --data-directory "$3"
+            cat "$3"/model-output.log{.1,} 2>/dev/null; rm -rf "$3"' \
         bash "$role" "$config_directory" "$data_directory_prefix-$role" &>"$log_directory/$role-$host.log" &
 }
 

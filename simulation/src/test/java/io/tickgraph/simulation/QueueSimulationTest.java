@@ -76,18 +76,22 @@ class QueueSimulationTest {
     @ParameterizedTest(name = "seed={0}")
     @ValueSource(ints = {1, 2, 3})
     void runsWhoseProcessesDoNotFitTogetherTakeTurnsByPriority(int seed) {
-        try (var script = new ScriptedRun(seed, Workload.getVariant(12, true), 3, SimulatedCluster.AMPLE_MEMORY_BYTES)) {
+        try (var script =
+                new ScriptedRun(seed, Workload.getVariant(12, true), 3, SimulatedCluster.AMPLE_MEMORY_BYTES)) {
             script.cluster.engine.processBytes = 700L << 20;
             script.cluster.engine.processLimitBytes = 1024L << 20;
             script.cluster.workers.forEach(worker -> worker.computeSlowness = 3);
             long lowId = submitRun(script.cluster, Priority.LOW);
             long highId = submitRun(script.cluster, Priority.HIGH);
 
-            script.runUntil("the release of the other runs' processes", () -> script.getRun(1).lifecycle().isSuspended()
-                    && script.getRun(lowId).lifecycle().isSuspended()
-                    && script.cluster.engine.startedPrograms.cardinality() <= 2 * 3);
+            script.runUntil(
+                    "the release of the other runs' processes",
+                    () -> script.getRun(1).lifecycle().isSuspended()
+                            && script.getRun(lowId).lifecycle().isSuspended()
+                            && script.cluster.engine.startedPrograms.cardinality() <= 2 * 3);
             assertEquals(RunState.RUNNING, script.getRun(highId).lifecycle().getState());
-            script.runUntil("the end of run 1", () -> script.getRun(1).lifecycle().isRetired());
+            script.runUntil(
+                    "the end of run 1", () -> script.getRun(1).lifecycle().isRetired());
             assertTrue(script.getRun(highId).lifecycle().isRetired());
             assertTrue(script.getRun(lowId).getCommittedTick() < script.cluster.workload.spec.finalTick());
             script.finishRuns();
@@ -96,7 +100,9 @@ class QueueSimulationTest {
                 assertEquals(RunState.COMPLETED, run.lifecycle().phase());
                 assertEquals(
                         run.id() == highId ? 0 : 1,
-                        run.activity().events().stream().filter(event -> event.type() == RunEvent.Type.PREEMPTION).count());
+                        run.activity().events().stream()
+                                .filter(event -> event.type() == RunEvent.Type.PREEMPTION)
+                                .count());
             }
         }
     }

@@ -1,18 +1,18 @@
 package io.tickgraph.simulation;
 
-import io.tickgraph.protocol.state.RunBlobs;
-import io.tickgraph.protocol.state.RunChange;
-import java.util.stream.Stream;
-import java.util.HashSet;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import io.tickgraph.protocol.state.RunBlobs;
+import io.tickgraph.protocol.state.RunChange;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.storage.BlobFiles;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What a run leaves on the workers when it is interrupted between storing a blob and referring to it. */
@@ -45,7 +45,6 @@ class RunCleanupTest {
             assertEquals(
                     Stream.concat(
                                     blobs.outputParts().stream(),
-                                    
                                     blobs.snapshots().stream().flatMap(List::stream))
                             .map(BlobFiles::getPath)
                             .collect(Collectors.toSet()),

@@ -14,7 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
@@ -106,6 +106,29 @@ public final class LocalCluster {
         }
     }
 
+    /** Like {@link #stopCluster}, but throws if a process that it cannot find or signal still uses a data directory. */
+    void stopClusterAndVerify() throws IOException {
+        checkExists();
+        runLocked(realDirectory -> {
+            // A killed process releases its lock only after its memory.
+            Duration timeout = stopProcesses(realDirectory) > 0 ? KILL_TIMEOUT : STOP_TIMEOUT;
+            LocalLayout layout = LocalLayout.readFile(realDirectory.resolve(LocalLayout.FILE_NAME));
+            var backoff = new Backoff(MAX_POLL_INTERVAL);
+            long startNanos = System.nanoTime();
+            List<String> names = layout.listLockedNames(realDirectory);
+            while (!names.isEmpty()) {
+                if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                    throw new IOException(
+                            "Cannot stop " + names + " in " + directory + ": their data directories are still"
+                                    + " in use. Repeat this command as the user, and on the machine or container, that started them");
+                }
+                backoff.sleepBeforeRetry();
+                names = layout.listLockedNames(realDirectory);
+            }
+            return names;
+        });
+    }
+
     /** Returns false for a zombie, which stays in a container without an init process and has no command line. */
     public static boolean isRunning(long pid) {
         return ProcessHandle.of(pid)
@@ -113,7 +136,7 @@ public final class LocalCluster {
                 .isPresent();
     }
 
-    void checkExists() {
+    private void checkExists() {
         if (!Files.exists(directory.resolve(LocalLayout.FILE_NAME))) {
             throw new InvalidInputException(
                     directory + " holds no local cluster: " + LocalLayout.FILE_NAME + " is missing");
@@ -141,11 +164,15 @@ public final class LocalCluster {
 
     /** Returns the number of stopped processes. */
     private static int stopProcesses(Path realDirectory) throws IOException {
-        Collection<ProcessHandle> processes =
-                LocalProcess.findRunningProcesses(realDirectory).values();
+        var processes = new ArrayList<ProcessHandle>();
+        for (LocalProcess.Running process : LocalProcess.findRunningProcesses(realDirectory)) {
+            // This fails for the process of another user, unless the current one is root.
+            if (process.handle().destroy()) {
+                processes.add(process.handle());
+            }
+        }
         BooleanSupplier haveExited =
                 () -> processes.stream().noneMatch(process -> process.isAlive() && isRunning(process.pid()));
-        processes.forEach(ProcessHandle::destroy);
         if (!waitUntil(STOP_TIMEOUT, haveExited)) {
             processes.forEach(ProcessHandle::destroyForcibly); // A paused process does not handle SIGTERM.
             if (!waitUntil(KILL_TIMEOUT, haveExited)) {

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,11 +48,11 @@ final class LocalLauncher implements AutoCloseable {
                 layout.listProcesses(directory).stream().map(LocalProcess::name).toList();
         checkNamesExist(requestedNames, allNames);
         Map<String, Long> pids = readPids();
-        Map<String, ProcessHandle> runningProcesses = LocalProcess.findRunningProcesses(directory);
-        runningProcesses.forEach((name, handle) -> pids.put(name, handle.pid()));
+        Map<String, Long> runningPids = findRunningPids(layout);
+        pids.putAll(runningPids);
         // A process that has never run is always launched, so that every entry of cluster.json has a real pid.
         List<String> launchedNames = allNames.stream()
-                .filter(name -> !runningProcesses.containsKey(name))
+                .filter(name -> !runningPids.containsKey(name))
                 .filter(name -> requestedNames.isEmpty() || requestedNames.contains(name) || !pids.containsKey(name))
                 .toList();
         if (layout.equals(previousLayout) && !options.workerOptions().equals(WorkerOptions.DEFAULTS)) {
@@ -65,14 +64,16 @@ final class LocalLauncher implements AutoCloseable {
             }
         }
         JsonFiles.writeRecord(layoutFile, layout);
-        ClusterConfig config = runningProcesses.isEmpty() ? reservePorts(layout) : ClusterConfig.readFile(configFile);
-        var entries = new ArrayList<ClusterFile.ProcessEntry>();
-        for (LocalProcess process : layout.listProcesses(directory)) {
-            entries.add(process.toEntry(
-                    launchedNames.contains(process.name())
-                            ? process.launchProcess(isTemporary).pid()
-                            : Objects.requireNonNull(pids.get(process.name()))));
-        }
+        ClusterConfig config = runningPids.isEmpty() ? reservePorts(layout) : ClusterConfig.readFile(configFile);
+        List<LocalProcess> processes = layout.listProcesses(directory);
+        pids.putAll(ProcessSession.launchProcesses(
+                processes.stream()
+                        .filter(process -> launchedNames.contains(process.name()))
+                        .toList(),
+                isTemporary));
+        List<ClusterFile.ProcessEntry> entries = processes.stream()
+                .map(process -> process.toEntry(Objects.requireNonNull(pids.get(process.name()))))
+                .toList();
         ClusterFile result = config.toClusterFile(entries);
         result.writeFile(clusterFile);
         return result;
@@ -112,6 +113,20 @@ final class LocalLauncher implements AutoCloseable {
                     + ", so 'cluster start' did not create it. Choose another directory");
         }
         return LocalLayout.createWithoutWorkers(options);
+    }
+
+    /** Anyone can copy a marker, so the process of another user counts only if its data directory is in use. */
+    private Map<String, Long> findRunningPids(LocalLayout layout) throws IOException {
+        var pids = new HashMap<String, Long>();
+        for (LocalProcess.Running process : LocalProcess.findRunningProcesses(directory)) {
+            if (process.isOfCurrentUser()) {
+                pids.put(process.name(), process.handle().pid());
+            } else if (layout.listLockedNames(directory).contains(process.name())) {
+                throw new InvalidInputException("The cluster in " + directory + " is running as another user: "
+                        + process.name() + " has pid=" + process.handle().pid() + ". Repeat this command as that user");
+            }
+        }
+        return pids;
     }
 
     private Map<String, Long> readPids() {

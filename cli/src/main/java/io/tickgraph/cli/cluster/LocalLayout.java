@@ -4,9 +4,11 @@ import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.server.config.ClusterFile;
 import io.tickgraph.server.config.CoordinatorEndpoint;
 import io.tickgraph.server.config.JsonFiles;
+import io.tickgraph.server.process.DataDirectory;
 import io.tickgraph.server.process.JvmOptions;
 import io.tickgraph.server.process.LocalHost;
 import io.tickgraph.server.process.WorkerLimits;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -75,6 +77,17 @@ record LocalLayout(boolean bootstrapped, int coordinatorCount, List<LocalWorker>
                         : worker)
                 .toList();
         return new LocalLayout(bootstrapped, coordinatorCount, changedWorkers);
+    }
+
+    /** Returns the names of the processes whose data directories are in use. */
+    List<String> listLockedNames(Path clusterDirectory) throws IOException {
+        var names = new ArrayList<String>();
+        for (LocalProcess process : listProcesses(clusterDirectory)) {
+            if (DataDirectory.isInUse(process.getDataDirectory())) {
+                names.add(process.name());
+            }
+        }
+        return names;
     }
 
     /** Lists the coordinators, then the workers. The machine labels get equal shares of the host's cores and memory. */

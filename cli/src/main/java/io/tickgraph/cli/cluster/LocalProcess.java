@@ -4,14 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tickgraph.server.config.ClusterConfig;
 import io.tickgraph.server.config.ClusterFile;
-import io.tickgraph.server.security.PrivateFiles;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -26,7 +21,9 @@ record LocalProcess(
         List<String> jvmOptions,
         List<String> arguments) {
     private static final String MAIN_CLASS_NAME = "io.tickgraph.cli.Main";
-    private static final Path SETSID_PATH = Path.of("/usr/bin/setsid");
+
+    /** A process that has the marker of {@code name}. */
+    record Running(String name, ProcessHandle handle, boolean isOfCurrentUser) {}
 
     Path getDataDirectory() {
         return clusterDirectory.resolve("data").resolve(name);
@@ -42,32 +39,36 @@ record LocalProcess(
                 name, role, machine, pid, getDataDirectory().toString());
     }
 
+    boolean hasMarker(ProcessHandle handle) {
+        return handle.info().commandLine().orElse("").contains(getMarkerPrefix(clusterDirectory) + name);
+    }
+
     /** This prefix and a name form the argument that identifies a process. A pid alone may have been reused. */
     private static String getMarkerPrefix(Path clusterDirectory) {
         return "-Dtickgraph.process="
                 + UUID.nameUUIDFromBytes(clusterDirectory.toString().getBytes(UTF_8)) + "/";
     }
 
-    /** Finds the running processes of a cluster by their markers, including any that cluster.json does not list yet. */
-    static Map<String, ProcessHandle> findRunningProcesses(Path clusterDirectory) {
+    /**
+     * Finds the running processes of a cluster by their markers, including any that cluster.json does not list yet. They may
+     * belong to any user.
+     */
+    static List<Running> findRunningProcesses(Path clusterDirectory) {
         Pattern marker = Pattern.compile(" " + Pattern.quote(getMarkerPrefix(clusterDirectory)) + "(\\S+) ");
         Optional<String> user = ProcessHandle.current().info().user();
-        var handlesByName = new HashMap<String, ProcessHandle>();
+        var processes = new ArrayList<Running>();
         ProcessHandle.allProcesses().forEach(handle -> {
             ProcessHandle.Info info = handle.info();
             Matcher matcher = marker.matcher(info.commandLine().orElse(""));
-            if (matcher.find() && info.user().equals(user)) {
-                handlesByName.put(matcher.group(1), handle);
+            if (matcher.find()) {
+                processes.add(new Running(matcher.group(1), handle, info.user().equals(user)));
             }
         });
-        return handlesByName;
+        return processes;
     }
 
-    ProcessHandle launchProcess(boolean isTemporary) throws IOException {
+    List<String> createCommand(boolean isTemporary) {
         var command = new ArrayList<String>();
-        if (Files.isExecutable(SETSID_PATH)) {
-            command.add(SETSID_PATH.toString()); // In its own session, the process outlives the terminal.
-        }
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add(getMarkerPrefix(clusterDirectory) + name);
         command.addAll(jvmOptions);
@@ -82,13 +83,6 @@ record LocalProcess(
         if (isTemporary) {
             command.add(ProcessCommand.TEMPORARY_OPTION);
         }
-        Path logFile = getLogFile(clusterDirectory, name);
-        PrivateFiles.createDirectory(logFile.resolveSibling(""));
-        Process process = new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
-                .start();
-        process.getOutputStream().close();
-        return process.toHandle();
+        return command;
     }
 }

@@ -19,9 +19,7 @@ final class StopCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        var cluster = new LocalCluster(directory);
-        cluster.checkExists();
-        cluster.stopCluster();
+        new LocalCluster(directory).stopClusterAndVerify();
         System.err.println("The cluster in " + directory + " is stopped.");
         return 0;
     }

@@ -1,8 +1,10 @@
 package io.tickgraph.cli.cluster;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.server.config.ClusterFile;
@@ -12,12 +14,14 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs real processes. */
@@ -59,11 +63,51 @@ class LocalClusterTest {
     }
 
     @Test
+    @EnabledOnOs(OS.LINUX)
+    void launchesAllProcessesInOneNewSession() throws IOException {
+        var cluster = new LocalCluster(directory.resolve("it's a $directory"));
+        try {
+            var sessionIds = new HashSet<String>();
+            for (ClusterFile.ProcessEntry process : cluster.startCluster(SMALL).processes()) {
+                sessionIds.add(readSessionId(process.pid()));
+            }
+            assertEquals(1, sessionIds.size());
+            assertFalse(
+                    sessionIds.contains(readSessionId(ProcessHandle.current().pid())));
+        } finally {
+            cluster.stopClusterAndVerify();
+        }
+    }
+
+    /** Through another path the markers differ, so the processes are as invisible as those of another container. */
+    @Test
+    void failsToStopProcessesThatItCannotFind() throws IOException {
+        Path original = directory.resolve("original");
+        var cluster = new LocalCluster(original);
+        try {
+            cluster.startCluster(SMALL);
+            Path alias = Files.createDirectory(directory.resolve("alias"));
+            for (String name : List.of("data", LocalLayout.FILE_NAME)) {
+                Files.createSymbolicLink(alias.resolve(name), original.resolve(name));
+            }
+            IOException failure = assertThrows(IOException.class, new LocalCluster(alias)::stopClusterAndVerify);
+            assertTrue(String.valueOf(failure.getMessage()).contains("still in use"), failure::toString);
+        } finally {
+            cluster.stopClusterAndVerify();
+        }
+    }
+
+    private static String readSessionId(long pid) throws IOException {
+        String stat = Files.readString(Path.of("/proc/" + pid + "/stat"));
+        return stat.substring(stat.lastIndexOf(')')).split(" ", -1)[4];
+    }
+
+    @Test
     void restartsOnOtherPortsIfItsPortsAreTaken() throws Exception {
         var cluster = new LocalCluster(directory);
         ClusterFile first = cluster.startCluster(SMALL);
         cluster.stopCluster();
-        assertEquals(Map.of(), LocalProcess.findRunningProcesses(directory.toRealPath()));
+        assertEquals(List.of(), LocalProcess.findRunningProcesses(directory.toRealPath()));
         int apiPort = URI.create(first.apiUrls().getFirst()).getPort();
         try (var _ = new ServerSocket(apiPort, 1, InetAddress.getLoopbackAddress())) {
             ClusterFile second = cluster.startCluster(LocalClusterOptions.DEFAULTS);

@@ -172,9 +172,7 @@ public final class AdmissionPlanner {
         long overtakenRunId =
                 suspensions.isEmpty() && !run.submission().hasGoal(Submission.Goal.RECOVERY) ? firstBlockedRunId : 0;
         commands.add(new Command.SetAdmission(
-                run.id(),
-                run.ownership().epoch(),
-                run.submission().admission().withOvertakenRunId(overtakenRunId)));
+                run.id(), run.ownership().epoch(), run.submission().admission().withOvertakenRunId(overtakenRunId)));
         if (run.lifecycle().isSuspended()) {
             commands.add(preemption.createSuspension(run, Lifecycle.Suspension.NONE, ""));
         } else {

@@ -127,7 +127,7 @@ public final class OvercommitResolver {
         var admission = new Admission(
                 0,
                 Math.max(run.submission().admission().minDiskBytes(), usedBytes * 5 / 4 / capacity.getCopyCount(run)),
-run.submission().admission().minProcessBytes());
+                run.submission().admission().minProcessBytes());
         String reason = "The run uses " + ClusterCapacity.formatSize(usedBytes + capacity.measureOutputBytes(run))
                 + " of disk, which exceeds its estimate";
         return new Command.Batch(List.of(

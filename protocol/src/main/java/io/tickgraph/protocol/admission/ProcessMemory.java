@@ -74,8 +74,8 @@ public final class ProcessMemory {
                 .toList();
         List<String> fullNames = (poolNames.isEmpty() ? limitBytesByWorker.keySet() : poolNames)
                 .stream()
-                        .filter(name ->
-                                getMinBytes(run, name) > getLimitBytes(name) - reservedBytesByWorker.getOrDefault(name, 0L))
+                        .filter(name -> getMinBytes(run, name)
+                                > getLimitBytes(name) - reservedBytesByWorker.getOrDefault(name, 0L))
                         .toList();
         if (fullNames.isEmpty()
                 || (poolNames.isEmpty() && limitBytesByWorker.size() - fullNames.size() >= minWorkerCount)) {
@@ -105,7 +105,8 @@ public final class ProcessMemory {
                 usedBytes.forEach((name, sizeBytes) -> freeBytesByWorker.merge(name, -sizeBytes, Long::sum));
                 continue;
             }
-            // The process may still have been growing. With a quarter more each time, a run is suspended only a few times.
+            // The process may still have been growing. With a quarter more each time, a run is suspended only a few
+            // times.
             Admission admission = run.submission().admission();
             long minBytes = Math.max(admission.minProcessBytes(), Collections.max(usedBytes.values()) * 5 / 4);
             commands.add(new Command.SetAdmission(
@@ -113,7 +114,8 @@ public final class ProcessMemory {
             commands.add(preemption.createSuspension(
                     run,
                     Lifecycle.Suspension.EXECUTORS,
-                    "The process of the model jar uses " + ClusterCapacity.formatSize(excess.get().getValue()) + " on "
+                    "The process of the model jar uses "
+                            + ClusterCapacity.formatSize(excess.get().getValue()) + " on "
                             + excess.get().getKey() + ", which does not fit beside the runs that precede it"));
         }
         return commands.isEmpty() ? Optional.empty() : Optional.of(new Command.Batch(commands));

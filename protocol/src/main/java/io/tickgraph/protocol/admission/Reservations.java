@@ -1,7 +1,5 @@
 package io.tickgraph.protocol.admission;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.tickgraph.protocol.directory.WorkerSelector;
 import io.tickgraph.protocol.state.Activity;
 import io.tickgraph.protocol.state.ClusterState;
@@ -12,7 +10,9 @@ import io.tickgraph.protocol.state.Submission;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 

@@ -1,6 +1,5 @@
 package io.tickgraph.protocol.blob;
 
-import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -15,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The blob state machine of a coordinator. All of its state is rebuilt from the inventories of the processes. */

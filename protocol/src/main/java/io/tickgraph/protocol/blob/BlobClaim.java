@@ -24,7 +24,8 @@ public record BlobClaim(long runId, int epoch) {
                 || (runId > 0
                         && runId < state.nextRunId()
                         && state.findRun(runId)
-                                .map(run -> run.lifecycle().isRetired() || run.ownership().epoch() > epoch)
+                                .map(run -> run.lifecycle().isRetired()
+                                        || run.ownership().epoch() > epoch)
                                 .orElse(true));
     }
 

@@ -1,6 +1,5 @@
 package io.tickgraph.protocol.blob;
 
-import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -113,7 +113,8 @@ final class BlobCollector {
         if (referencedNanos != null && !held.copy().confirmed()) {
             return true;
         }
-        boolean isReleased = hasClaimEnded.test(held.copy().claim()) || (referencedNanos != null && referencedNanos - held.versionNanos() > 0);
+        boolean isReleased = hasClaimEnded.test(held.copy().claim())
+                || (referencedNanos != null && referencedNanos - held.versionNanos() > 0);
         return ageNanos > (isReleased ? RELEASED_RETENTION_NANOS : UNREFERENCED_RETENTION_NANOS);
     }
 

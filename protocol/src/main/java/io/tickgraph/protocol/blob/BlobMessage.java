@@ -44,7 +44,8 @@ public sealed interface BlobMessage extends Message {
      *
      * @param isPaced whether the copy counts toward the checkpoint budget
      */
-    record Retain(long jobId, BlobRef blob, List<String> sourceAddresses, boolean isPaced, BlobClaim claim) implements BlobMessage {}
+    record Retain(long jobId, BlobRef blob, List<String> sourceAddresses, boolean isPaced, BlobClaim claim)
+            implements BlobMessage {}
 
     /**
      * Node to catalog: answers {@link Retain}.

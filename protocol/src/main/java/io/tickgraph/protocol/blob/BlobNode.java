@@ -100,7 +100,8 @@ public final class BlobNode implements LocalBlobs {
             case BlobMessage.ProbeReply _ -> fetcher.handleProbeReply(senderAddress);
             case BlobMessage.HashMismatch mismatch -> store.reverifyCopy(mismatch.blob());
             case BlobMessage.Sources sources -> fetcher.setSources(sources.blob(), sources.addresses());
-            case BlobMessage.Retain retain -> handleRetain(new Requester(senderAddress, retain.jobId(), retain.claim()), retain);
+            case BlobMessage.Retain retain ->
+                handleRetain(new Requester(senderAddress, retain.jobId(), retain.claim()), retain);
             case BlobMessage.Delete delete -> handleDelete(delete);
             case BlobMessage.InventoryAck ack -> reporter.handleAck(senderAddress, ack);
             case BlobMessage.InventoryRequest _ -> addCatalog(senderAddress);
@@ -151,9 +152,13 @@ public final class BlobNode implements LocalBlobs {
     }
 
     @Override
-    public void storeBlob(Content content, BlobClaim claim, Consumer<BlobRef> onSuccess, Consumer<Throwable> onFailure) {
+    public void storeBlob(
+            Content content, BlobClaim claim, Consumer<BlobRef> onSuccess, Consumer<Throwable> onFailure) {
         environment.submit(
-                Lane.DISK, () -> stageBlob(content), staged -> publishBlob(staged, claim, onSuccess, onFailure), onFailure);
+                Lane.DISK,
+                () -> stageBlob(content),
+                staged -> publishBlob(staged, claim, onSuccess, onFailure),
+                onFailure);
     }
 
     /** The blocking first half of {@link #storeBlob}, for a caller with its own thread. Not for the event loop. */
@@ -171,8 +176,10 @@ public final class BlobNode implements LocalBlobs {
     }
 
     /** The second half of {@link #storeBlob}. */
-    public void publishBlob(StagedBlob staged, BlobClaim claim, Consumer<BlobRef> onSuccess, Consumer<Throwable> onFailure) {
-        store.publishCopy(staged.writer(), staged.blob(), Optional.of(claim), () -> onSuccess.accept(staged.blob()), onFailure);
+    public void publishBlob(
+            StagedBlob staged, BlobClaim claim, Consumer<BlobRef> onSuccess, Consumer<Throwable> onFailure) {
+        store.publishCopy(
+                staged.writer(), staged.blob(), Optional.of(claim), () -> onSuccess.accept(staged.blob()), onFailure);
     }
 
     /** Returns the free space of the disk. Blocks; not for the event loop. */

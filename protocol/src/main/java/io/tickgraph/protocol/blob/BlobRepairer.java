@@ -105,7 +105,9 @@ final class BlobRepairer {
             if (target.isPresent()) {
                 String address = target.get().identity.address();
                 environment.send(
-                        address, new BlobMessage.Retain(0, blob, index.findSources(blob, address, false), isPaced, BlobClaim.NONE));
+                        address,
+                        new BlobMessage.Retain(
+                                0, blob, index.findSources(blob, address, false), isPaced, BlobClaim.NONE));
                 requestedBytes += Math.max(MIN_BACKUP_COST_BYTES, blob.sizeBytes());
             }
         }

@@ -1,6 +1,5 @@
 package io.tickgraph.protocol.blob;
 
-import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tickgraph.protocol.Environment;
@@ -22,6 +21,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -105,12 +105,17 @@ final class BlobStore {
 
     Optional<BlobMessage.Copy> findCopy(BlobRef blob) {
         return Optional.ofNullable(copies.get(blob))
-                .map(copy -> new BlobMessage.Copy(blob, copy.version, copy.isConfirmed, listener.isRequired(blob), copy.claim));
+                .map(copy -> new BlobMessage.Copy(
+                        blob, copy.version, copy.isConfirmed, listener.isRequired(blob), copy.claim));
     }
 
     /** Adds the file of the finished {@code writer}, replacing any existing copy. A {@code claim} confirms it. */
     void publishCopy(
-            BlobWriter writer, BlobRef blob, Optional<BlobClaim> claim, Runnable onSuccess, Consumer<Throwable> onFailure) {
+            BlobWriter writer,
+            BlobRef blob,
+            Optional<BlobClaim> claim,
+            Runnable onSuccess,
+            Consumer<Throwable> onFailure) {
         enqueueOperation(
                 blob,
                 () -> submitFinalTask(

@@ -1,6 +1,5 @@
 package io.tickgraph.protocol.blob;
 
-import java.util.Optional;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.Environment.Lane;
 import io.tickgraph.protocol.transfer.TransferPriority;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

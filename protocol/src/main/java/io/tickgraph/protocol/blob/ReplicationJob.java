@@ -75,13 +75,13 @@ final class ReplicationJob {
             BlobPlacement.Group group,
             SortedMap<Integer, BlobRef> blobsByIndex,
             boolean isPaced,
- BlobClaim claim) {
+            BlobClaim claim) {
         this.environment = environment;
         this.index = index;
         this.jobId = jobId;
         this.group = group;
         this.isPaced = isPaced;
-this.claim = claim;
+        this.claim = claim;
         blobsByIndex.forEach((blobIndex, blob) ->
                 requestsByBlob.putIfAbsent(blob, new BlobRequests(blob, blobIndex, new ArrayList<>())));
         placement = new BlobPlacement(index, group);

@@ -40,7 +40,12 @@ final class Replicator {
     }
 
     /** The same for a {@code group} whose blobs are all known, and may get a reference under {@code claim}. */
-    void startJob(BlobPlacement.Group group, Predicate<BlobRef> filter, boolean isPaced, BlobClaim claim, Consumer<Boolean> callback) {
+    void startJob(
+            BlobPlacement.Group group,
+            Predicate<BlobRef> filter,
+            boolean isPaced,
+            BlobClaim claim,
+            Consumer<Boolean> callback) {
         List<BlobRef> blobs = group.knownBlobs();
         SortedMap<Integer, BlobRef> blobsByIndex = new TreeMap<>();
         for (int blobIndex = 0; blobIndex < blobs.size(); blobIndex++) {
@@ -61,7 +66,9 @@ final class Replicator {
         jobs.put(
                 jobId,
                 new RunningJob(
-                        jobId, new ReplicationJob(environment, index, jobId, group, blobsByIndex, isPaced, claim), callback));
+                        jobId,
+                        new ReplicationJob(environment, index, jobId, group, blobsByIndex, isPaced, claim),
+                        callback));
         scheduleAdvance();
     }
 

@@ -72,7 +72,7 @@ final class ArchiveMaintainer {
                 references.listDerivedGroups(state),
                 BlobReferences.listOptionalGroups(state),
                 busyNames,
- claim -> claim.hasEnded(state));
+                claim -> claim.hasEnded(state));
         long nowNanos = services.environment().getNanos();
         Map<BlobRef, Long> previous = services.directory().getWorkers().isEmpty() ? Map.of() : missingSinceNanos;
         missingSinceNanos = catalog.listMissingBlobs().stream()

@@ -1,6 +1,5 @@
 package io.tickgraph.protocol.coordinator;
 
-import io.tickgraph.protocol.admission.ProcessMemory;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
@@ -12,6 +11,7 @@ import io.tickgraph.protocol.Message;
 import io.tickgraph.protocol.Node;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.WorkerCapacity;
+import io.tickgraph.protocol.admission.ProcessMemory;
 import io.tickgraph.protocol.admission.QueueEntry;
 import io.tickgraph.protocol.blob.BlobCatalog;
 import io.tickgraph.protocol.blob.BlobMessage;
@@ -197,8 +197,14 @@ public final class Coordinator implements Node, ClusterService {
                 new ClusterMessage.HeartbeatReply(
                         state.sequence(),
                         obsoleteRunIds,
-                        liveRuns.stream().filter(run -> run.lifecycle().isSuspended()).map(RunRecord::id).toList(),
-                        liveRuns.stream().filter(run -> run.lifecycle().isActive()).map(RunRecord::id).toList(),
+                        liveRuns.stream()
+                                .filter(run -> run.lifecycle().isSuspended())
+                                .map(RunRecord::id)
+                                .toList(),
+                        liveRuns.stream()
+                                .filter(run -> run.lifecycle().isActive())
+                                .map(RunRecord::id)
+                                .toList(),
                         directory.countBusyWorkers(heartbeat.worker().machine()),
                         intervalNanos));
     }

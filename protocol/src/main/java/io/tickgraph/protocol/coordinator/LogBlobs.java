@@ -1,12 +1,12 @@
 package io.tickgraph.protocol.coordinator;
 
-import io.tickgraph.protocol.blob.BlobClaim;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.NodeIdentity;
 import io.tickgraph.protocol.ThrottledLogger;
+import io.tickgraph.protocol.blob.BlobClaim;
 import io.tickgraph.protocol.blob.BlobMessage;
 import io.tickgraph.protocol.blob.BlobNode;
 import io.tickgraph.protocol.run.RunServices;

@@ -24,7 +24,13 @@ public sealed interface ClusterMessage extends Message {
      * @param activeRunIds those that are active, in their order of precedence for memory
      * @param busyWorkerCount the workers of the machine that hold runs and so share its checkpoint budget
      */
-    record HeartbeatReply(long sequence, List<Long> obsoleteRunIds, List<Long> suspendedRunIds, List<Long> activeRunIds, int busyWorkerCount, long intervalNanos)
+    record HeartbeatReply(
+            long sequence,
+            List<Long> obsoleteRunIds,
+            List<Long> suspendedRunIds,
+            List<Long> activeRunIds,
+            int busyWorkerCount,
+            long intervalNanos)
             implements ClusterMessage {}
 
     /** From a coordinator to every other. */

@@ -112,7 +112,10 @@ final class RunSlot {
 
     /** The second program has a memory limit of its own, so the larger of the two counts. */
     long getPeakProcessBytes() {
-        return getPrograms().stream().mapToLong(ShardProgram::getPeakProcessBytes).max().orElse(0);
+        return getPrograms().stream()
+                .mapToLong(ShardProgram::getPeakProcessBytes)
+                .max()
+                .orElse(0);
     }
 
     /** Frees the run's executors and deletes its files. */

@@ -1,10 +1,10 @@
 package io.tickgraph.protocol.worker;
 
-import io.tickgraph.engine.ShardProgram;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.engine.Engine;
+import io.tickgraph.engine.ShardProgram;
 import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.Message;
@@ -152,14 +152,17 @@ public final class Worker implements Node {
     private void sendHeartbeats() {
         List<WorkerCapacity.RunUsage> usage = runs.keySet().stream()
                 .map(runId -> new WorkerCapacity.RunUsage(
-                        runId, services.memory().getExecutorBytes(runId), diskBytesByRun.getOrDefault(runId, 0L), getSlot(runId).getPeakProcessBytes()))
+                        runId,
+                        services.memory().getExecutorBytes(runId),
+                        diskBytesByRun.getOrDefault(runId, 0L),
+                        getSlot(runId).getPeakProcessBytes()))
                 .toList();
         var capacity = new WorkerCapacity(
                 settings.coreCount(),
                 settings.machineMemoryBytes(),
                 settings.memoryLimitBytes(),
                 settings.heapBytes(),
-services.engine().getProcessLimitBytes(),
+                services.engine().getProcessLimitBytes(),
                 freeDiskBytes,
                 settings.checkpointBytesPerSecond(),
                 services.transfers().getWrittenBytes(),

@@ -176,7 +176,8 @@ final class BlobCluster implements LiveNodes {
                 leader.isReadingState = true;
                 leader.schedule(0, () -> {
                     leader.isReadingState = false;
-                    leader.catalog.maintainBlobs(stateSequence, inputs, derived, optional, busyCoordinatorNames, endedClaims::contains);
+                    leader.catalog.maintainBlobs(
+                            stateSequence, inputs, derived, optional, busyCoordinatorNames, endedClaims::contains);
                 });
             }
         }

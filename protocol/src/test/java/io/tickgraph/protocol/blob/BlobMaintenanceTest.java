@@ -1,6 +1,5 @@
 package io.tickgraph.protocol.blob;
 
-import org.junit.jupiter.api.Assertions;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertLinesMatch;
@@ -14,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -103,8 +103,8 @@ class BlobMaintenanceTest {
                     .mapToObj(seed -> large.workers.get(seed % 30).storeBlob(BlobCluster.generateContent(seed, 100)))
                     .toList();
             large.runFor(Duration.ofSeconds(1));
-            assertTrue(large.<Boolean>awaitResult(
-                    callback -> large.coordinators.getFirst().catalog.replicateBlobs(blobs, true, BlobClaim.UNKNOWN, callback)));
+            assertTrue(large.<Boolean>awaitResult(callback ->
+                    large.coordinators.getFirst().catalog.replicateBlobs(blobs, true, BlobClaim.UNKNOWN, callback)));
             List<List<BlobCluster.Member>> sets =
                     blobs.stream().map(large::findHoldingWorkers).distinct().toList();
             assertEquals(10, sets.size());

@@ -1,10 +1,10 @@
 package io.tickgraph.server.blob;
 
-import io.tickgraph.protocol.blob.BlobClaim;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.protocol.blob.BlobCatalog;
+import io.tickgraph.protocol.blob.BlobClaim;
 import io.tickgraph.protocol.blob.BlobNode;
 import io.tickgraph.storage.BlobRef;
 import io.tickgraph.storage.MappedFile;
@@ -50,7 +50,8 @@ public final class BlobGateway {
             throw new InvalidInputException("The uploaded content is " + staged.blob() + ", expected " + expected);
         }
         var published = new CompletableFuture<BlobRef>();
-        eventLoop.execute(() -> node.publishBlob(staged, BlobClaim.UNKNOWN, published::complete, published::completeExceptionally));
+        eventLoop.execute(() ->
+                node.publishBlob(staged, BlobClaim.UNKNOWN, published::complete, published::completeExceptionally));
         awaitResult(published, PUBLISH_TIMEOUT, "store blob sha256=" + expected.sha256());
     }
 

@@ -40,15 +40,18 @@ public final class JarProcessMain {
                         SocketChannel.open(UnixDomainSocketAddress.of(commands.readUTF())), Reply.CODEC, Request.CODEC);
                 long token = commands.readLong();
                 var scheduling = new ThreadScheduling(commands.readInt(), commands.readInt());
-                new ModelThread(() -> {
-                            scheduling.applyToCurrentThread();
-                            try (channel) {
-                                channel.sendMessage(new Reply.Connected(token, ThreadScheduling.getKernelThreadId()));
-                                handler.serveChannel(channel);
-                            } catch (MessageChannel.DisconnectedException _) {
-                                // The worker no longer needs this thread.
-                            }
-                        })
+                new ModelThread(
+                                () -> {
+                                    scheduling.applyToCurrentThread();
+                                    try (channel) {
+                                        channel.sendMessage(
+                                                new Reply.Connected(token, ThreadScheduling.getKernelThreadId()));
+                                        handler.serveChannel(channel);
+                                    } catch (MessageChannel.DisconnectedException _) {
+                                        // The worker no longer needs this thread.
+                                    }
+                                },
+                                scheduling)
                         .start();
             }
         } catch (IOException _) {

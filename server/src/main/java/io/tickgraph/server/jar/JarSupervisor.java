@@ -35,7 +35,7 @@ final class JarSupervisor implements AutoCloseable {
     private record Supervision(PauseDetector pauses, MemoryAccount memory) {}
 
     JarSupervisor(List<String> command, Path socketDirectory, OutputLog outputLog, long memoryLimitBytes) {
-this.outputLog = outputLog;
+        this.outputLog = outputLog;
         this.socketDirectory = socketDirectory;
         this.command = command;
         this.memoryLimitBytes = memoryLimitBytes;
@@ -44,7 +44,8 @@ this.outputLog = outputLog;
 
     JarProcess startProcess(MemoryAccount memory) {
         try {
-            return CompletableFuture.supplyAsync(() -> addProcess(memory), thread).join();
+            return CompletableFuture.supplyAsync(() -> addProcess(memory), thread)
+                    .join();
         } catch (CompletionException exception) {
             throw new ExecutorLostException(
                     "Cannot start the model's process: " + exception.getCause(), ExecutorLostException.Kind.LOCAL);
@@ -108,7 +109,8 @@ this.outputLog = outputLog;
             JarProcess process = sample.process();
             if (sample.residentBytes() > memoryLimitBytes) {
                 long excessBytes = sample.residentBytes() - process.executorBytes.get();
-                process.killProcess("used " + (excessBytes >> 20) + " MiB beyond its shards, and exceeded the " + limit);
+                process.killProcess(
+                        "used " + (excessBytes >> 20) + " MiB beyond its shards, and exceeded the " + limit);
             } else if (sample.residentBytes() > freeBytes) {
                 process.killProcess(
                         "was evicted, because the worker's model processes together exceeded their " + limit,

@@ -1,6 +1,8 @@
 package io.tickgraph.server.jar;
 
 import io.tickgraph.engine.ExecutorLostException;
+import io.tickgraph.server.transport.SlackScheduler;
+import io.tickgraph.server.transport.ThreadScheduling;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +13,9 @@ final class ModelThread extends Thread {
 
     private volatile ExecutorLostException.@Nullable Origin call;
 
-    ModelThread(Runnable task) {
-        super(task, "model");
+    /** {@link SlackScheduler} recognizes a background thread by its name. */
+    ModelThread(Runnable task, ThreadScheduling scheduling) {
+        super(task, scheduling.isBackground() ? "background-model" : "model");
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.tickgraph.server.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -47,6 +48,15 @@ public final class DataDirectory implements AutoCloseable {
         if (MEMORY_FILE_SYSTEMS.contains(type)) {
             throw new InvalidInputException(directory + " is on " + type + ", which keeps files in memory only, so a "
                     + "restart of this machine would lose committed ticks. Choose a directory on a disk");
+        }
+    }
+
+    /** Returns whether another process has opened {@code root}, whatever its user or PID namespace. */
+    public static boolean isInUse(Path root) throws IOException {
+        try (FileChannel lockChannel = FileChannel.open(getLockPath(root), StandardOpenOption.READ)) {
+            return lockChannel.tryLock(0, Long.MAX_VALUE, /* shared= */ true) == null;
+        } catch (NoSuchFileException _) {
+            return false;
         }
     }
 

@@ -18,7 +18,7 @@ final class LaneExecutors implements AutoCloseable {
     /** Lets the event loop preempt busy compute threads; measured in journal/thread-priorities.md. */
     private static final int COMPUTE_NICE_INCREMENT = 5;
     /** Half of a compute thread's CPU share. No lower, because recoveries read their logs on this lane. */
-    private static final int DISK_NICE_INCREMENT = 8;
+    static final int DISK_NICE_INCREMENT = 8;
 
     /** A twelfth of a compute thread's CPU share. */
     private static final int BACKGROUND_NICE_INCREMENT = 16;

@@ -64,7 +64,8 @@ public final class SlackScheduler {
         Thread.ofPlatform().daemon().name("slack-scheduler").start(() -> {
             try {
                 if (!canLeaveIdlePolicy()) {
-                    LOGGER.info("Ticks would be faster with a nice limit (ulimit -e) of 20; see docs/operations.md");
+                    LOGGER.info(
+                            "Ticks would be faster with a nice limit (ulimit -e) of 20 or CAP_SYS_NICE; see docs/operations.md");
                     return;
                 }
                 var scheduler = new SlackScheduler(BACKGROUND_THREAD_NAME);

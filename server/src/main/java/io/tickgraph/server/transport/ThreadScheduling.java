@@ -35,6 +35,11 @@ public record ThreadScheduling(int niceIncrement, int cpu) {
         return CURRENT.get();
     }
 
+    /** Returns whether this is the priority of checkpoints, background replays or disk work. */
+    public boolean isBackground() {
+        return niceIncrement >= LaneExecutors.DISK_NICE_INCREMENT;
+    }
+
     public void applyToCurrentThread() {
         CURRENT.set(this);
         if (CLibrary.IS_LINUX && niceIncrement != 0) {

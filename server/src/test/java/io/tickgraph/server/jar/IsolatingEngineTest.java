@@ -20,6 +20,7 @@ import io.tickgraph.graph.GraphManifest;
 import io.tickgraph.graph.generate.GeneratorSpec;
 import io.tickgraph.graph.generate.GraphGenerator;
 import io.tickgraph.graph.generate.Profile;
+import io.tickgraph.server.transport.ThreadScheduling;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -200,6 +201,32 @@ class IsolatingEngineTest {
         }
     }
 
+    /** The kernel truncates the name, by which the slack scheduler selects the threads for the idle policy. */
+    @ParameterizedTest
+    @CsvSource({"5, false", "16, true"})
+    void servesBackgroundCallerWithBackgroundThread(int niceIncrement, boolean isBackground) throws Exception {
+        ShardProgram program = loadProgram(engine, "none");
+        CompletableFuture.runAsync(
+                        () -> {
+                            new ThreadScheduling(niceIncrement, -1).applyToCurrentThread();
+                            program.estimateStateBytes(0);
+                        },
+                        Thread.ofPlatform()::start)
+                .get();
+        var names = new ArrayList<String>();
+        try (Stream<Path> threads =
+                Files.list(Path.of("/proc/" + listChildren().getFirst().pid() + "/task"))) {
+            for (Path thread : threads.toList()) {
+                try {
+                    names.add(Files.readString(thread.resolve("comm")).strip());
+                } catch (IOException _) {
+                    // A compiler thread has ended.
+                }
+            }
+        }
+        assertEquals(isBackground, names.contains("background-mode"), names::toString);
+    }
+
     @Test
     void writesPrintedTextToTheOutputLog() throws Exception {
         executeTwoTicks(loadProgram(engine, "print"));
@@ -207,7 +234,8 @@ class IsolatingEngineTest {
         while (!Files.exists(file) || !Files.readString(file).contains("planted output")) {
             Thread.sleep(10);
         }
-        assertTrue(Files.readString(file).contains("pid=" + listChildren().getFirst().pid()));
+        assertTrue(Files.readString(file)
+                .contains("pid=" + listChildren().getFirst().pid()));
     }
 
     @Test

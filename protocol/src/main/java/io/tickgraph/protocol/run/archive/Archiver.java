@@ -1,10 +1,10 @@
 package io.tickgraph.protocol.run.archive;
 
-import io.tickgraph.protocol.blob.BlobClaim;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.RunTiming;
+import io.tickgraph.protocol.blob.BlobClaim;
 import io.tickgraph.protocol.blob.BlobLocations;
 import io.tickgraph.protocol.directory.NodeDirectory;
 import io.tickgraph.protocol.message.Job;
@@ -180,14 +180,18 @@ public final class Archiver {
             List<BlobRef> blobs = parts.stream().map(Report.StoredBlob::blob).toList();
             List<String> tableNames =
                     parts.stream().map(Report.StoredBlob::tableName).toList();
-            locations.replicateBlobs(blobs, /* isSnapshot= */ false, BlobClaim.createFor(jobs.getEpoch()), isReplicated -> {
-                isSealing = false;
-                if (isReplicated || blobs.stream().allMatch(this::hasRequiredCopies)) {
-                    sealedOutputBytes = outputBytes;
-                    sealUpdateSequence =
-                            proposer.addChange(new RunChange.SealOutputs(firstTick, lastTick, blobs, tableNames));
-                }
-            });
+            locations.replicateBlobs(
+                    blobs,
+                    /* isSnapshot= */ false,
+                    BlobClaim.createFor(jobs.getEpoch()),
+                    isReplicated -> {
+                        isSealing = false;
+                        if (isReplicated || blobs.stream().allMatch(this::hasRequiredCopies)) {
+                            sealedOutputBytes = outputBytes;
+                            sealUpdateSequence = proposer.addChange(
+                                    new RunChange.SealOutputs(firstTick, lastTick, blobs, tableNames));
+                        }
+                    });
         });
     }
 }

@@ -112,7 +112,7 @@ final class SnapshotAttempt {
         locations.replicateBlobs(
                 blobs,
                 /* isSnapshot= */ true,
-BlobClaim.createFor(jobs.getEpoch()),
+                BlobClaim.createFor(jobs.getEpoch()),
                 isReplicated -> phase = isReplicated ? Phase.REPLICATED : Phase.UNDER_REPLICATED);
     }
 }

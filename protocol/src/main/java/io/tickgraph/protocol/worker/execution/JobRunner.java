@@ -1,9 +1,9 @@
 package io.tickgraph.protocol.worker.execution;
 
-import io.tickgraph.protocol.blob.BlobClaim;
 import io.tickgraph.engine.SetupTerm;
 import io.tickgraph.protocol.Environment;
 import io.tickgraph.protocol.TaskScope;
+import io.tickgraph.protocol.blob.BlobClaim;
 import io.tickgraph.protocol.blob.LocalBlobs;
 import io.tickgraph.protocol.message.Job;
 import io.tickgraph.protocol.message.Order;
@@ -210,7 +210,8 @@ public final class JobRunner {
         }
         OutputPacker.Part part = parts.get(stored.size());
         scope.<BlobRef>startOperation(
-                (success, failure) -> blobs.storeBlob(part.content(), BlobClaim.createFor(key.sender().run()), success, failure),
+                (success, failure) -> blobs.storeBlob(
+                        part.content(), BlobClaim.createFor(key.sender().run()), success, failure),
                 blob -> {
                     stored.add(new Report.StoredBlob(blob, part.tableName()));
                     storeParts(key, parts, stored);

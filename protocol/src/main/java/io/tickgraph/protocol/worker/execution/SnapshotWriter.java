@@ -1,10 +1,10 @@
 package io.tickgraph.protocol.worker.execution;
 
-import io.tickgraph.protocol.blob.BlobClaim;
 import static io.tickgraph.protocol.Durations.MILLISECOND_NANOS;
 import static io.tickgraph.protocol.Durations.SECOND_NANOS;
 
 import io.tickgraph.protocol.TaskScope;
+import io.tickgraph.protocol.blob.BlobClaim;
 import io.tickgraph.protocol.blob.LocalBlobs;
 import io.tickgraph.protocol.message.Job;
 import io.tickgraph.protocol.message.Order;
@@ -151,7 +151,7 @@ public final class SnapshotWriter {
         scope.<BlobRef>startOperation(
                 (onSuccess, onFailure) -> blobs.storeBlob(
                         target -> capture.writeTo(new CheckpointOutput(scope, transfers, target)),
-BlobClaim.createFor(request.sender().run()),
+                        BlobClaim.createFor(request.sender().run()),
                         onSuccess,
                         onFailure),
                 blob -> {
