@@ -14,6 +14,7 @@ import io.tickgraph.protocol.state.RunRecord;
 import io.tickgraph.protocol.state.RunSpec;
 import io.tickgraph.protocol.state.RunState;
 import io.tickgraph.protocol.state.Submission;
+import io.tickgraph.protocol.state.TickTimings;
 import io.tickgraph.storage.BlobRef;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,9 @@ final class Snapshotter {
     private static final long MIN_CAPTURE_TIMEOUT_NANOS = SECOND_NANOS;
 
     private static final int CAPTURE_TIMEOUT_DIVISOR = 50;
+
+    /** A capture is queued behind its worker's other tasks, so the timeout also includes the mean time of this many ticks. */
+    private static final int CAPTURE_TIMEOUT_TICK_COUNT = 2;
 
     /** Holds the barrier if {@code snapshot_ticks} follow each other faster than their blobs are copied. */
     private static final int MAX_ACTIVE_ATTEMPT_COUNT = 4;
@@ -135,7 +139,7 @@ final class Snapshotter {
 
     /**
      * The leader repairs an under-replicated snapshot when its holders return, whereas unregistered blobs would stay unused
-     * for an hour. Only the final one is repeated instead, because its executors keep their state.
+     * until the epoch ends. Only the final one is repeated instead, because its executors keep their state.
      */
     private void registerSnapshot(SnapshotAttempt attempt) {
         Archive.Snapshot snapshot = attempt.createSnapshot();
@@ -189,9 +193,11 @@ final class Snapshotter {
     }
 
     private boolean hasCaptureTimedOut(SnapshotAttempt attempt) {
+        TickTimings timings = proposer.getRun().activity().timings();
+        long queueNanos = CAPTURE_TIMEOUT_TICK_COUNT * timings.sumExecutionNanos() / Math.max(1, timings.tickCount());
         return attempt.plan
                 .filter(plan -> getAgeNanos(attempt)
-                        > MIN_CAPTURE_TIMEOUT_NANOS + plan.intervalNanos() / CAPTURE_TIMEOUT_DIVISOR)
+                        > MIN_CAPTURE_TIMEOUT_NANOS + queueNanos + plan.intervalNanos() / CAPTURE_TIMEOUT_DIVISOR)
                 .isPresent();
     }
 
