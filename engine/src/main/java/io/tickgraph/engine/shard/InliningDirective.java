@@ -1,6 +1,8 @@
 package io.tickgraph.engine.shard;
 
 import io.tickgraph.api.Vertex;
+import io.tickgraph.api.VertexProgram;
+import io.tickgraph.engine.jar.runtime.ScopedProgram;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -29,16 +31,14 @@ final class InliningDirective {
             "\"+*/SignalCursor.*\", \"+*/WakeLevelCursor.*\", \"+*/ShardEdge.*\", \"+*/Levels.*\"";
 
     /** The prefixes of the names of the inlined classes. Only the newest directive applies, so it lists all of them. */
-    private static final Set<String> CLASS_PREFIXES =
-            new LinkedHashSet<>(List.of(ShardVertex.class.getName(), Vertex.class.getPackageName()));
+    private static final Set<String> CLASS_PREFIXES = new LinkedHashSet<>(
+            List.of(ShardVertex.class.getName(), ScopedProgram.class.getName(), Vertex.class.getPackageName()));
 
     private InliningDirective() {}
 
-    /** Inlines the package of {@code programClass}. A failure costs only speed. */
-    static synchronized void addProgram(Class<?> programClass) {
-        String packageName = programClass.getPackageName();
-        if (!CLASS_PREFIXES.add(
-                packageName.isEmpty() ? programClass.getNestHost().getName() : packageName + ".")) {
+    /** Inlines the package of {@code program}. A failure costs only speed. */
+    static synchronized void addProgram(VertexProgram program) {
+        if (!CLASS_PREFIXES.add(findClassPrefix(program))) {
             return;
         }
         String patterns = CLASS_PREFIXES.stream()
@@ -56,6 +56,13 @@ final class InliningDirective {
             System.getLogger(InliningDirective.class.getName())
                     .log(System.Logger.Level.DEBUG, "Cannot add a compiler directive", exception);
         }
+    }
+
+    /** Returns the package of the model's own program, or its top-level class if the package is unnamed. */
+    static String findClassPrefix(VertexProgram program) {
+        Class<?> programClass = (program instanceof ScopedProgram scoped ? scoped.program() : program).getClass();
+        String packageName = programClass.getPackageName();
+        return packageName.isEmpty() ? programClass.getNestHost().getName() : packageName + ".";
     }
 
     private static void installDirective(String directive) throws IOException, JMException {

@@ -27,7 +27,7 @@ record ProgramLoops(
     static ProgramLoops createLoops(ModelDefinition model, boolean specialized) {
         VertexProgram program = model.program();
         if (specialized) {
-            InliningDirective.addProgram(program.getClass()); // Also for the edge functions in its package.
+            InliningDirective.addProgram(program); // Also for the edge functions in its package.
         }
         List<ReadLoop> classifiers = model.selections().stream()
                 .map(selection -> ReadLoop.createLoop(selection::classifyVertex, specialized))
