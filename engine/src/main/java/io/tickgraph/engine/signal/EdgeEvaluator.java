@@ -33,6 +33,9 @@ final class EdgeEvaluator {
     final int payloadWordCount;
     final Combiner[] bounds;
 
+    /** The {@link Combiner#maxValue} of each of {@link #bounds}. */
+    final long[] maxWords;
+
     private final SignalType type;
     private final EdgeLoop loop;
     private final int defaultWakeUnits;
@@ -64,6 +67,7 @@ final class EdgeEvaluator {
         scaledFunction = type.findWakeFunction() instanceof ScaledWakeFunction scaled ? scaled : null;
         bounds = new Combiner[type.wordCount()];
         Arrays.setAll(bounds, word -> type.combined() ? type.combiners().get(word) : Combiner.of(Reduction.SUM));
+        maxWords = Arrays.stream(bounds).mapToLong(Combiner::maxValue).toArray();
     }
 
     void setSendingTick(TickView view) {
@@ -194,6 +198,7 @@ final class EdgeEvaluator {
                 System.arraycopy(workspace.positions.getValues(), start, buffers.positions(), 0, output.rowCount);
             }
             presetRows(output, buffers.wakeUnits());
+            cursor.loadPayloads(output.rowCount);
             cursor.loadAttributes(edgeFunctionAttributes, output.rowCount);
             if (usedStream != null) {
                 cursor.prepareDraws(usedStream, output.rowCount);

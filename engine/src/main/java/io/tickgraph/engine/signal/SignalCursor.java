@@ -1,7 +1,6 @@
 package io.tickgraph.engine.signal;
 
 import io.tickgraph.api.Aggregate;
-import io.tickgraph.api.Combiner;
 import io.tickgraph.api.EdgeAttribute;
 import io.tickgraph.api.EdgeSignal;
 import io.tickgraph.api.Hashing;
@@ -12,6 +11,7 @@ import io.tickgraph.api.Trigger;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.NativeMemory;
 import io.tickgraph.graph.Column;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +28,14 @@ final class SignalCursor extends ShardEdge implements EdgeSignal {
     /** Per-edge values of the current block. They belong to the thread's workspace. */
     record Buffers(
             int[] positions,
+            long[] firstPayloadWords,
             long[] draws,
             long[] wakeUnits,
             byte[] acceptFlags,
             int[] edges,
             long[] attributeValues,
+            LongArrayList rowKeys,
+            int[] repeatedEdges,
             IndexList factors,
             EdgeBatch output) {
         Buffers() {
@@ -40,9 +43,12 @@ final class SignalCursor extends ShardEdge implements EdgeSignal {
                     new int[MAX_EDGE_COUNT],
                     new long[MAX_EDGE_COUNT],
                     new long[MAX_EDGE_COUNT],
+                    new long[MAX_EDGE_COUNT],
                     new byte[MAX_EDGE_COUNT],
                     new int[MAX_EDGE_COUNT],
                     new long[MAX_LOADED_ATTRIBUTE_COUNT * MAX_EDGE_COUNT],
+                    new LongArrayList(),
+                    new int[MAX_EDGE_COUNT],
                     new IndexList(),
                     new EdgeBatch());
         }
@@ -52,13 +58,16 @@ final class SignalCursor extends ShardEdge implements EdgeSignal {
     private final EdgeBatch input;
     private final int[] rows;
     private final int[] positions;
+    private final long[] firstPayloadWords;
     private final long[] draws;
     private final long[] wakeUnits;
     private final int[] edges;
     private final long[] attributeValues;
+    private final LongArrayList rowKeys;
+    private final int[] repeatedEdges;
     private final long[] inputWords;
     private final long[] outputWords;
-    private final Combiner[] bounds;
+    private final long[] maxWords;
     private final int payloadWordCount;
     private final TickView view;
 
@@ -70,54 +79,62 @@ final class SignalCursor extends ShardEdge implements EdgeSignal {
 
     private int index;
 
-    /** Most functions read this word, many of them repeatedly. */
-    private long firstPayloadWord;
-
     SignalCursor(EdgeEvaluator evaluator, EdgeBatch input, Buffers buffers) {
         super(evaluator.graph);
         this.evaluator = evaluator;
         this.input = input;
         rows = input.findTargetRows();
         positions = buffers.positions;
+        firstPayloadWords = buffers.firstPayloadWords;
         draws = buffers.draws;
         wakeUnits = buffers.wakeUnits;
         edges = buffers.edges;
         attributeValues = buffers.attributeValues;
+        rowKeys = buffers.rowKeys;
+        repeatedEdges = buffers.repeatedEdges;
         inputWords = input.words;
         outputWords = buffers.output.words;
-        bounds = evaluator.bounds;
+        maxWords = evaluator.maxWords;
         payloadWordCount = evaluator.payloadWordCount;
         view = evaluator.getSendingTick();
     }
 
+    /** {@code edgeIndex} is not checked, and must be below {@link #MAX_EDGE_COUNT}. */
     void moveTo(int edgeIndex) {
         index = edgeIndex;
-        if (payloadWordCount > 0) {
-            firstPayloadWord = loadPayload(0);
+    }
+
+    /** Gathers the first payload word, which most functions read, for the {@code count} edges of the block. */
+    void loadPayloads(int count) {
+        for (int edge = 0; payloadWordCount > 0 && edge < count; edge++) {
+            firstPayloadWords[edge] = inputWords[rows[positions[edge]] * payloadWordCount];
         }
     }
 
     /**
      * Draws for the {@code count} edges of the block. In the function, each draw would delay a branch that cannot be
-     * predicted; here they overlap.
+     * predicted; here they overlap. {@code stream} must be the same for all blocks.
      */
     void prepareDraws(RandomStream stream, int count) {
-        preparedStream = stream;
-        long tickKey = stream.computeTickKey(view.getTick(), 0);
+        if (preparedStream == null) {
+            preparedStream = stream;
+            computeRowKeys(stream.computeTickKey(view.getTick(), 0));
+        }
         int[] targets = input.targets;
-        long sourceKey = 0;
-        int previousRow = -1;
+        long[] keys = rowKeys.elements();
+        int repeatCount = 0;
+        // A call in this loop would double its time, so the edges that may be parallel are corrected afterwards.
         for (int edge = 0; edge < count; edge++) {
             int position = positions[edge];
             int target = targets[position];
+            draws[edge] = keys[rows[position]] + graph.getVertexId(target) * Hashing.GAMMA;
             if (position > 0 && targets[position - 1] == target) {
-                previousRow = -1;
-                sourceKey = computeSourceKey(stream, position);
-            } else if (rows[position] != previousRow) {
-                previousRow = rows[position];
-                sourceKey = RandomStream.drawWithKey(tickKey, input.getSourceId(graph, previousRow));
+                repeatedEdges[repeatCount++] = edge;
             }
-            draws[edge] = sourceKey + graph.getVertexId(target) * Hashing.GAMMA;
+        }
+        for (int repeat = 0; repeat < repeatCount; repeat++) {
+            int position = positions[repeatedEdges[repeat]];
+            draws[repeatedEdges[repeat]] += computeSourceKey(stream, position) - keys[rows[position]];
         }
         // The compiler vectorizes this loop.
         for (int edge = 0; edge < count; edge++) {
@@ -169,18 +186,22 @@ final class SignalCursor extends ShardEdge implements EdgeSignal {
     @Override
     @SuppressWarnings("ReferenceEquality") // An equal stream merely takes the slower path.
     public long drawLong(RandomStream stream) {
-        return stream == preparedStream ? draws[index] : drawUnprepared(stream);
+        return stream == preparedStream ? NativeMemory.getElement(draws, index) : drawUnprepared(stream);
     }
 
     @Override
     public long getPayload(int wordIndex) {
-        return Objects.checkIndex(wordIndex, payloadWordCount) == 0 ? firstPayloadWord : loadPayload(wordIndex);
+        return Objects.checkIndex(wordIndex, payloadWordCount) == 0
+                ? NativeMemory.getElement(firstPayloadWords, index)
+                : loadPayload(wordIndex);
     }
 
     @Override
     public void setWord(int wordIndex, long value) {
-        bounds[wordIndex].checkWord(value);
-        outputWords[index * bounds.length + wordIndex] = value;
+        if (Long.compareUnsigned(value, maxWords[wordIndex]) > 0) {
+            evaluator.bounds[wordIndex].checkWord(value);
+        }
+        NativeMemory.setElement(outputWords, (long) index * maxWords.length + wordIndex, value);
     }
 
     @Override
@@ -201,6 +222,15 @@ final class SignalCursor extends ShardEdge implements EdgeSignal {
     @Override
     public long getAggregate(Aggregate aggregate) {
         return view.getAggregate(aggregate);
+    }
+
+    /** Stores the source key of each row's edges, except parallel ones. A test for a new row could not be predicted. */
+    private void computeRowKeys(long tickKey) {
+        rowKeys.size(input.rowCount);
+        long[] keys = rowKeys.elements();
+        for (int row = 0; row < input.rowCount; row++) {
+            keys[row] = RandomStream.drawWithKey(tickKey, input.getSourceId(graph, row));
+        }
     }
 
     private long loadPayload(int wordIndex) {
