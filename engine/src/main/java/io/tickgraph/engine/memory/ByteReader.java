@@ -1,5 +1,7 @@
 package io.tickgraph.engine.memory;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -60,10 +62,25 @@ public final class ByteReader {
     /** Reads {@code count} 64-bit integers into {@code output} from index {@code first}. */
     public void readWords(long[] output, int first, int count) {
         checkFormat(count <= (end - position) / Long.BYTES, "an integer is truncated");
-        for (int index = 0; index < count; index++) {
-            output[first + index] = (long) ByteWriter.LONG_VIEW.get(data, position + index * Long.BYTES);
-        }
+        MemorySegment.copy(
+                MemorySegment.ofArray(data), ValueLayout.JAVA_LONG_UNALIGNED, position, output, first, count);
         position += count * Long.BYTES;
+    }
+
+    /** Like {@link #readWords}, for unsigned integers of {@code sizeBytes}, in 1..8. */
+    public void readElements(long[] output, int first, int count, int sizeBytes) {
+        checkFormat(count <= (end - position) / sizeBytes, "an integer is truncated");
+        // An 8-byte load of one of the last elements could pass the end of the array.
+        int loadedCount = Math.clamp((data.length - position - Long.BYTES) / sizeBytes, 0, count);
+        long mask = -1L >>> (Long.SIZE - sizeBytes * Byte.SIZE);
+        long offset = NativeMemory.BYTE_ARRAY_OFFSET + position;
+        for (int index = 0; index < loadedCount; index++, offset += sizeBytes) {
+            output[first + index] = UnsafeApi.getLong(data, offset) & mask;
+        }
+        position += loadedCount * sizeBytes;
+        for (int index = loadedCount; index < count; index++) {
+            output[first + index] = readFixed(sizeBytes);
+        }
     }
 
     public long readVarint() {

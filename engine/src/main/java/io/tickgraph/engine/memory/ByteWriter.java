@@ -45,22 +45,25 @@ public final class ByteWriter {
         size = position + 1;
     }
 
-    /** Writes the low {@code sizeBytes}, in 1..8, of the elements of {@code values} at {@code indexes[start..end)}. */
+    /** Writes the low {@code sizeBytes}, in 1..8, of the elements of {@code values} at {@code indexes[start..end)}, which have at least that size. */
     public void writeElements(NativeArray values, int[] indexes, int start, int end, int sizeBytes) {
         byte[] output = reserveBytes((long) (end - start) * sizeBytes + Long.BYTES);
-        int position = size;
-        for (int index = start; index < end; index++) {
-            LONG_VIEW.set(output, position, values.get(indexes[index]));
-            position += sizeBytes;
+        long address = values.getAddress(0);
+        long strideBytes = values.getAddress(1) - address;
+        long offset = NativeMemory.BYTE_ARRAY_OFFSET + size;
+        // The next element overwrites the surplus bytes. With fewer instructions, more cache misses overlap.
+        for (int index = start; index < end; index++, offset += sizeBytes) {
+            UnsafeApi.putLong(output, offset, UnsafeApi.getLong(address + indexes[index] * strideBytes));
         }
-        size = position;
+        size += (end - start) * sizeBytes;
     }
 
     /** Like the overload, for the elements of an array on the heap. */
     public void writeElements(long[] values, int[] indexes, int start, int end, int sizeBytes) {
         byte[] output = reserveBytes((long) (end - start) * sizeBytes + Long.BYTES);
-        for (int index = start; index < end; index++) {
-            LONG_VIEW.set(output, size + (index - start) * sizeBytes, values[indexes[index]]);
+        long offset = NativeMemory.BYTE_ARRAY_OFFSET + size;
+        for (int index = start; index < end; index++, offset += sizeBytes) {
+            UnsafeApi.putLong(output, offset, values[indexes[index]]);
         }
         size += (end - start) * sizeBytes;
     }

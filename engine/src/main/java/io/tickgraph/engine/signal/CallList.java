@@ -275,6 +275,12 @@ final class CallList {
         int count = mayMatch(selector) ? getSize() : 0;
         int[] values = calls.getValues();
         int[] selected = output.resize(count);
+        if (!mayMatch(~selector)) {
+            for (int index = 0; index < count; index++) {
+                selected[index] = index;
+            }
+            return;
+        }
         long size = 0;
         for (int index = 0; index < count; index++) {
             NativeMemory.setElement(selected, size, index);

@@ -63,8 +63,12 @@ final class PayloadColumns {
         for (int first = 0; first < workspace.sources.getSize(); first += BLOCK_LENGTH) {
             int count = copyBlock(workspace.sources, first, block);
             for (int word = 0; word < columns.length; word++) {
-                for (int row = 0; row < count; row++) {
-                    newWords[row] = words[indexes[first + row] * columns.length + word];
+                if (columns.length == 1 && indexes[first + count - 1] - indexes[first] == count - 1) {
+                    System.arraycopy(words, indexes[first], newWords, 0, count);
+                } else {
+                    for (int row = 0; row < count; row++) {
+                        newWords[row] = words[indexes[first + row] * columns.length + word];
+                    }
                 }
                 columns[word].setAllBits(block.vertices, block.oldWords, newWords, count);
             }

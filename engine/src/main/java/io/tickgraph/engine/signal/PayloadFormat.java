@@ -69,6 +69,10 @@ final class PayloadFormat {
             input.readWords(words, first * wordCount, count * wordCount);
             return;
         }
+        if (wordCount == 1) {
+            input.readElements(words, first, count, wordBytes[0]);
+            return;
+        }
         int word = 0;
         for (int position = first * wordCount; position < (first + count) * wordCount; position++) {
             words[position] = input.readFixed(wordBytes[word]);

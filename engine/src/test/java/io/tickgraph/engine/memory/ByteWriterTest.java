@@ -4,8 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ByteWriterTest {
     @Test
@@ -31,6 +35,28 @@ final class ByteWriterTest {
         input.readGaps(0, Integer.MAX_VALUE, actual, 0, actual.length);
         assertArrayEquals(expected, actual);
         assertEquals(0, input.getRemainingBytes());
+    }
+
+    @ParameterizedTest(name = "sizeBytes={0}")
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void elementsAreReadBackUpToEndOfInput(int sizeBytes) {
+        long[] values = new SplittableRandom(sizeBytes).longs(20).toArray();
+        int[] indexes = IntStream.range(0, values.length).toArray();
+        for (int count = 0; count <= values.length; count++) {
+            var output = new ByteWriter();
+            output.writeElements(values, indexes, 0, count, sizeBytes);
+            var input = new ByteReader(output.copyBytes());
+            long[] actual = new long[count];
+            input.readElements(actual, 0, count, sizeBytes);
+            long mask = -1L >>> (Long.SIZE - sizeBytes * Byte.SIZE);
+            assertArrayEquals(
+                    LongStream.of(values)
+                            .limit(count)
+                            .map(value -> value & mask)
+                            .toArray(),
+                    actual);
+            assertThrows(IllegalArgumentException.class, () -> input.readElements(new long[1], 0, 1, sizeBytes));
+        }
     }
 
     @Test
