@@ -160,7 +160,7 @@ final class EdgeEvaluator {
         return factors;
     }
 
-    private static void applySign(int sign, int[] levels, int count) {
+    static void applySign(int sign, int[] levels, int count) {
         for (int index = 0; sign < 0 && index < count; index++) {
             levels[index] = -levels[index];
         }

@@ -30,6 +30,9 @@ final class GroupTargets implements CheckedState {
     static final class Buffers {
         /** More cache misses overlap in floating-point registers than in others. */
         private double[] elements = DoubleArrays.EMPTY_ARRAY;
+
+        private final IndexList groups = new IndexList();
+        private final IndexList targets = new IndexList();
     }
 
     private final GraphShard graph;
@@ -84,6 +87,14 @@ final class GroupTargets implements CheckedState {
             batch.loadEdges(graph);
             targets.appendAll(batch.targets, batch.targetCount);
         }
+    }
+
+    /** Like the overload, for the first {@code count} of {@code groups}, which it preserves. The result is in {@code buffers}. */
+    IndexList listTargets(int[] groups, int count, Buffers buffers, EdgeBatch batch) {
+        buffers.groups.resize(0);
+        buffers.groups.appendAll(groups, count);
+        listTargets(buffers.groups, buffers.targets, buffers, batch);
+        return buffers.targets;
     }
 
     @Override

@@ -166,6 +166,9 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
         }
     }
 
+    /** Does optional work before the sections of the next tick arrive. */
+    void prepareSections() {}
+
     /** Adds the vertices that the signals wake to {@code activeVertices}. There is at least one signal. */
     abstract void addWokenVertices(int tick, IndexSet activeVertices, Workspace workspace);
 
@@ -187,6 +190,13 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
             signalCount.add((long) sign * batch.targetCount);
             counts.addToRows(batch, addends); // Local signals precede the wake draws.
         }
+    }
+
+    /** Adds a signal that has no effect but {@code addend} to each of {@code targets}, or removes it if that is negative. */
+    final void addToCounts(IndexList targets, int addend) {
+        signalCount.add((long) Integer.signum(addend) * targets.getSize());
+        counts.addToAll(targets.getValues(), targets.getSize(), addend);
+        repeatDraws(targets.getValues(), targets.getSize(), addend);
     }
 
     /** Prefetches what {@code changeCount} scattered signals would read most of anyway. */

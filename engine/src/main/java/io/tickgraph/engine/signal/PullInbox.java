@@ -5,6 +5,7 @@ import io.tickgraph.api.TickView;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ModelException;
 import io.tickgraph.engine.memory.CheckedArray;
+import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
@@ -18,10 +19,18 @@ import org.jspecify.annotations.Nullable;
  * its neighbors if its draw is below that sum, or if it reads them.
  */
 final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
+    /** Listing the signals on cut edges again costs about as much as maintaining the list for this many ticks. */
+    private static final int MAX_IDLE_TICKS = 6;
+
     private final EdgeEvaluator evaluator;
     private final LevelTable levelTable;
     private final IncomingEdges incomingEdges;
     private final RemoteSignals remoteSignals;
+
+    /** The consecutive ticks without a pull in which all signals had one level, up to {@link #MAX_IDLE_TICKS}. */
+    private final CheckedLong idleTickCount;
+
+    private final GroupTargets groupTargets;
     private final UniformSignals uniformSignals;
     private final Broadcasts localBroadcasts;
     private final Broadcasts repeatingGroups;
@@ -59,6 +68,8 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         dropsUnlessWoken = Objects.requireNonNull(type.randomWake()).dropsUnlessWoken();
         onceGroups = Broadcasts.createForGroups(type, graph, arena, parts);
         remoteSignals = parts.addPart(new RemoteSignals(graph.getGroupCount(), arena, parts));
+        idleTickCount = parts.addPart(new CheckedLong());
+        groupTargets = parts.addPart(new GroupTargets(graph, arena));
         evaluator = new EdgeEvaluator(plan, graph);
         uniformSignals = new UniformSignals(evaluator, parts);
         levelTable = parts.addPart(new LevelTable(evaluator));
@@ -121,18 +132,14 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         if (sign > 0) {
             uniformSignals.recordPayloads(batch);
         }
-        if (batch.remote && sign < 0) {
-            remoteSignals.markRemoved(batch.sources, batch.rowCount);
-        } else {
+        if (!batch.remote || !tryDeliverWithoutPayloads(batch.sources, batch.rowCount, sign, workspace)) {
             super.deliverRows(sign, workspace);
         }
     }
 
     @Override
     void deliverGroups(IndexList groups, int sign, CheckedArray[] payloads, Workspace workspace) {
-        if (sign < 0) {
-            remoteSignals.markRemoved(groups.getValues(), groups.getSize()); // The entries have the levels.
-        } else {
+        if (sign > 0 || !tryDeliverWithoutPayloads(groups.getValues(), groups.getSize(), sign, workspace)) {
             super.deliverGroups(groups, sign, payloads, workspace);
         }
     }
@@ -145,7 +152,7 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         evaluator.convertValues(batch, sign, levels);
         counts.addToEach(batch.targets, batch.targetCount, levels);
         repeatDraws(batch.targets, batch.targetCount, sign);
-        if (batch.remote) {
+        if (batch.remote && hasRemoteSignals()) {
             remoteSignals.addEdges(batch, levels);
         }
     }
@@ -153,7 +160,18 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
     @Override
     long finishDelivery(Workspace workspace) {
         signalCount.add(-remoteSignals.applyRemovals(counts, workspace));
+        if (hasRemoteSignals()) {
+            idleTickCount.set(uniformSignals.findCommonLevel(workspace) == 0 ? 0 : idleTickCount.get() + 1);
+            if (!hasRemoteSignals()) {
+                remoteSignals.clearEntries();
+            }
+        }
         return super.finishDelivery(workspace);
+    }
+
+    @Override
+    void prepareSections() {
+        groupTargets.buildIfProfitable();
     }
 
     @Override
@@ -228,6 +246,51 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         if (hasOnceGroups) {
             hasOnceGroups = false;
             onceGroups.sources().clear();
+        }
+    }
+
+    /** Returns whether {@link #remoteSignals} is maintained. It is empty otherwise. */
+    private boolean hasRemoteSignals() {
+        return idleTickCount.get() < MAX_IDLE_TICKS;
+    }
+
+    /** Like {@link #deliverGroups} for the first {@code count} of {@code groups}. Returns false if that needs their payloads. */
+    private boolean tryDeliverWithoutPayloads(int[] groups, int count, int sign, Workspace workspace) {
+        if (hasRemoteSignals()) {
+            if (sign < 0) {
+                remoteSignals.markRemoved(groups, count); // The entries have the levels.
+            }
+            return sign < 0;
+        }
+        int level = uniformSignals.findCommonLevel(workspace);
+        if (level > 0) {
+            addToCounts(groupTargets.listTargets(groups, count, workspace.groupLookups, workspace.neighbors), sign * level);
+        }
+        return level > 0;
+    }
+
+    /** Must precede a pull. */
+    private void requireRemoteSignals(Workspace workspace) {
+        if (!hasRemoteSignals()) {
+            listRemoteSignals(repeatingGroups, workspace);
+            listRemoteSignals(onceGroups, workspace);
+            remoteSignals.finishAdditions();
+        }
+        idleTickCount.set(0);
+    }
+
+    private void listRemoteSignals(Broadcasts groups, Workspace workspace) {
+        EdgeBatch batch = workspace.edges;
+        groups.sources().listMembers(workspace.sources);
+        for (int first = 0; first < workspace.sources.getSize(); first += batch.rowCount) {
+            batch.selectSources(true, workspace.sources, first, groups.payloads());
+            batch.loadEdges(graph);
+            int[] levels = workspace.positions.resize(batch.targetCount);
+            // An entry has the level that a removal subtracts, which is 0 if the wake function fails.
+            levelTable.computeValues(-1, levels, workspace);
+            evaluator.convertValues(batch, -1, levels);
+            EdgeEvaluator.applySign(-1, levels, batch.targetCount);
+            remoteSignals.addEdges(batch, levels);
         }
     }
 
@@ -308,6 +371,7 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         if (firstSlot == slotCount) {
             return;
         }
+        requireRemoteSignals(workspace);
         remoteSignals.selectEntries(recipients, workspace.positions, slots.remoteEntries);
         words.clearRange(firstSlot, slotCount);
         for (int start = firstSlot;

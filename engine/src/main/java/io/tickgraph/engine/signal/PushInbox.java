@@ -100,13 +100,6 @@ final class PushInbox extends Inbox implements EdgeEvaluator.Sink {
         throw failure;
     }
 
-    /** Adds ({@code sign} 1) or removes (-1) a signal of each of {@code targets}. The type must have no words. */
-    void addToCounts(IndexList targets, int sign) {
-        signalCount.add((long) sign * targets.getSize());
-        counts.addToAll(targets.getValues(), targets.getSize(), sign);
-        repeatDraws(targets.getValues(), targets.getSize(), sign);
-    }
-
     /** Adds a batch in which each edge stands for {@code multiplicity} signals that the sender has combined. */
     void deliverPartial(EdgeBatch batch, int multiplicity) {
         signalCount.add((long) multiplicity * batch.targetCount);

@@ -28,7 +28,6 @@ final class RemoteRepeats {
         private final IndexList added = new IndexList();
         private final IndexList removedTargets = new IndexList();
         private final IndexList addedTargets = new IndexList();
-        private final GroupTargets.Buffers lookups = new GroupTargets.Buffers();
     }
 
     private final GraphShard graph;
@@ -139,14 +138,14 @@ final class RemoteRepeats {
 
     private void toggleGroups(@Nullable Inbox inbox, Workspace workspace) {
         IndexList toggles = buffers.toggles;
-        if (groupTargets != null && inbox instanceof PushInbox counter) {
+        if (groupTargets != null && inbox != null) {
             // The lookups would evict the counts from the cache, so they all come first.
             toggleBlock(toggles, 0, toggles.getSize());
-            groupTargets.listTargets(buffers.removed, buffers.removedTargets, buffers.lookups, workspace.edges);
-            groupTargets.listTargets(buffers.added, buffers.addedTargets, buffers.lookups, workspace.edges);
-            counter.prefetchRecipients(toggles.getSize());
-            counter.addToCounts(buffers.removedTargets, -1);
-            counter.addToCounts(buffers.addedTargets, 1);
+            groupTargets.listTargets(buffers.removed, buffers.removedTargets, workspace.groupLookups, workspace.edges);
+            groupTargets.listTargets(buffers.added, buffers.addedTargets, workspace.groupLookups, workspace.edges);
+            inbox.prefetchRecipients(toggles.getSize());
+            inbox.addToCounts(buffers.removedTargets, -1);
+            inbox.addToCounts(buffers.addedTargets, 1);
             return;
         }
         for (int start = 0; start < toggles.getSize(); start += BLOCK_LENGTH) {

@@ -92,8 +92,13 @@ final class RemoteSignals implements CheckedState {
             removedGroups.clear();
             entries.shrinkCapacity(entryCount.get() * Long.BYTES);
         }
-        oldEntryCount.set(entryCount.get());
+        finishAdditions();
         return count;
+    }
+
+    /** Makes the entries so far subject to {@link #markRemoved}. */
+    void finishAdditions() {
+        oldEntryCount.set(entryCount.get());
     }
 
     /** Replaces the content of {@code output} with the entries whose target is in {@code vertices}, ascending. */

@@ -103,6 +103,7 @@ final class SignalChannel {
             deliverLocalSignals(workspace);
             if (phase.get() == APPLYING_CHANGES) {
                 inbox.prepareWakes(sendingTick.getTick() + 1);
+                inbox.prepareSections();
                 repeats.prepareSections();
             }
         }

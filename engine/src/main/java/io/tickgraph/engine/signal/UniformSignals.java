@@ -27,10 +27,9 @@ final class UniformSignals {
     /** Must get each batch of broadcasts that is added to the inbox. */
     void recordPayloads(EdgeBatch batch) {
         int wordCount = evaluator.payloadWordCount;
-        for (int row = 0; row < batch.rowCount && isPossible(); row++) {
+        for (int row = 0; row < batch.rowCount && isPossible(); row = findNextPayload(batch, row)) {
             int first = row * wordCount;
-            boolean repeatsPrevious = row > 0 && wordCount == 1 && batch.words[row] == batch.words[row - 1];
-            if (!repeatsPrevious && !containsPayload(batch.words, first)) {
+            if (!containsPayload(batch.words, first)) {
                 int index = payloads.getSize();
                 payloads.getSources().append(0);
                 System.arraycopy(batch.words, first, payloads.getWords(), index * wordCount, wordCount);
@@ -60,6 +59,29 @@ final class UniformSignals {
             probability = next;
         }
         return probability;
+    }
+
+    /** Returns the level that every signal has in any tick, or 0 if the levels may differ. Overwrites {@code workspace.neighbors}. */
+    int findCommonLevel(Workspace workspace) {
+        if (!isPossible() || payloads.getSize() == 0) {
+            return 0;
+        }
+        payloads.verifyChecksum();
+        workspace.neighbors.selectSources(true, payloads, 0);
+        int[] levels = new int[payloads.getSize()];
+        boolean isCommon = evaluator.computeRowLevels(workspace.neighbors, 1, levels);
+        for (int level : levels) {
+            isCommon &= level == levels[0];
+        }
+        return isCommon ? levels[0] : 0;
+    }
+
+    /** Returns the first row after {@code row} whose payload may differ from that of {@code row}. */
+    private int findNextPayload(EdgeBatch batch, int row) {
+        int wordCount = evaluator.payloadWordCount;
+        int end = batch.rowCount * wordCount;
+        int offset = Arrays.mismatch(batch.words, row * wordCount, end - wordCount, batch.words, (row + 1) * wordCount, end);
+        return offset < 0 ? batch.rowCount : row + 1 + offset / wordCount;
     }
 
     private boolean isPossible() {

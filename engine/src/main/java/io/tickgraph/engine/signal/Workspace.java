@@ -37,6 +37,7 @@ final class Workspace {
     final SignalCursor.Buffers cursorBuffers = new SignalCursor.Buffers();
     final long[] gatheredWords = new long[CombinedWords.GATHER_BLOCK_LENGTH];
     final LevelTable.Buffers levelKeys = new LevelTable.Buffers();
+    final GroupTargets.Buffers groupLookups = new GroupTargets.Buffers();
     final WakeDraws wakeDraws = new WakeDraws();
     final ByteWriter outbox = new ByteWriter();
 
