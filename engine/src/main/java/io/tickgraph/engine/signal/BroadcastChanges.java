@@ -48,11 +48,22 @@ final class BroadcastChanges {
 
     /** Records that the broadcasts of {@code sources} end. {@code payloads} must still have their payloads. */
     void recordRemovals(IndexList sources, CheckedArray[] payloads) {
-        appendSources(sources, payloads, removed);
+        if (reserveChanges(sources.getSize())) {
+            int first = removed.getSize();
+            removed.getSources().appendAll(sources.getValues(), sources.getSize());
+            removed.loadPayloads(first, payloads);
+            removed.addToChecksum(first);
+        }
     }
 
-    void recordAdditions(IndexList sources, CheckedArray[] payloads) {
-        appendSources(sources, payloads, added);
+    /** Records that the broadcasts of {@code sources} start, each with the payload at its element of {@code indexes} in {@code words}. */
+    void recordAdditions(IndexList sources, long[] words, int[] indexes) {
+        if (reserveChanges(sources.getSize())) {
+            int first = added.getSize();
+            added.getSources().appendAll(sources.getValues(), sources.getSize());
+            added.gatherPayloads(first, words, indexes);
+            added.addToChecksum(first);
+        }
     }
 
     /** Records that the broadcasts in the rows of {@code batch} end. */
@@ -82,15 +93,6 @@ final class BroadcastChanges {
         for (int first = 0; first < list.getSize(); first += workspace.edges.rowCount) {
             workspace.edges.selectSources(remote, list, first);
             inbox.deliverRows(sign, workspace);
-        }
-    }
-
-    private void appendSources(IndexList sources, CheckedArray[] payloads, SourceList list) {
-        if (reserveChanges(sources.getSize())) {
-            int first = list.getSize();
-            list.getSources().appendAll(sources.getValues(), sources.getSize());
-            list.loadPayloads(first, payloads);
-            list.addToChecksum(first);
         }
     }
 

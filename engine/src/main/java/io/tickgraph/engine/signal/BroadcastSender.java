@@ -293,7 +293,8 @@ public final class BroadcastSender implements Sender {
         payloads.storePayloads(calls, buffers.payloads(), workspace);
         if (changes.isComplete()) {
             calls.selectVertices(ADDITIONS, vertices);
-            changes.recordAdditions(vertices, payloads.getColumns());
+            calls.selectIndexes(format.getWordCount() > 0 ? ADDITIONS : 0, workspace.positions);
+            changes.recordAdditions(vertices, calls.getWords(), workspace.positions.getValues());
         }
         calls.selectVertices(CallList.TOGGLES, vertices);
         senders.toggleAscending(vertices.getValues(), vertices.getSize());

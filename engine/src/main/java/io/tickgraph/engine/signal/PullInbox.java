@@ -194,21 +194,23 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         slots = workspace.getTypeBuffers(type).slots();
         WakeFilter filter = Objects.requireNonNull(wakeFilter);
         filter.findVertices(tick, signalCount.get(), slots.vertices);
-        slots.sortVertices(graph.getVertexCount());
-
+        slots.clearSets(graph.getVertexCount());
+        hasReaderSlots = false;
+        double uniformProbability = uniformSignals.findProbability();
+        uniformLevel = Double.isNaN(uniformProbability) ? 0 : Levels.convertToLevel(uniformProbability);
+        if (uniformLevel == 0 || scaleFilter != null) {
+            slots.sortVertices();
+        }
         if (scaleFilter != null) {
             scaleFilter.retainVertices(
                     type, slots.vertices, vertex -> counts.getCount(vertex) * Levels.UNITS_PER_LEVEL, slots.minUnits);
         }
-        hasReaderSlots = false;
-        double uniformProbability = uniformSignals.findProbability();
-        uniformLevel = Double.isNaN(uniformProbability) ? 0 : Levels.convertToLevel(uniformProbability);
         if (uniformLevel == 0) {
             pullSignals(slots.assignCandidateSlots(), 0, workspace);
         } else {
             sumUniformUnits(RandomWake.convertToUnits(uniformProbability));
         }
-        wakeSlots(filter, tick, active);
+        wakeSlots(filter, tick, active, workspace.sources);
         if (uniformLevel != 0) {
             slots.vertices.resize(0);
         }
@@ -308,19 +310,27 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
     }
 
     /** Adds the vertices whose draw is below their exact sum of units to {@code active}. */
-    private void wakeSlots(WakeFilter filter, int tick, IndexSet active) {
+    private void wakeSlots(WakeFilter filter, int tick, IndexSet active, IndexList scratch) {
         long tickKey = filter.computeTickKey(tick);
         int[] vertices = slots.vertices.getValues();
-        for (int slot = 0; slot < slots.vertices.getSize(); slot++) {
-            int units = slots.wakeUnits.getValues()[slot];
-            if ((scaleFilter == null || units >= slots.minUnits.getValues()[slot])
-                    && filter.drawUnits(tickKey, vertices[slot]) < units) {
-                checkFailure(slot);
-                active.add(vertices[slot]);
-                if (dropsUnlessWoken) {
-                    slots.wokenVertices.add(vertices[slot]);
-                }
-            }
+        int slotCount = slots.vertices.getSize();
+        int[] unitSums = slots.wakeUnits.getValues();
+        int[] minUnits = scaleFilter == null ? unitSums : slots.minUnits.getValues();
+        int[] woken = scratch.resize(slotCount);
+        int count = 0;
+        for (int slot = 0; slot < slotCount; slot++) {
+            // Both conditions are signs, because a branch on them could not be predicted.
+            long signs = (filter.drawUnits(tickKey, vertices[slot]) - unitSums[slot]) & ~((long) unitSums[slot] - minUnits[slot]);
+            woken[count] = slot;
+            count += (int) (signs >>> (Long.SIZE - 1));
+        }
+        for (int index = 0; index < count; index++) {
+            checkFailure(woken[index]);
+            woken[index] = vertices[woken[index]];
+        }
+        active.addIndexes(woken, count);
+        if (dropsUnlessWoken) {
+            slots.wokenVertices.addIndexes(woken, count);
         }
     }
 

@@ -33,20 +33,24 @@ final class PullSlots {
         return slot != Inbox.NO_SLOT ? slot : readers.findSlot(vertex);
     }
 
-    /** Sorts {@link #vertices} and removes its duplicates. No vertex has a slot or is woken afterwards. */
-    void sortVertices(int vertexCount) {
+    /** No vertex has a slot or is woken afterwards. */
+    void clearSets(int vertexCount) {
         if (wokenVertices.getWordCount() < IndexSet.countWords(vertexCount)) {
             wokenVertices = new IndexSet(vertexCount);
             candidates = new SlotIndex(vertexCount);
             readers = new SlotIndex(vertexCount);
         }
-        clearSparseSet(wokenVertices);
-        clearSparseSet(readers.getMembers());
+        wokenVertices.clear();
+        readers.getMembers().clear();
+        candidates.getMembers().clear();
+    }
+
+    /** Sorts {@link #vertices} and removes its duplicates. Must follow {@link #clearSets}. */
+    void sortVertices() {
         IndexSet members = candidates.getMembers();
-        clearSparseSet(members);
         members.addIndexes(vertices.getValues(), vertices.getSize());
         members.listMembers(vertices);
-        clearSparseSet(members);
+        members.clear();
     }
 
     /** Gives an empty slot to each element of {@link #vertices}, and returns their set. */
@@ -57,11 +61,6 @@ final class PullSlots {
     /** Like {@link #assignCandidateSlots}, for the elements from index {@code firstSlot}. */
     IndexSet assignReaderSlots(int firstSlot) {
         return assignSlots(readers, firstSlot);
-    }
-
-    /** Unlike {@link IndexSet#clear}, this visits only the words with a member. */
-    private static void clearSparseSet(IndexSet set) {
-        set.removeAll(set);
     }
 
     private IndexSet assignSlots(SlotIndex index, int firstSlot) {

@@ -43,6 +43,16 @@ final class SourceList implements CheckedState {
         PayloadFormat.loadPayloads(payloads, sources.getValues(), first, getSize(), getWords());
     }
 
+    /** Like {@link #loadPayloads}, for the payloads at {@code indexes} of those that are consecutive in {@code payloadWords}. */
+    void gatherPayloads(int first, long[] payloadWords, int[] indexes) {
+        long[] output = getWords();
+        for (int word = 0; word < wordCount; word++) {
+            for (int row = 0, count = getSize() - first; row < count; row++) {
+                output[(first + row) * wordCount + word] = payloadWords[indexes[row] * wordCount + word];
+            }
+        }
+    }
+
     /** Must follow the appending of the sources from index {@code first} to a list that is kept between ticks. */
     void addToChecksum(int first) {
         sourceChecksum += sumSources(first);
