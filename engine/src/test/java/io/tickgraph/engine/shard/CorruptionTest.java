@@ -78,6 +78,12 @@ final class CorruptionTest {
         assertFlipsDetectedOrHarmless(5, 90, CorruptionTest::defineTogglingBroadcasts, 4 * TRIAL_COUNT);
     }
 
+    /** The inbox drops its list of signals on cut edges in tick 6, and builds it again in tick 9. */
+    @Test
+    void everyFlipIsDetectedOrHarmlessWithUniformSignals() throws IOException {
+        assertFlipsDetectedOrHarmless(5, 90, graph -> PullTest.defineLateSecondPayload(graph, 8), 4 * TRIAL_COUNT);
+    }
+
     private static ModelDefinition defineTogglingBroadcasts(TestGraph graph) {
         return defineModel(graph.graph(), builder -> {
             SignalType type = builder.addSignalType("signal", 0).buildCombined();

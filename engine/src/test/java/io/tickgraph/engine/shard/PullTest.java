@@ -17,6 +17,7 @@ import io.tickgraph.api.ValueType;
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.WakeFunction;
 import io.tickgraph.engine.local.LocalRun;
+import io.tickgraph.engine.reference.ReferenceEngine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The shortcuts of the pull strategy: the table of levels, and signals that are counted without a pull. */
 final class PullTest {
     private static final int TICK_COUNT = 25;
+    private static final int LONG_TICK_COUNT = 130;
     private static final int VERTEX_COUNT = 600;
     private static final int SHARD_COUNT = 3;
 
@@ -56,6 +58,25 @@ final class PullTest {
                 default -> true;
             };
             compareWithReference(graph, defineSenders(graph, function, (_, _) -> 0.3, seed < 2), seed);
+        }
+    }
+
+    /** The inbox drops its list of signals on cut edges in each run of uniform ticks, and builds it again for the next pull. */
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(ints = {0, 1, 2, 3})
+    void pullsAfterManyUniformTicksMatchReference(int seed) throws IOException {
+        try (TestGraph graph = TestGraph.createRandom(directory, seed, VERTEX_COUNT, SHARD_COUNT)) {
+            EdgeFunction function = signal -> signal.getTick() % 60 < 57 || signal.getSourceId() % 2 == 0;
+            compareUninterruptedRun(graph, defineSenders(graph, function, (_, _) -> 0.3, false));
+        }
+    }
+
+    /** Payload 1, which starts in tick 40, has another level than payload 0, whose broadcasts continue. */
+    @ParameterizedTest(name = "seed={0}")
+    @ValueSource(ints = {0, 1, 2, 3})
+    void secondLevelAfterManyUniformTicksMatchesReference(int seed) throws IOException {
+        try (TestGraph graph = TestGraph.createRandom(directory, seed, VERTEX_COUNT, SHARD_COUNT)) {
+            compareUninterruptedRun(graph, defineLateSecondPayload(graph, 40));
         }
     }
 
@@ -112,6 +133,41 @@ final class PullTest {
                 run.compareNextTick();
             }
         }
+    }
+
+    /** Unlike {@link DifferentialRun}, this restores no shard, which would discard what an inbox keeps. */
+    private static void compareUninterruptedRun(TestGraph graph, ModelDefinition model) {
+        try (LocalRun run = graph.startRun(model);
+                var reference = new ReferenceEngine(graph.graph(), model, 1)) {
+            for (int tick = 0; tick < LONG_TICK_COUNT; tick++) {
+                assertEquals(
+                        reference.executeTick().digest(), run.executeNextTick().digest(), "tick=" + tick);
+                run.verifyState();
+            }
+        }
+    }
+
+    /** A tenth of the broadcasts start or stop in each tick. Their payload is 0 before {@code firstTick}, and then 1. */
+    static ModelDefinition defineLateSecondPayload(TestGraph graph, int firstTick) {
+        return defineModel(graph.graph(), builder -> {
+            Field history = builder.addField("history", FieldType.INT64);
+            RandomStream action = builder.addRandomStream("action");
+            SignalType type = builder.addSignalType("signal", 1)
+                    .withEdgeFunction(_ -> true, (_, payload) -> 0.1 + 0.4 * (double) payload)
+                    .wakeWithProbability(builder.addRandomStream("wake"), 1)
+                    .dropUnlessWoken()
+                    .buildUncombined(1);
+            return vertex -> {
+                vertex.setLong(history, vertex.getLong(history) * 31 + vertex.getSignalCount(type));
+                vertex.stayActive();
+                int choice = Math.floorMod(vertex.drawLong(action), vertex.getTick() == 0 ? 2 : 10);
+                if (choice == 0) {
+                    vertex.startBroadcast(type, vertex.getTick() < firstTick ? 0 : 1);
+                } else if (choice == 1) {
+                    vertex.stopBroadcast(type);
+                }
+            };
+        });
     }
 
     /** In each update, a vertex may change its broadcast, which has one of three payloads. */
