@@ -139,7 +139,7 @@ public final class BroadcastSender implements Sender {
 
     /** Returns a live view of the broadcasts of the last finished tick. */
     Broadcasts getBroadcasts() {
-        return new Broadcasts(false, senders, payloads.getColumns());
+        return Broadcasts.createForVertices(senders, payloads.getColumns());
     }
 
     @Override
@@ -164,7 +164,7 @@ public final class BroadcastSender implements Sender {
             ((PushInbox) inbox)
                     .gatherFromNeighbors(signalCount == edgeCount ? null : senders, payloads.getColumns(), workspace);
         } else if (signalCount > 0) {
-            inbox.deliverSenders(false, senders, payloads.getColumns(), workspace);
+            inbox.deliverSenders(getBroadcasts(), workspace);
         }
     }
 

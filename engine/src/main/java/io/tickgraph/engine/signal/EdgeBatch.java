@@ -1,6 +1,5 @@
 package io.tickgraph.engine.signal;
 
-import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.graph.GraphShard;
@@ -14,8 +13,6 @@ final class EdgeBatch extends RowBatch {
 
     /** Rows per batch of incoming groups, which have few edges each. */
     static final int TARGET_GROUP_COUNT = 2048;
-
-    static final CheckedArray[] NO_PAYLOADS = new CheckedArray[0];
 
     /** Whether the sources are groups of incoming cut edges instead of local vertices. */
     boolean remote;
@@ -51,10 +48,15 @@ final class EdgeBatch extends RowBatch {
         return row;
     }
 
-    /** Replaces the rows with the next of {@code senders} from {@code first}, and their words in {@code payloads}. */
-    void selectSources(boolean remoteSources, IndexList senders, int first, CheckedArray[] payloads) {
-        copySources(remoteSources, senders, first, payloads.length);
-        loadPayloads(payloads);
+    /** Replaces the rows with the next of {@code senders} from {@code first}, and their payloads in {@code broadcasts}. */
+    void selectSources(Broadcasts broadcasts, IndexList senders, int first) {
+        copySources(broadcasts.remote(), senders, first, broadcasts.payloads().length);
+        loadPayloads(broadcasts);
+    }
+
+    /** Replaces the rows with the next of {@code senders} from {@code first}, without words. */
+    void selectSources(boolean remoteSources, IndexList senders, int first) {
+        copySources(remoteSources, senders, first, 0);
     }
 
     /** Replaces the rows with the next of {@code senders} from {@code first}. */
@@ -74,8 +76,8 @@ final class EdgeBatch extends RowBatch {
     }
 
     /** Sets the words of each row to the payload of its source. */
-    void loadPayloads(CheckedArray[] payloads) {
-        PayloadFormat.loadPayloads(payloads, sources, 0, rowCount, words);
+    void loadPayloads(Broadcasts broadcasts) {
+        broadcasts.loadPayloads(sources, 0, rowCount, words);
     }
 
     /** Fills each row with the edges of its source that end in this shard. */

@@ -83,7 +83,7 @@ final class GroupTargets implements CheckedState {
             missedLookupCount += groups.getSize();
         }
         for (int first = 0; first < groups.getSize(); first += batch.rowCount) {
-            batch.selectSources(true, groups, first, EdgeBatch.NO_PAYLOADS);
+            batch.selectSources(true, groups, first);
             batch.loadEdges(graph);
             targets.appendAll(batch.targets, batch.targetCount);
         }

@@ -4,7 +4,6 @@ import io.tickgraph.api.BlockSignals;
 import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.api.TickView;
-import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
@@ -214,18 +213,18 @@ public abstract sealed class Inbox permits PushInbox, PullInbox {
         }
     }
 
-    /** Adds the broadcasts of {@code senders}, which are incoming groups if {@code remote} and otherwise vertices. */
-    final void deliverSenders(boolean remote, IndexSet senders, CheckedArray[] payloads, Workspace workspace) {
-        senders.listMembers(workspace.sources);
+    /** Adds all of {@code broadcasts}. */
+    final void deliverSenders(Broadcasts broadcasts, Workspace workspace) {
+        broadcasts.sources().listMembers(workspace.sources);
         for (int first = 0; first < workspace.sources.getSize(); first += workspace.edges.rowCount) {
-            workspace.edges.selectSources(remote, workspace.sources, first, payloads);
+            workspace.edges.selectSources(broadcasts, workspace.sources, first);
             deliverRows(1, workspace);
         }
     }
 
-    /** Adds ({@code sign} 1) or removes (-1) the signals of a block of incoming groups, with their stored {@code payloads}. */
-    void deliverGroups(IndexList groups, int sign, CheckedArray[] payloads, Workspace workspace) {
-        workspace.edges.selectSources(true, groups, 0, payloads);
+    /** Adds ({@code sign} 1) or removes (-1) the signals of a block of incoming groups, with their payloads in {@code broadcasts}. */
+    void deliverGroups(IndexList groups, int sign, Broadcasts broadcasts, Workspace workspace) {
+        workspace.edges.selectSources(broadcasts, groups, 0);
         deliverRows(sign, workspace);
     }
 

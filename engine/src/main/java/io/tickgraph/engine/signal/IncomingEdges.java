@@ -45,7 +45,7 @@ final class IncomingEdges {
      */
     int[] findLocalSignals(Broadcasts broadcasts, IndexList recipients, int first, Workspace workspace) {
         EdgeBatch neighbors = workspace.neighbors;
-        neighbors.selectSources(false, recipients, first, EdgeBatch.NO_PAYLOADS);
+        neighbors.selectSources(false, recipients, first);
         if (reverseIndex == null) {
             neighbors.locateLocalEdges(graph, 0);
         } else {
@@ -62,7 +62,7 @@ final class IncomingEdges {
         if (reverseIndex != null) {
             findFirstEdges(signals);
         }
-        signals.loadPayloads(broadcasts.payloads());
+        signals.loadPayloads(broadcasts);
         return recipientIndexes;
     }
 

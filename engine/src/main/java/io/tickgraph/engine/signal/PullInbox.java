@@ -4,7 +4,6 @@ import io.tickgraph.api.RandomWake;
 import io.tickgraph.api.TickView;
 import io.tickgraph.engine.CorruptStateException;
 import io.tickgraph.engine.ModelException;
-import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
@@ -138,9 +137,9 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
     }
 
     @Override
-    void deliverGroups(IndexList groups, int sign, CheckedArray[] payloads, Workspace workspace) {
+    void deliverGroups(IndexList groups, int sign, Broadcasts broadcasts, Workspace workspace) {
         if (sign > 0 || !tryDeliverWithoutPayloads(groups.getValues(), groups.getSize(), sign, workspace)) {
-            super.deliverGroups(groups, sign, payloads, workspace);
+            super.deliverGroups(groups, sign, broadcasts, workspace);
         }
     }
 
@@ -266,7 +265,8 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         }
         int level = uniformSignals.findCommonLevel(workspace);
         if (level > 0) {
-            addToCounts(groupTargets.listTargets(groups, count, workspace.groupLookups, workspace.neighbors), sign * level);
+            addToCounts(
+                    groupTargets.listTargets(groups, count, workspace.groupLookups, workspace.neighbors), sign * level);
         }
         return level > 0;
     }
@@ -285,7 +285,7 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         EdgeBatch batch = workspace.edges;
         groups.sources().listMembers(workspace.sources);
         for (int first = 0; first < workspace.sources.getSize(); first += batch.rowCount) {
-            batch.selectSources(true, workspace.sources, first, groups.payloads());
+            batch.selectSources(groups, workspace.sources, first);
             batch.loadEdges(graph);
             int[] levels = workspace.positions.resize(batch.targetCount);
             // An entry has the level that a removal subtracts, which is 0 if the wake function fails.
@@ -320,7 +320,8 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         int count = 0;
         for (int slot = 0; slot < slotCount; slot++) {
             // Both conditions are signs, because a branch on them could not be predicted.
-            long signs = (filter.drawUnits(tickKey, vertices[slot]) - unitSums[slot]) & ~((long) unitSums[slot] - minUnits[slot]);
+            long signs = (filter.drawUnits(tickKey, vertices[slot]) - unitSums[slot])
+                    & ~((long) unitSums[slot] - minUnits[slot]);
             woken[count] = slot;
             count += (int) (signs >>> (Long.SIZE - 1));
         }
@@ -412,10 +413,10 @@ final class PullInbox extends Inbox implements EdgeEvaluator.Sink {
         }
         EdgeBatch signals = workspace.edges;
         incomingEdges.findRemoteSignals(selected, count, evaluator.payloadWordCount, signals);
-        signals.loadPayloads(repeatingGroups.payloads());
+        signals.loadPayloads(repeatingGroups);
         for (int row = 0; hasOnceGroups && row < signals.rowCount; row++) {
             if (onceGroups.sources().contains(signals.sources[row])) {
-                PayloadFormat.loadPayloads(onceGroups.payloads(), signals.sources, row, row + 1, signals.words);
+                onceGroups.loadPayloads(signals.sources, row, row + 1, signals.words);
             }
         }
         evaluator.evaluateBatch(signals, edgeSlots, null, this, workspace);

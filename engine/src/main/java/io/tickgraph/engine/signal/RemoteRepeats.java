@@ -3,7 +3,6 @@ package io.tickgraph.engine.signal;
 import io.tickgraph.api.SignalType;
 import io.tickgraph.engine.memory.ByteReader;
 import io.tickgraph.engine.memory.ByteWriter;
-import io.tickgraph.engine.memory.CheckedArray;
 import io.tickgraph.engine.memory.CheckedLong;
 import io.tickgraph.engine.memory.IndexList;
 import io.tickgraph.engine.memory.IndexSet;
@@ -120,10 +119,11 @@ final class RemoteRepeats {
         groups.listMembers(scratch);
         output.writeVarint(scratch.getSize());
         output.writeGaps(scratch.getValues(), 0, scratch.getSize());
-        for (CheckedArray payloads : broadcasts.payloads()) {
-            payloads.markAccessed(0, graph.getGroupCount());
+        long[] words = new long[Math.multiplyExact(scratch.getSize(), format.getWordCount())];
+        broadcasts.loadPayloads(scratch.getValues(), 0, scratch.getSize(), words);
+        for (int position = 0; position < words.length; position++) {
+            output.writeFixed(words[position], format.getWordBytes(position % format.getWordCount()));
         }
-        format.writePayloads(broadcasts.payloads(), scratch.getValues(), 0, scratch.getSize(), output);
     }
 
     void restoreState(ByteReader input) {
@@ -184,7 +184,7 @@ final class RemoteRepeats {
     /** Adds ({@code sign} 1) or removes (-1) the signals of a block of groups, with their stored payloads. */
     private void deliverGroups(IndexList block, int sign, @Nullable Inbox inbox, Workspace workspace) {
         if (inbox != null && block.getSize() > 0) {
-            inbox.deliverGroups(block, sign, broadcasts.payloads(), workspace);
+            inbox.deliverGroups(block, sign, broadcasts, workspace);
         }
     }
 

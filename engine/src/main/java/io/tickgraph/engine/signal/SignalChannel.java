@@ -141,8 +141,7 @@ final class SignalChannel {
         phase.set(NOT_STARTED);
         repeats.applySections(rebuilds ? null : inbox, workspace);
         if (rebuilds && repeats.getGroupCount() > 0) {
-            Broadcasts groups = repeats.getBroadcasts();
-            inbox.deliverSenders(true, groups.sources(), groups.payloads(), workspace);
+            inbox.deliverSenders(repeats.getBroadcasts(), workspace);
         }
         return inbox.finishDelivery(workspace);
     }

@@ -53,6 +53,14 @@ final class SourceList implements CheckedState {
         }
     }
 
+    /** Appends a source to a kept list, with the payload that starts at {@code payloadWords[firstWord]}. */
+    void appendSource(int source, long[] payloadWords, int firstWord) {
+        int index = getSize();
+        sources.append(source);
+        System.arraycopy(payloadWords, firstWord, getWords(), index * wordCount, wordCount);
+        addToChecksum(index);
+    }
+
     /** Must follow the appending of the sources from index {@code first} to a list that is kept between ticks. */
     void addToChecksum(int first) {
         sourceChecksum += sumSources(first);

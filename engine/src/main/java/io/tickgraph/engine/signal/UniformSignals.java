@@ -30,11 +30,8 @@ final class UniformSignals {
         for (int row = 0; row < batch.rowCount && isPossible(); row = findNextPayload(batch, row)) {
             int first = row * wordCount;
             if (!containsPayload(batch.words, first)) {
-                int index = payloads.getSize();
-                payloads.getSources().append(0);
-                System.arraycopy(batch.words, first, payloads.getWords(), index * wordCount, wordCount);
-                payloads.addToChecksum(index);
-                overflowed.set(index == MAX_PAYLOAD_COUNT ? 1 : 0);
+                payloads.appendSource(0, batch.words, first);
+                overflowed.set(payloads.getSize() > MAX_PAYLOAD_COUNT ? 1 : 0);
             }
         }
     }
@@ -80,7 +77,8 @@ final class UniformSignals {
     private int findNextPayload(EdgeBatch batch, int row) {
         int wordCount = evaluator.payloadWordCount;
         int end = batch.rowCount * wordCount;
-        int offset = Arrays.mismatch(batch.words, row * wordCount, end - wordCount, batch.words, (row + 1) * wordCount, end);
+        int offset =
+                Arrays.mismatch(batch.words, row * wordCount, end - wordCount, batch.words, (row + 1) * wordCount, end);
         return offset < 0 ? batch.rowCount : row + 1 + offset / wordCount;
     }
 
