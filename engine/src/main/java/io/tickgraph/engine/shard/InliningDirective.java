@@ -2,6 +2,7 @@ package io.tickgraph.engine.shard;
 
 import io.tickgraph.api.Vertex;
 import io.tickgraph.api.VertexProgram;
+import io.tickgraph.engine.jar.runtime.JarBlockProgram;
 import io.tickgraph.engine.jar.runtime.ScopedProgram;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -60,7 +61,11 @@ final class InliningDirective {
 
     /** Returns the package of the model's own program, or its top-level class if the package is unnamed. */
     static String findClassPrefix(VertexProgram program) {
-        Class<?> programClass = (program instanceof ScopedProgram scoped ? scoped.program() : program).getClass();
+        Class<?> programClass = switch (program) {
+            case ScopedProgram scoped -> scoped.program().getClass();
+            case JarBlockProgram blocks -> blocks.program().getClass();
+            default -> program.getClass();
+        };
         String packageName = programClass.getPackageName();
         return packageName.isEmpty() ? programClass.getNestHost().getName() : packageName + ".";
     }

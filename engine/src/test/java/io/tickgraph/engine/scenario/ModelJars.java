@@ -9,7 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-final class ModelJars {
+public final class ModelJars {
     private ModelJars() {}
 
     static Object getJarProgram(ModelDefinition definition) {
@@ -17,7 +17,7 @@ final class ModelJars {
     }
 
     /** Writes {@code directory/model.jar}. {@code source} declares the model {@code lab.Custom}. */
-    static void buildJar(Path directory, String source) throws IOException {
+    public static void buildJar(Path directory, String source) throws IOException {
         Path sourceFile = Files.writeString(directory.resolve("Custom.java"), source);
         Path classes = directory.resolve("classes");
         Path services = Files.createDirectories(classes.resolve("META-INF/services"));

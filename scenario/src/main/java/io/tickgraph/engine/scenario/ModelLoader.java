@@ -1,5 +1,6 @@
 package io.tickgraph.engine.scenario;
 
+import io.tickgraph.api.BlockProgram;
 import io.tickgraph.api.GraphSchema;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.Model;
@@ -12,6 +13,7 @@ import io.tickgraph.api.ScenarioHistory;
 import io.tickgraph.api.VertexProgram;
 import io.tickgraph.engine.jar.ModelClassLoader;
 import io.tickgraph.engine.jar.runtime.IdentityHashes;
+import io.tickgraph.engine.jar.runtime.JarBlockProgram;
 import io.tickgraph.engine.jar.runtime.ScopedProgram;
 import io.tickgraph.graph.GraphManifest;
 import java.io.IOException;
@@ -33,7 +35,8 @@ public final class ModelLoader {
             if (builder.getParameters().getHistory().version() == ScenarioHistory.FIRST_VERSION) {
                 loader.findCorrectedCall().ifPresent(builder::requireCorrectedRule);
             }
-            return new ScopedProgram(Objects.requireNonNull(model.configure(builder), "configure returned null"));
+            VertexProgram program = Objects.requireNonNull(model.configure(builder), "configure returned null");
+            return program instanceof BlockProgram blocks ? new JarBlockProgram(blocks) : new ScopedProgram(program);
         }
     }
 

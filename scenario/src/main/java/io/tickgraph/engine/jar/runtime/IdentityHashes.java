@@ -112,7 +112,7 @@ public final class IdentityHashes {
                             frames.noneMatch(frame -> frame.getClassName().equals(ScopedProgram.class.getName())))) {
                 throw new NondeterminismError(
                         "The identity hash code of a new " + object.getClass().getName(),
-                        "Override hashCode in a class that an edge function or a predicate instantiates and hashes.");
+                        "Override hashCode in a class that an edge function, a predicate or a BlockProgram instantiates and hashes.");
             }
             usesVertexScopes = true;
             scope = openScope(VERTEX_SCOPE_NAME);

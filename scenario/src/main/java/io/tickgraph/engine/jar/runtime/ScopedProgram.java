@@ -50,7 +50,7 @@ public record ScopedProgram(VertexProgram program) implements VertexProgram {
     }
 
     @SuppressWarnings("StaticAssignmentOfThrowable")
-    private static OutOfMemoryError recordError(OutOfMemoryError error) {
+    static OutOfMemoryError recordError(OutOfMemoryError error) {
         lastMemoryError = error;
         return error;
     }
