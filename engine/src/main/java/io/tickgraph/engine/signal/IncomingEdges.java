@@ -100,42 +100,29 @@ final class IncomingEdges {
     private static long matchRow(
             long rowAddress, int length, long rowPrefix, long[] senders, long[] matches, long start) {
         long offset = start;
-        for (int first = 0; RowBatch.isBefore(first, length); first += Long.SIZE) {
-            long address = rowAddress + (long) first * GraphShard.TARGET_BYTES;
-            long bits = matchSources(address, Math.min(Long.SIZE, length - first), senders);
-            for (; bits != 0; bits &= bits - 1, offset += Long.BYTES) {
-                long index = Long.numberOfTrailingZeros(bits);
-                int source = UnsafeApi.getInt(address + index * GraphShard.TARGET_BYTES) & SOURCE_MASK;
-                UnsafeApi.putLong(matches, offset, rowPrefix + (first + index) * NEXT_EDGE + source);
-            }
+        long prefix = rowPrefix;
+        long address = rowAddress;
+        long end = rowAddress + (length & -4L) * GraphShard.TARGET_BYTES;
+        for (; RowBatch.isBefore(address, end); address += 4 * GraphShard.TARGET_BYTES, prefix += 4 * NEXT_EDGE) {
+            offset += matchSource(UnsafeApi.getInt(address), prefix, senders, matches, offset);
+            offset += matchSource(UnsafeApi.getInt(address + 3), prefix + NEXT_EDGE, senders, matches, offset);
+            offset += matchSource(UnsafeApi.getInt(address + 6), prefix + 2 * NEXT_EDGE, senders, matches, offset);
+            offset += matchSource(UnsafeApi.getInt(address + 9), prefix + 3 * NEXT_EDGE, senders, matches, offset);
+        }
+        // Masking the targets past the end is cheaper than a branch that cannot be predicted.
+        for (int lane = 0; lane < 3; lane++) {
+            int mask = (lane - (length & 3)) >> (Integer.SIZE - 1);
+            int word = UnsafeApi.getInt(address + (long) lane * GraphShard.TARGET_BYTES) & mask;
+            offset += matchSource(word, prefix + lane * NEXT_EDGE, senders, matches, offset) & mask;
         }
         return offset;
     }
 
-    /** Returns a bit for each of {@code count} sources, at most 64, that is a sender. */
-    private static long matchSources(long address, int count, long[] senders) {
-        long bits = 0;
-        int index = 0;
-        for (; RowBatch.isBefore(index, count - 3); index += 4) {
-            long quad = address + (long) index * GraphShard.TARGET_BYTES;
-            bits |= (testSender(UnsafeApi.getInt(quad), senders)
-                            + 2 * testSender(UnsafeApi.getInt(quad + 3), senders)
-                            + 4 * testSender(UnsafeApi.getInt(quad + 6), senders)
-                            + 8 * testSender(UnsafeApi.getInt(quad + 9), senders))
-                    << index;
-        }
-        // Masking the sources past the end is cheaper than a branch that cannot be predicted.
-        for (int lane = 0; lane < 3; lane++) {
-            int mask = (index + lane - count) >> (Integer.SIZE - 1);
-            int word = UnsafeApi.getInt(address + (long) (index + lane) * GraphShard.TARGET_BYTES) & mask;
-            bits |= (testSender(word, senders) & mask) << (index + lane);
-        }
-        return bits;
-    }
-
-    /** Returns 1 if the source in the low bits of {@code word} is a sender, otherwise 0. */
-    private static long testSender(int word, long[] senders) {
-        return (senders[(word & SOURCE_MASK) >>> IndexSet.WORD_SHIFT] >>> word) & 1;
+    /** Stores a match for the source in the low bits of {@code word}. Returns its size if it is a sender, otherwise 0. */
+    private static long matchSource(int word, long prefix, long[] senders, long[] matches, long offset) {
+        int source = word & SOURCE_MASK;
+        UnsafeApi.putLong(matches, offset, prefix + source);
+        return ((senders[source >>> IndexSet.WORD_SHIFT] >>> source) & 1) * Long.BYTES;
     }
 
     /** Like {@link #matchRows}. The matches have no edges. */

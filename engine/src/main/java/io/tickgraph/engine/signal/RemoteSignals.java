@@ -8,7 +8,6 @@ import io.tickgraph.engine.memory.IndexSet;
 import io.tickgraph.engine.memory.NativeArena;
 import io.tickgraph.engine.memory.NativeBuffer;
 import io.tickgraph.engine.memory.NativeMemory;
-import io.tickgraph.graph.RowBatch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.agrona.UnsafeApi;
@@ -135,23 +134,16 @@ final class RemoteSignals implements CheckedState {
 
     /** Lists the indexes below {@code end} of the entries whose field at {@code shift} is in {@code members}. */
     private void listEntries(IndexSet members, int shift, int end, IndexList output) {
-        output.resize(0);
+        int[] indexes = output.resize(end);
         long[] words = members.getWords();
-        for (int first = 0; first < end; first += Long.SIZE) {
-            output.appendBits(first, matchEntries(words, shift, getAddress(first), Math.min(Long.SIZE, end - first)));
+        long address = entries.getAddress();
+        long count = 0;
+        for (int index = 0; index < end; index++) {
+            int field = (int) (UnsafeApi.getLong(address + (long) index * Long.BYTES) >>> shift);
+            UnsafeApi.putInt(indexes, NativeMemory.INT_ARRAY_OFFSET + count * Integer.BYTES, index);
+            count += (words[(field & ((1 << GROUP_BITS) - 1)) >>> IndexSet.WORD_SHIFT] >>> field) & 1;
         }
-    }
-
-    /** Returns a bit for each of up to 64 entries. Without a store, the loop's cache misses overlap. */
-    private static long matchEntries(long[] words, int shift, long address, int count) {
-        long bits = 0;
-        for (long entry = address + (count - 1L) * Long.BYTES;
-                !RowBatch.isBefore(entry, address);
-                entry -= Long.BYTES) {
-            int field = (int) (UnsafeApi.getLong(entry) >>> shift);
-            bits = 2 * bits + ((words[(field & ((1 << GROUP_BITS) - 1)) >>> IndexSet.WORD_SHIFT] >>> field) & 1);
-        }
-        return bits;
+        output.resize((int) count);
     }
 
     /** Fills the gaps at the ascending {@code indexes} from the end, and replaces each with the negative level. */
