@@ -1,5 +1,7 @@
 package io.tickgraph.cli.sweep;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tickgraph.api.Counter;
 import io.tickgraph.api.InvalidInputException;
 import io.tickgraph.api.ModelDefinition;
@@ -9,6 +11,7 @@ import io.tickgraph.engine.scenario.ModelLoader;
 import io.tickgraph.engine.scenario.Scenario;
 import io.tickgraph.engine.scenario.Sweep;
 import io.tickgraph.graph.GraphManifest;
+import io.tickgraph.server.api.ApiJson;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The configured models of a sweep's first replicate. Loading them finds invalid input before any run starts. */
@@ -54,7 +58,10 @@ final class SweepModels {
         checkCounterNames(sweep.reportCounters(), models.counterNames);
         SweepColumns.checkCounterNames(sweep, models);
         models.reportCounterNames = sweep.reportCounters().isEmpty()
-                ? models.counterNames.stream()
+                ? Stream.concat(
+                                Stream.of(findInfectionCounter(sweep)).filter(models.counterNames::contains),
+                                models.counterNames.stream())
+                        .distinct()
                         .limit(DEFAULT_REPORT_COUNTER_COUNT)
                         .toList()
                 : sweep.reportCounters().stream()
@@ -143,6 +150,17 @@ final class SweepModels {
     private ModelDefinition loadModel(Scenario scenario) {
         return modelsByScenarioJson.computeIfAbsent(
                 scenario.toJson(), _ -> ModelLoader.loadModel(scenario, graph, scenario.getModelJar()));
+    }
+
+    /** Returns the name of the entries into the target of the first transmission, which only an epidemic model has. */
+    private static String findInfectionCounter(Sweep sweep) {
+        try {
+            JsonNode scenario =
+                    ApiJson.MAPPER.readTree(sweep.groups().getFirst().parent().toJson());
+            return "new_" + scenario.at("/model/transmissions/0/to").asText();
+        } catch (JsonProcessingException exception) {
+            throw new IllegalStateException("A resolved scenario is not valid JSON", exception);
+        }
     }
 
     private static void checkCounterNames(List<Parameter> names, Collection<String> validNames) {

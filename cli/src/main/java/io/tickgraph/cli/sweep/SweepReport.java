@@ -1,5 +1,10 @@
 package io.tickgraph.cli.sweep;
 
+import static io.tickgraph.cli.sweep.ReportText.escapeMarkup;
+import static io.tickgraph.cli.sweep.ReportText.formatGridValues;
+import static io.tickgraph.cli.sweep.ReportText.formatLabel;
+import static io.tickgraph.cli.sweep.ReportText.formatNumber;
+import static io.tickgraph.cli.sweep.ReportText.formatRange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tickgraph.api.TickCalendar;
@@ -12,14 +17,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.DoubleFunction;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -29,17 +33,18 @@ final class SweepReport {
     private static final int MIN_POINTS_PER_CURVE = 100;
     private static final int MAX_POINTS_PER_CURVE = 800;
 
-    /** With {@link #MAX_CURVE_COUNT}, bounds the charts to about 30 MB. */
+    /** With {@link #MAX_CURVE_COUNT}, bounds the charts to about 70 MB, including their copies for download. */
     private static final int TARGET_POINT_COUNT = 100_000;
 
     private static final int MAX_CURVE_COUNT = 3000;
 
-    /** The number of variants beside the baseline in one chart; report.css has a color for each. */
-    private static final int VARIANTS_PER_CHART = 5;
+    /** The number of variants beside the baseline in one chart. */
+    private static final int VARIANTS_PER_CHART = BandChart.COLORS.size() - 1;
 
     private final StringBuilder html = new StringBuilder();
     private final Sweep sweep;
     private final SweepModels models;
+    private int figureCount;
 
     private record Row(
             String label,
@@ -80,6 +85,9 @@ final class SweepReport {
         html.append("<style>\n" + IOUtils.resourceToString("/io/tickgraph/cli/sweep/report.css", UTF_8)
                 + "</style></head><body>\n");
         appendElement("h1", title);
+        models.getReportCounterNames().stream()
+                .findFirst()
+                .ifPresent(counterName -> html.append(MainEffectTable.formatTable(counterName, groups)));
         appendIntroduction(graph, groups.getFirst().plottedTicks());
         groups.forEach(this::appendGroup);
         appendElement("footer", "tickgraph " + ManifestFile.readProductVersion() + ", graph " + graph.contentHash());
@@ -133,9 +141,10 @@ final class SweepReport {
                     firstVariant += VARIANTS_PER_CHART) {
                 List<Row> rows = collectRows(summary, counterName, firstVariant);
                 html.append("<div class=\"charts\">");
-                appendChart(counterName + " by tick", summary, rows, CounterSummary::curve);
+                appendChart(counterName + " by tick", counterName, summary, rows, CounterSummary::curve);
                 appendChart(
-                        "Paired difference from " + formatLabel(variants.getFirst()),
+                        counterName + ": paired difference from " + formatLabel(variants.getFirst()),
+                        "difference in " + counterName,
                         summary,
                         rows,
                         CounterSummary::differenceCurve);
@@ -194,34 +203,47 @@ final class SweepReport {
     }
 
     private void appendChart(
-            String caption, GroupSummary summary, List<Row> rows, Function<CounterSummary, List<double[]>> getCurve) {
+            String title,
+            String valueLabel,
+            GroupSummary summary,
+            List<Row> rows,
+            Function<CounterSummary, List<double[]>> getCurve) {
         List<Row> plottedRows = rows.stream()
                 .filter(row -> !getCurve.apply(row.summary()).isEmpty())
                 .toList();
         if (plottedRows.isEmpty()) {
             return;
         }
-        html.append("<figure>");
-        appendElement("figcaption", caption);
-        html.append(BandChart.drawChart(
+        String svg = BandChart.drawChart(
+                ReportText.appendGridValues(title, summary.group().gridValues()),
+                valueLabel,
                 summary.plottedTicks(),
                 findCommonCalendar(summary),
                 plottedRows.stream()
-                        .map(row -> new BandChart.Series(row.colorIndex(), getCurve.apply(row.summary())))
-                        .toList()));
-        plottedRows.forEach(row -> html.append(formatLegend(row)));
-        html.append("</figure>");
+                        .map(row -> new BandChart.Series(row.label(), row.colorIndex(), getCurve.apply(row.summary())))
+                        .toList());
+        figureCount++;
+        html.append("<figure>" + svg + "<figcaption><a download=\"figure-" + figureCount
+                + ".svg\" href=\"data:image/svg+xml;base64,"
+                + Base64.getEncoder().encodeToString(svg.getBytes(UTF_8))
+                + "\">Download figure " + figureCount + " as SVG</a></figcaption></figure>");
     }
 
     private void appendTable(List<Row> rows) {
         boolean hasDifferences = rows.size() > 1;
-        html.append("<table><tr><th>Outcome<th>Scenario<th>Mean<th>Median<th>5–95% of runs");
+        html.append("<table><tr><th>Scenario<th>Mean<th>Median<th>5–95% of runs");
         html.append(hasDifferences ? "<th>Mean paired difference<th>95% confidence interval\n" : "\n");
         for (Outcome outcome : Outcome.values()) {
+            String heading = "<tr><th colspan=\"" + (hasDifferences ? 6 : 4) + "\">"
+                    + outcome.getName().replace('_', ' ');
             for (Row row : rows) {
-                row.summary().outcomes().stream()
-                        .filter(summary -> summary.outcome() == outcome)
-                        .forEach(summary -> appendTableRow(row, summary, hasDifferences));
+                for (CounterSummary.OutcomeSummary summary : row.summary().outcomes()) {
+                    if (summary.outcome() == outcome) {
+                        html.append(heading);
+                        heading = "";
+                        appendTableRow(row, summary, hasDifferences);
+                    }
+                }
             }
         }
         html.append("</table>\n");
@@ -229,7 +251,7 @@ final class SweepReport {
 
     private void appendTableRow(Row row, CounterSummary.OutcomeSummary summary, boolean hasDifferences) {
         double[] quantiles = summary.quantiles();
-        html.append("<tr><td>" + summary.outcome().getName().replace('_', ' ') + "<td>" + formatLegend(row));
+        html.append("<tr><td>" + formatLegend(row));
         TickCalendar calendar = summary.outcome() == Outcome.PEAK_TICK ? row.calendar() : null;
         DoubleFunction<String> formatValue = value -> formatNumber(value) + formatDateSuffix(value, calendar);
         html.append("<td>" + formatValue.apply(summary.mean()));
@@ -246,38 +268,15 @@ final class SweepReport {
     }
 
     private void appendElement(String tag, String text) {
-        html.append("<" + tag + ">" + escapeHtml(text) + "</" + tag + ">\n");
+        html.append("<" + tag + ">" + escapeMarkup(text) + "</" + tag + ">\n");
     }
 
     private static String formatLegend(Row row) {
-        return "<span class=\"legend color-" + row.colorIndex() + "\">" + escapeHtml(row.label()) + "</span>";
-    }
-
-    private static String formatLabel(Sweep.Variant variant) {
-        return variant.name()
-                + (variant.gridValues().isEmpty() ? "" : " (" + formatGridValues(variant.gridValues()) + ")");
-    }
-
-    private static String formatGridValues(Map<String, String> values) {
-        return values.entrySet().stream()
-                .map(entry -> entry.getKey() + " = " + entry.getValue())
-                .collect(Collectors.joining(", "));
-    }
-
-    private static String formatRange(double low, double high) {
-        return Double.isNaN(low) ? "" : formatNumber(low) + " to " + formatNumber(high);
+        return "<span class=\"legend\" style=\"--color: " + BandChart.COLORS.get(row.colorIndex()) + "\">"
+                + escapeMarkup(row.label()) + "</span>";
     }
 
     private static String formatDateSuffix(double tick, @Nullable TickCalendar calendar) {
         return calendar == null ? "" : " (" + calendar.getDate((int) Math.round(tick)) + ")";
-    }
-
-    private static String formatNumber(double value) {
-        return String.format(Locale.ROOT, Math.abs(value) < 100 ? "%.1f" : "%,.0f", value);
-    }
-
-    /** Escapes element content. User text never appears in an attribute. */
-    private static String escapeHtml(String text) {
-        return text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;");
     }
 }

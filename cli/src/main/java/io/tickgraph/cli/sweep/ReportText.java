@@ -1,0 +1,41 @@
+package io.tickgraph.cli.sweep;
+
+import io.tickgraph.engine.scenario.Sweep;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** The labels and numbers of a sweep's report. */
+final class ReportText {
+    private ReportText() {}
+
+    /** Escapes element content for HTML and XML. User text never appears in an attribute. */
+    static String escapeMarkup(String text) {
+        return text.replace("&", "&amp;")
+                .replace("<", "&lt;")
+                .replace(">", "&gt;")
+                .replaceAll("[\\p{Cc}\\p{Cs}\\x{FFFE}\\x{FFFF}]", " ");
+    }
+
+    static String formatLabel(Sweep.Variant variant) {
+        return appendGridValues(variant.name(), variant.gridValues());
+    }
+
+    static String appendGridValues(String text, Map<String, String> values) {
+        return values.isEmpty() ? text : text + " (" + formatGridValues(values) + ")";
+    }
+
+    static String formatGridValues(Map<String, String> values) {
+        return values.entrySet().stream()
+                .map(entry -> entry.getKey() + " = " + entry.getValue())
+                .collect(Collectors.joining(", "));
+    }
+
+    static String formatRange(double low, double high) {
+        return Double.isNaN(low) ? "" : formatNumber(low) + " to " + formatNumber(high);
+    }
+
+    static String formatNumber(double value) {
+        return String.format(Locale.ROOT, Math.abs(value) < 100 ? "%.1f" : "%,.0f", value);
+    }
+}
